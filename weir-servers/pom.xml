@@ -12,6 +12,7 @@
   <artifactId>weir-servers</artifactId>
   <description>Starts Kafka, ZooKeeper, MinIO and PostgreSQL as child processes for tests and the demo.</description>
 
+  <!-- The provided jars run only in child processes, from target/server-lib. -->
   <dependencies>
     <dependency>
       <groupId>org.apache.kafka</groupId>
@@ -32,6 +33,21 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

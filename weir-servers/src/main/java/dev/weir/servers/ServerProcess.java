@@ -1,0 +1,229 @@
+package dev.weir.servers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One server process, with the faults that tests inject. A restart keeps its ports and its data.
+ *
+ * <p>Invariant: the process does not outlive this JVM. A shell beside it reads a pipe that only
+ * this JVM holds open, and sends SIGKILL when the pipe closes.
+ */
+public final class ServerProcess implements AutoCloseable {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int LOG_TAIL_LENGTH = 3000;
+  private static final String SUPERVISOR_SCRIPT =
+      """
+      exec 3<&0
+      ( (read -r line <&3; kill -KILL $$) >/dev/null 2>&1 & )
+      exec "$@" </dev/null 3<&-
+      """;
+
+  /** Tells whether a server accepts requests. An exception means that it does not yet. */
+  interface ReadinessCheck {
+    boolean isReady(ServerProcess process) throws IOException;
+  }
+
+  /** Creates what the server expects in its data directory. Runs before every start. */
+  interface DataInitializer {
+    void initializeData() throws IOException;
+  }
+
+  private final Path logFile;
+  private final Path dataDirectory;
+  private final List<String> command;
+  private final Map<String, String> environment;
+  private final DataInitializer dataInitializer;
+  private final ReadinessCheck readinessCheck;
+  private volatile @Nullable Process process;
+  private volatile long logStartOffset;
+
+  ServerProcess(
+      Path logFile,
+      Path dataDirectory,
+      List<String> command,
+      Map<String, String> environment,
+      DataInitializer dataInitializer,
+      ReadinessCheck readinessCheck) {
+    this.logFile = logFile;
+    this.dataDirectory = dataDirectory;
+    this.command = List.copyOf(command);
+    this.environment = Map.copyOf(environment);
+    this.dataInitializer = dataInitializer;
+    this.readinessCheck = readinessCheck;
+  }
+
+  /** Starts all processes, then waits for all. On failure none is left running. */
+  static void startAll(List<ServerProcess> processes) throws IOException {
+    try {
+      for (ServerProcess process : processes) {
+        process.launch();
+      }
+      for (ServerProcess process : processes) {
+        process.waitUntilReady();
+      }
+    } catch (IOException | RuntimeException e) {
+      processes.forEach(ServerProcess::kill);
+      throw e;
+    }
+  }
+
+  /** Starts the process without waiting; a quorum member is not ready until its peers run. */
+  public synchronized void launch() throws IOException {
+    if (isAlive()) {
+      return;
+    }
+    Files.createDirectories(dataDirectory);
+    dataInitializer.initializeData();
+    logStartOffset = Files.exists(logFile) ? Files.size(logFile) : 0;
+    List<String> arguments = new ArrayList<>();
+    // In its own session the server does not receive the terminal's Ctrl-C before its clients end.
+    Executables.findOnPath("setsid").ifPresent(setsid -> arguments.add(setsid.toString()));
+    arguments.addAll(List.of("/bin/sh", "-c", SUPERVISOR_SCRIPT, "weir-server"));
+    arguments.addAll(command);
+    ProcessBuilder builder =
+        new ProcessBuilder(arguments)
+            .directory(dataDirectory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    builder.environment().putAll(environment);
+    process = builder.start();
+  }
+
+  /** Blocks until the server accepts requests; fails with its log if it exits or times out. */
+  public void waitUntilReady() throws IOException {
+    long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+    IOException lastFailure = null;
+    while (isAlive() && System.nanoTime() - deadlineNanos < 0) {
+      try {
+        if (readinessCheck.isReady(this)) {
+          return;
+        }
+      } catch (IOException e) {
+        lastFailure = e;
+      }
+      try {
+        Thread.sleep(POLL_INTERVAL);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("Interrupted while waiting for the server of " + logFile);
+      }
+    }
+    String log = readLog();
+    throw new IOException(
+        "Server %s. End of %s:%n%s"
+            .formatted(
+                isAlive() ? "was not ready within " + READY_TIMEOUT : "exited during start-up",
+                logFile,
+                log.substring(Math.max(0, log.length() - LOG_TAIL_LENGTH))),
+        lastFailure);
+  }
+
+  /** Kills the process if it runs, starts it again and waits until it is ready. */
+  public void restart() throws IOException {
+    kill();
+    launch();
+    waitUntilReady();
+  }
+
+  /** Sends SIGKILL to the process and its descendants and waits for the process to end. */
+  public synchronized void kill() {
+    Process current = process;
+    if (current == null) {
+      return;
+    }
+    List<ProcessHandle> descendants = current.descendants().toList();
+    current.destroyForcibly();
+    descendants.forEach(ProcessHandle::destroyForcibly);
+    current.onExit().join();
+    process = null;
+  }
+
+  /** Sends SIGSTOP: connections stay open and nothing answers. */
+  public void pause() {
+    sendSignal("STOP");
+  }
+
+  /** Sends SIGCONT. */
+  public void resume() {
+    sendSignal("CONT");
+  }
+
+  /** Kills the process and deletes its data, so that {@link #restart} starts on an empty disk. */
+  public synchronized void wipe() throws IOException {
+    kill();
+    Directories.deleteRecursively(dataDirectory);
+  }
+
+  public boolean isAlive() {
+    Process current = process;
+    return current != null && current.isAlive();
+  }
+
+  public long getPid() {
+    return getRunningProcess().pid();
+  }
+
+  public Path getDataDirectory() {
+    return dataDirectory;
+  }
+
+  /** Returns the server's output since its latest start. */
+  public String readLog() throws IOException {
+    try (InputStream input = Files.newInputStream(logFile)) {
+      input.skipNBytes(logStartOffset);
+      return new String(input.readAllBytes(), UTF_8);
+    }
+  }
+
+  /** Sends a signal that asks the server to end, and kills it if it does not end in time. */
+  synchronized void stopWithSignal(String signal) {
+    resume();
+    sendSignal(signal);
+    Process current = getRunningProcess();
+    current.onExit().completeOnTimeout(current, STOP_TIMEOUT.toMillis(), MILLISECONDS).join();
+    kill();
+  }
+
+  /** Sends a signal to the process, then to its descendants, which may have ended meanwhile. */
+  private synchronized void sendSignal(String signal) {
+    ProcessHandle root = getRunningProcess().toHandle();
+    List<String> arguments = new ArrayList<>(List.of("/bin/sh", "-c", "kill \"$@\"", "kill"));
+    arguments.add("-" + signal);
+    Stream.concat(Stream.of(root), root.descendants())
+        .forEach(handle -> arguments.add(Long.toString(handle.pid())));
+    try {
+      new ProcessBuilder(arguments).start().onExit().join();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot send SIG" + signal + " to pid=" + root.pid(), e);
+    }
+  }
+
+  private Process getRunningProcess() {
+    Process current = process;
+    if (current == null) {
+      throw new IllegalStateException("The server of " + logFile + " is not running");
+    }
+    return current;
+  }
+
+  @Override
+  public void close() {
+    kill();
+  }
+}
