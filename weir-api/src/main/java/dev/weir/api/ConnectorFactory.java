@@ -1,0 +1,26 @@
+package dev.weir.api;
+
+import dev.weir.api.sink.Sink;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.Source;
+
+/**
+ * Creates sources and sinks for one kind of location. A jar lists its factories in {@code
+ * META-INF/services/dev.weir.api.ConnectorFactory}. A factory reads its own flags from {@code
+ * arguments} and opens no connection.
+ */
+public interface ConnectorFactory {
+  /**
+   * Returns the URI scheme of the locations, such as {@code kafka}; a plain path has {@code file}.
+   */
+  String getScheme();
+
+  default <T> Source<T> createSource(
+      String location, InputFormat<T> format, JobArguments arguments) {
+    throw new ConfigurationException("A %s location cannot be an input".formatted(getScheme()));
+  }
+
+  default Sink createSink(String location, JobArguments arguments) {
+    throw new ConfigurationException("A %s location cannot be an output".formatted(getScheme()));
+  }
+}

@@ -1,0 +1,41 @@
+package dev.weir.api;
+
+import dev.weir.api.sink.Sink;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.Source;
+import java.util.ServiceLoader;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Creates the source or sink that a flag names, through the installed {@link ConnectorFactory}s.
+ */
+public final class Connectors {
+  private Connectors() {}
+
+  /** Returns the source at the location in the flag {@code flagName}, usually {@code input}. */
+  public static <T> Source<T> createSource(
+      JobArguments arguments, String flagName, InputFormat<T> format) {
+    String location = arguments.getRequiredSetting(flagName);
+    return findFactory(flagName, location).createSource(location, format, arguments);
+  }
+
+  /** Returns the sink at the location in the flag {@code flagName}, usually {@code output}. */
+  public static Sink createSink(JobArguments arguments, String flagName) {
+    String location = arguments.getRequiredSetting(flagName);
+    return findFactory(flagName, location).createSink(location, arguments);
+  }
+
+  private static ConnectorFactory findFactory(String flagName, String location) {
+    int schemeEnd = location.indexOf("://");
+    String scheme = schemeEnd < 0 ? "file" : location.substring(0, schemeEnd);
+    Set<String> knownSchemes = new TreeSet<>();
+    for (ConnectorFactory factory : ServiceLoader.load(ConnectorFactory.class)) {
+      if (factory.getScheme().equals(scheme)) return factory;
+      knownSchemes.add(factory.getScheme());
+    }
+    throw new ConfigurationException(
+        "--%s has the unknown scheme %s; expected one of %s"
+            .formatted(flagName, scheme, knownSchemes));
+  }
+}

@@ -1,0 +1,165 @@
+package dev.weir.api;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+
+/**
+ * The flags of a job, by name without the leading dashes. A flag that the job does not read is an
+ * error.
+ *
+ * <p>A <em>parameter</em> affects results: its value is saved with the job, and changes only
+ * through a savepoint. A <em>setting</em> does not, and may change at any restart.
+ */
+public final class JobArguments {
+  private static final int MAX_FILE_BYTES = 16 << 20;
+
+  /** Returns the content of the file that a flag names. */
+  @FunctionalInterface
+  public interface FileLoader {
+    byte[] loadFile(Path path) throws IOException;
+  }
+
+  private final Map<String, String> flags;
+  private final Path workingDirectory;
+  private final FileLoader fileLoader;
+  private final Set<String> readNames = new TreeSet<>();
+  private final SortedMap<String, String> parameters = new TreeMap<>();
+
+  /** Creates arguments whose relative paths and files are those of this process. */
+  public JobArguments(Map<String, String> flags) {
+    this(flags, Path.of("").toAbsolutePath(), JobArguments::readLocalFile);
+  }
+
+  public JobArguments(Map<String, String> flags, Path workingDirectory, FileLoader fileLoader) {
+    this.flags = Map.copyOf(flags);
+    this.workingDirectory = workingDirectory;
+    this.fileLoader = fileLoader;
+  }
+
+  /** Reads a file of at most 16 MiB from this machine. */
+  public static byte[] readLocalFile(Path path) throws IOException {
+    try (InputStream input = Files.newInputStream(path)) {
+      byte[] content = input.readNBytes(MAX_FILE_BYTES + 1);
+      if (content.length > MAX_FILE_BYTES)
+        throw new IOException("the file exceeds the limit of 16 MiB");
+      return content;
+    }
+  }
+
+  /** Returns a parameter. The {@code toString} of the parsed value is saved with the job. */
+  public <T> T getParameter(String name, String defaultText, Function<String, T> parser) {
+    T value = getSetting(name, defaultText, parser);
+    parameters.put(
+        name,
+        value instanceof Duration duration ? Durations.formatDuration(duration) : value.toString());
+    return value;
+  }
+
+  public String getString(String name, String defaultValue) {
+    return getParameter(name, defaultValue, text -> text);
+  }
+
+  public long getLong(String name, long defaultValue) {
+    return getParameter(name, Long.toString(defaultValue), JobArguments::parseLong);
+  }
+
+  public Duration getDuration(String name, Duration defaultValue) {
+    return getParameter(name, Durations.formatDuration(defaultValue), Durations::parseDuration);
+  }
+
+  /** Returns whether a flag that needs no value, such as {@code --bounded}, is on. */
+  public boolean getBoolean(String name) {
+    return getParameter(name, "false", JobArguments::parseBoolean);
+  }
+
+  /**
+   * Returns the content of the file that a parameter names. The file is read once, where the job is
+   * submitted, and its checksum is the saved value.
+   */
+  public Optional<byte[]> getFileContent(String name) {
+    return findSetting(name)
+        .map(
+            text -> {
+              try {
+                byte[] content = fileLoader.loadFile(resolvePath(text));
+                CRC32C checksum = new CRC32C();
+                checksum.update(content);
+                parameters.put(
+                    name,
+                    "%d bytes with CRC32C %08x".formatted(content.length, checksum.getValue()));
+                return content;
+              } catch (IOException exception) {
+                throw new ConfigurationException(
+                    "Cannot read --%s=%s: %s".formatted(name, text, exception), exception);
+              }
+            });
+  }
+
+  /** Returns a setting, parsed by {@code parser}. */
+  public <T> T getSetting(String name, String defaultText, Function<String, T> parser) {
+    String text = findSetting(name).orElse(defaultText);
+    try {
+      return parser.apply(text);
+    } catch (RuntimeException exception) {
+      throw new ConfigurationException(
+          "Invalid --%s=%s: %s".formatted(name, text, exception.getMessage()), exception);
+    }
+  }
+
+  /** Returns the text of a setting, if it was given. */
+  public Optional<String> findSetting(String name) {
+    readNames.add(name);
+    return Optional.ofNullable(flags.get(name));
+  }
+
+  /** Returns the text of a setting that has no default. */
+  public String getRequiredSetting(String name) {
+    return findSetting(name)
+        .orElseThrow(() -> new ConfigurationException("Missing required flag --" + name));
+  }
+
+  /** Resolves {@code text} against the directory in which the job was submitted. */
+  public Path resolvePath(String text) {
+    return workingDirectory.resolve(text).normalize();
+  }
+
+  /** Returns the parameters that were read, defaults included. */
+  public SortedMap<String, String> getParameters() {
+    return Collections.unmodifiableSortedMap(parameters);
+  }
+
+  /** Throws {@link ConfigurationException} if a flag was given that nothing has read. */
+  public void checkAllFlagsRead() {
+    for (String name : new TreeSet<>(flags.keySet())) {
+      if (!readNames.contains(name)) {
+        throw new ConfigurationException(
+            "Unknown flag --%s; the job accepts --%s"
+                .formatted(name, String.join(", --", readNames)));
+      }
+    }
+  }
+
+  private static Long parseLong(String text) {
+    if (!text.matches("-?\\d{1,18}"))
+      throw new IllegalArgumentException("expected an integer of at most 18 digits");
+    return Long.valueOf(text);
+  }
+
+  private static Boolean parseBoolean(String text) {
+    if (!text.equals("true") && !text.equals("false"))
+      throw new IllegalArgumentException("expected true or false");
+    return Boolean.valueOf(text);
+  }
+}

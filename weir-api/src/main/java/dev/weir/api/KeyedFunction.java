@@ -1,0 +1,28 @@
+package dev.weir.api;
+
+/**
+ * A stateful function. Each task has its own instance, which one thread calls at a time. Anything
+ * that must survive a failure belongs in state, not in fields.
+ */
+@FunctionalInterface
+public interface KeyedFunction<K, T, R> {
+  /** Processes one record. A key's records from one partition arrive in offset order. */
+  void processRecord(T record, KeyedContext<K, R> context);
+
+  /**
+   * Optionally names, through the {@code prefetch} methods of state, the entries that {@link
+   * #processRecord} will read. Entries that are only in the snapshot store are then loaded while
+   * the task processes other keys. It must not read or change state, or emit.
+   */
+  default void prefetchState(T record, KeyedContext<K, R> context) {}
+
+  /** Handles a timer of {@link KeyedContext#registerTimer}. */
+  default void processTimer(long timestamp, KeyedContext<K, R> context) {}
+
+  /**
+   * Handles {@link KeyedContext#requestCheckpointCallback}, after all records and due timers of the
+   * checkpoint. What it emits belongs to that checkpoint, so an upsert row can be built once for
+   * each checkpoint instead of once for each record.
+   */
+  default void processCheckpoint(KeyedContext<K, R> context) {}
+}

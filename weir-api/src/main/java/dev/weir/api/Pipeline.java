@@ -1,0 +1,75 @@
+package dev.weir.api;
+
+import dev.weir.api.graph.JobGraph;
+import dev.weir.api.graph.Node;
+import dev.weir.api.graph.SourceNode;
+import dev.weir.api.sink.Sink;
+import dev.weir.api.source.EventTime;
+import dev.weir.api.source.Source;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Builds the graph of a job. Source, function and state names identify saved state, so they must
+ * stay the same across upgrades.
+ */
+public final class Pipeline {
+  private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,62}");
+
+  private final Sink sink;
+  private final List<Node> nodes = new ArrayList<>();
+
+  /**
+   * Creates a pipeline whose output streams all go to {@code sink}, in one atomic step for each
+   * checkpoint.
+   */
+  public Pipeline(Sink sink) {
+    this.sink = sink;
+  }
+
+  /** Adds a source without event time: timers fire only at the end of bounded input. */
+  public <T> SourceStream<T> readSource(String name, Source<T> source) {
+    return readSource(name, source, EventTime.fromClock(_ -> EventTime.NO_CLOCK, Duration.ZERO));
+  }
+
+  /** Adds a source. The commit record numbers the partitions of the first source from 0. */
+  public <T> SourceStream<T> readSource(String name, Source<T> source, EventTime<T> eventTime) {
+    return new SourceStream<>(this, addNode(new SourceNode<>(name, source, eventTime)));
+  }
+
+  /**
+   * Returns the graph, or throws {@link ConfigurationException} if it has no source or no output.
+   */
+  public JobGraph buildGraph() {
+    JobGraph graph = new JobGraph(List.copyOf(nodes), sink);
+    if (graph.getOutputSchemas().isEmpty()) {
+      throw new ConfigurationException(
+          "The pipeline has no output; call writeAppends or writeUpserts on a stream");
+    }
+    return graph;
+  }
+
+  /** Adds {@code node} and returns its index. */
+  int addNode(Node node) {
+    if (!NAME_PATTERN.matcher(node.name()).matches()) {
+      throw new ConfigurationException(
+          "Invalid name \"%s\": expected 1 to 63 letters, digits, '-' or '_'"
+              .formatted(node.name()));
+    }
+    if (nodes.stream()
+        .anyMatch(
+            other -> other.getClass() == node.getClass() && other.name().equals(node.name()))) {
+      throw new ConfigurationException(
+          "The pipeline uses the name \"%s\" twice".formatted(node.name()));
+    }
+    nodes.add(node);
+    return nodes.size() - 1;
+  }
+
+  /** Returns a name for an operator that has no state. */
+  String createName(String kind) {
+    return kind + "-" + nodes.size();
+  }
+}

@@ -1,0 +1,29 @@
+package dev.weir.api;
+
+/**
+ * Describes the current record and receives a function's results. Valid only during the call that
+ * it is passed to. An emitted record must not be changed afterwards.
+ */
+public interface RecordContext<R> {
+  /** Returns the input partition that the record derives from, or -1 in a timer or callback. */
+  int getPartition();
+
+  /**
+   * Returns the offset of the input record that the record derives from, or -1 in a timer or
+   * callback.
+   */
+  long getOffset();
+
+  /**
+   * Returns the watermark of the record's partition, with the record itself applied. It depends
+   * only on the partition's log, so a lateness decision based on it is the same on every run. In a
+   * timer it is the timer's timestamp minus one.
+   */
+  long getRecordWatermark();
+
+  /** Emits to the main output. */
+  void emitRecord(R record);
+
+  /** Emits to the output {@code tag}. */
+  <S> void emitRecord(OutputTag<S> tag, S record);
+}

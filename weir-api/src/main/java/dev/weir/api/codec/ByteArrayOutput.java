@@ -1,0 +1,68 @@
+package dev.weir.api.codec;
+
+import java.util.Arrays;
+import java.util.Objects;
+
+/** A {@link BinaryOutput} over an array that grows as needed. */
+public final class ByteArrayOutput implements BinaryOutput {
+  private byte[] bytes;
+  private int length;
+
+  public ByteArrayOutput(int initialCapacity) {
+    bytes = new byte[initialCapacity];
+  }
+
+  @Override
+  public void writeByte(int value) {
+    int offset = reserveBytes(1);
+    bytes[offset] = (byte) value;
+  }
+
+  @Override
+  public void writeInt(int value) {
+    int offset = reserveBytes(Integer.BYTES);
+    LittleEndian.putInt(bytes, offset, value);
+  }
+
+  @Override
+  public void writeLong(long value) {
+    int offset = reserveBytes(Long.BYTES);
+    LittleEndian.putLong(bytes, offset, value);
+  }
+
+  @Override
+  public void writeBytes(byte[] source, int sourceOffset, int count) {
+    int offset = reserveBytes(count);
+    System.arraycopy(source, sourceOffset, bytes, offset, count);
+  }
+
+  /** Extends the length by {@code count} bytes of unspecified content and returns their offset. */
+  public int reserveBytes(int count) {
+    int offset = length;
+    if (count > bytes.length - offset) growArray(count);
+    length = offset + count;
+    return offset;
+  }
+
+  private void growArray(int count) {
+    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(length, count), bytes.length * 2));
+  }
+
+  /** Returns the backing array, which a later write may replace. */
+  public byte[] getArray() {
+    return bytes;
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  /** Discards the bytes from {@code newLength} on. */
+  public void truncateTo(int newLength) {
+    length = Objects.checkIndex(newLength, length + 1);
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(bytes, length);
+  }
+}

@@ -1,0 +1,22 @@
+package dev.weir.api.codec;
+
+/**
+ * A binary encoding. {@link #readValue} must consume exactly the bytes that {@link #writeValue}
+ * wrote. A key codec must give equal keys equal bytes. One instance may serve several threads.
+ */
+public interface Codec<T> {
+  void writeValue(T value, BinaryOutput output);
+
+  T readValue(BinaryInput input);
+
+  /** Describes the encoding. It is saved with state and must change whenever the encoding does. */
+  String getSchema();
+
+  /**
+   * Returns whether {@link #readValue} decodes the bytes of a codec whose schema was {@code
+   * savedSchema}.
+   */
+  default boolean canReadSchema(String savedSchema) {
+    return getSchema().equals(savedSchema);
+  }
+}

@@ -1,0 +1,23 @@
+package dev.weir.api.sink;
+
+import java.io.IOException;
+import java.util.List;
+
+/** The identity of a {@link SinkSession}. */
+public interface SessionContext {
+  String getJobId();
+
+  /**
+   * Returns the epoch. It is higher after each recovery; several sessions may open in turn in one
+   * epoch.
+   */
+  long getEpoch();
+
+  List<OutputSchema<?>> getStreams();
+
+  /**
+   * Reads the job's epoch from the metadata store, and throws {@link FencedException} if it is no
+   * longer {@link #getEpoch}.
+   */
+  void checkEpoch() throws IOException;
+}

@@ -1,0 +1,47 @@
+package dev.weir.api.sink;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * An output that exposes each checkpoint in one atomic step.
+ *
+ * <p>Tasks encode rows into chunks, which are saved with the checkpoint. After the save, one worker
+ * publishes them through a {@link SinkSession}. After any failure the engine closes the session,
+ * opens another and consults its last commit record, so a sink never retries a commit of unknown
+ * outcome. All methods but {@link #createEncoder} may block.
+ */
+public interface Sink {
+  /** Describes the output for messages and status, without secrets. */
+  String describeLocation();
+
+  /**
+   * Creates or checks what the streams need, such as topics or tables, and returns each stream's
+   * shard count. It is called at each submission, after {@link #readLastCommit} has shown that the
+   * output belongs to the job.
+   */
+  Map<String, Integer> prepareStreams(List<OutputSchema<?>> streams, int parallelism)
+      throws IOException;
+
+  /**
+   * Returns the latest visible commit record. It changes nothing and fences nobody, because the
+   * output may be another job's.
+   */
+  Optional<CommitRecord> readLastCommit() throws IOException;
+
+  /** Creates an encoder for rows of {@code stream} that belong to {@code checkpoint}. */
+  <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint);
+
+  /** Opens a session. Once it returns, no transaction of an earlier session can commit. */
+  SinkSession openSession(SessionContext context) throws IOException;
+
+  /**
+   * Opens a writer, on another worker, for the transaction of {@link
+   * SinkTransaction#getSharedHandle}.
+   */
+  default ShardWriter openWriter(byte[] sharedHandle) throws IOException {
+    throw new UnsupportedOperationException(describeLocation() + " has no shared transactions");
+  }
+}

@@ -1,0 +1,25 @@
+package dev.weir.api.sink;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** The exclusive right to publish. One thread uses it at a time. */
+public interface SinkSession extends AutoCloseable {
+  /**
+   * Returns the last commit record at the time of opening, with all earlier transactions settled.
+   */
+  Optional<CommitRecord> getLastCommit();
+
+  /**
+   * Begins the transaction that publishes {@code commit}. It must commit only if no other session
+   * has committed since this one opened.
+   *
+   * @param shards the shards that have chunks, possibly none
+   */
+  SinkTransaction beginTransaction(CommitRecord commit, List<Shard> shards) throws IOException;
+
+  /** Releases the session. An open transaction never becomes visible. */
+  @Override
+  void close();
+}

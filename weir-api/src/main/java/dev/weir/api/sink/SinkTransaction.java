@@ -1,0 +1,21 @@
+package dev.weir.api.sink;
+
+import java.io.IOException;
+import java.util.Optional;
+
+/** The publication of one checkpoint. Nothing is visible before {@link #commitTransaction}. */
+public interface SinkTransaction extends ShardWriter {
+  /**
+   * Returns the argument of {@link Sink#openWriter} if other workers can write shards of this
+   * transaction.
+   */
+  default Optional<byte[]> getSharedHandle() {
+    return Optional.empty();
+  }
+
+  /**
+   * Exposes all rows and the commit record, durably and atomically. It is called after every shard
+   * was written.
+   */
+  void commitTransaction() throws IOException;
+}

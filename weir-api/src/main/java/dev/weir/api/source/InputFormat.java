@@ -1,0 +1,29 @@
+package dev.weir.api.source;
+
+import java.util.List;
+import java.util.Optional;
+
+/** Turns input records into objects. One instance may serve several threads. */
+public interface InputFormat<T> {
+  /** Returns the fields of the text formats (JSON and CSV). A CSV header must have all of them. */
+  List<String> getFieldNames();
+
+  /**
+   * Creates a record from the fields of a text format, which are indexed as in {@link
+   * #getFieldNames}.
+   */
+  T decodeFields(FieldValues fields) throws InvalidRecordException;
+
+  /**
+   * Returns the name of the format that {@link #decodeBinary} reads, such as {@code protobuf}, if
+   * there is one.
+   */
+  default Optional<String> getBinaryFormatName() {
+    return Optional.empty();
+  }
+
+  /** Decodes a binary message. The result must not refer to {@code bytes}. */
+  default T decodeBinary(byte[] bytes, int offset, int length) throws InvalidRecordException {
+    throw new UnsupportedOperationException("The input has no binary format");
+  }
+}

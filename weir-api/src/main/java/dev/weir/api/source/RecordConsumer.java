@@ -1,0 +1,11 @@
+package dev.weir.api.source;
+
+/**
+ * Receives the records of one partition. A method that returns false has not consumed the record:
+ * the reader must return at once, with its position still at that record.
+ */
+public interface RecordConsumer<T> {
+  boolean acceptRecord(long offset, T record);
+
+  boolean acceptInvalidRecord(long offset, String detail);
+}

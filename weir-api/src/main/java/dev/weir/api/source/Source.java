@@ -1,0 +1,36 @@
+package dev.weir.api.source;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A partitioned input that returns the same records whenever it is read from the same position.
+ *
+ * <p>In all source and sink methods, {@link IOException} means that a retry may succeed, and {@link
+ * dev.weir.api.JobHaltedException} that it cannot.
+ */
+public interface Source<T> {
+  /** Describes the input for messages and status, without secrets. */
+  String describeLocation();
+
+  /**
+   * Checks that {@code savedPositions} belong to this input, and returns them unchanged, followed
+   * by the start position of each new partition. Partitions are numbered from 0 without gaps. It is
+   * called with an empty list at the first start, and then at each resume and every few seconds
+   * unless {@link #isBounded}. May block.
+   */
+  List<PartitionPosition> discoverPartitions(List<PartitionPosition> savedPositions)
+      throws IOException;
+
+  /** Returns whether every partition has an end, and no partition is ever added. */
+  boolean isBounded();
+
+  /**
+   * Opens a reader for some unfinished partitions. May block.
+   *
+   * @param dataListener to be called, from any thread, when a partition whose last status was not
+   *     {@link ReadStatus#AVAILABLE} has another status or the reader has failed
+   */
+  SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
+      throws IOException;
+}

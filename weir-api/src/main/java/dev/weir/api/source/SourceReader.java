@@ -1,0 +1,29 @@
+package dev.weir.api.source;
+
+import java.io.IOException;
+import java.util.Optional;
+
+/**
+ * Reads some partitions for one task. Only {@link #close} may wait for the network. One thread
+ * calls it at a time.
+ */
+public interface SourceReader<T> extends AutoCloseable {
+  /**
+   * Passes about {@code maxRecordCount} or fewer records of {@code partition} to {@code consumer},
+   * in offset order. Read-ahead must be bounded, and a partition that is not read must not starve
+   * another.
+   */
+  ReadStatus readRecords(int partition, int maxRecordCount, RecordConsumer<T> consumer)
+      throws IOException;
+
+  /** Returns the position of the first record of {@code partition} that was not consumed. */
+  PartitionPosition getPosition(int partition);
+
+  /** Returns why the reader cannot reach its input at present, if it cannot. */
+  default Optional<String> findOutage() {
+    return Optional.empty();
+  }
+
+  @Override
+  void close();
+}

@@ -1,0 +1,18 @@
+package dev.weir.api.state;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One map from event time to value for each key: history that is written about once and rarely
+ * read. Entries of all keys are stored together by time, so use times that keys share, such as
+ * window ends. When an expired entry disappears depends on timing; compare its time with the
+ * record's watermark before reading it.
+ */
+public interface TimeMapState<V> {
+  @Nullable V getValue(long time);
+
+  void putValue(long time, V value);
+
+  /** Announces a read of {@code time}; see {@link dev.weir.api.KeyedFunction#prefetchState}. */
+  void prefetchValue(long time);
+}

@@ -1,0 +1,38 @@
+package dev.weir.runtime.control;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The operations of a coordinator. Thread-safe. A future fails with {@link RequestException}. */
+public interface ClusterControl {
+  /** Returns the cluster's status on the leader; on a standby, only the coordinators. */
+  CompletableFuture<ClusterStatus> getStatus();
+
+  /**
+   * Completes when a worker has checked the job against its state, input and output, and the job is
+   * durably recorded. A refusal changes nothing.
+   */
+  CompletableFuture<Void> submitJob(JobSubmission submission);
+
+  /** Returns the job's current definition and settings, from which a resume request is made. */
+  CompletableFuture<JobSubmission> getSubmission(String jobName);
+
+  /** Takes a checkpoint, keeps it until it is deleted, and returns its number. */
+  CompletableFuture<Long> createSavepoint(String jobName);
+
+  CompletableFuture<Void> deleteSavepoint(String jobName, long checkpoint);
+
+  /** Takes a savepoint, publishes it, stops the job and returns the savepoint's number. */
+  CompletableFuture<Long> stopJob(String jobName);
+
+  /** Stops the job at once. It can be resumed from its latest saved checkpoint. */
+  CompletableFuture<Void> cancelJob(String jobName);
+
+  /** Takes a checkpoint and restarts from it with another parallelism. */
+  CompletableFuture<Void> rescaleJob(String jobName, int parallelism);
+
+  /** Moves all tasks off a worker at the next checkpoint, and completes when it has none. */
+  CompletableFuture<Void> drainWorker(String workerName);
+
+  /** Returns the latest saved checkpoint, for inspection. */
+  CompletableFuture<CheckpointLocation> locateLatestCheckpoint(String jobName);
+}

@@ -1,0 +1,55 @@
+package dev.weir.runtime.control;
+
+import dev.weir.api.Job;
+import dev.weir.api.JobArguments;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every process needs to build the same graph.
+ *
+ * @param jobType the {@link dev.weir.api.Job#getName} of the job
+ * @param jarObject the job's jar in the snapshot store, or null for a job on the engine's class
+ *     path
+ * @param workingDirectory the directory against which relative paths in {@code flags} are resolved
+ * @param files the content of each file that a flag names, by absolute path
+ */
+public record JobDefinition(
+    String jobType,
+    @Nullable String jarObject,
+    Map<String, String> flags,
+    String workingDirectory,
+    Map<String, byte[]> files) {
+  /** Builds the graph once, to check {@code flags} and to capture the files that they name. */
+  public static JobDefinition captureDefinition(
+      Job job, @Nullable String jarObject, Map<String, String> flags, Path workingDirectory) {
+    Map<String, byte[]> files = new TreeMap<>();
+    JobArguments arguments =
+        new JobArguments(
+            flags,
+            workingDirectory,
+            path -> {
+              byte[] content = JobArguments.readLocalFile(path);
+              files.put(path.toString(), content);
+              return content;
+            });
+    job.buildPipeline(arguments).buildGraph();
+    arguments.checkAllFlagsRead();
+    return new JobDefinition(
+        job.getName(), jarObject, new TreeMap<>(flags), workingDirectory.toString(), files);
+  }
+
+  public JobArguments createArguments() {
+    return new JobArguments(
+        flags,
+        Path.of(workingDirectory),
+        path -> {
+          byte[] content = files.get(path.toString());
+          if (content == null) throw new IOException("the file was not submitted with the job");
+          return content;
+        });
+  }
+}

@@ -1,0 +1,15 @@
+package dev.weir.runtime.control;
+
+import dev.weir.api.JobArguments;
+import dev.weir.api.Pipeline;
+import java.io.IOException;
+
+/** Builds a job's graph on a worker. */
+@FunctionalInterface
+public interface JobLoader {
+  /**
+   * Loads the job of {@code definition} and builds its pipeline from {@code arguments}. May block.
+   * The same jar should give the same classes each time, so that compiled code survives a recovery.
+   */
+  Pipeline loadPipeline(JobDefinition definition, JobArguments arguments) throws IOException;
+}

@@ -1,0 +1,83 @@
+package dev.weir.runtime.control;
+
+import java.util.List;
+
+/**
+ * One job. Histories are those of the current leader, oldest first.
+ *
+ * @param message one sentence on what holds the job up, or why it ended
+ * @param latestCheckpoint the latest saved checkpoint, or 0
+ * @param lagMillis the time since the trigger of the latest published checkpoint; for a job that
+ *     keeps up, the age of the oldest unpublished input
+ * @param watermark the job watermark at the latest saved checkpoint
+ * @param consumedOffsetCount the sum of all partitions' offsets at the latest saved checkpoint
+ */
+public record JobStatus(
+    String name,
+    String id,
+    JobState state,
+    String message,
+    long epoch,
+    JobSettings settings,
+    long latestCheckpoint,
+    long publishedCheckpoint,
+    long lagMillis,
+    long watermark,
+    long consumedOffsetCount,
+    List<Long> savepoints,
+    List<StageStatus> stages,
+    List<CheckpointStatus> checkpoints,
+    List<RecoveryStatus> recoveries) {
+  /**
+   * All tasks of one source or keyed function. Rates and fractions cover the last second or so.
+   *
+   * @param inputStages the names of the stages that send to this one; empty for a source
+   * @param recordCount the records that the stage has received in this epoch
+   * @param busyFraction the share of time in which the busiest task ran
+   * @param backPressuredFraction the highest share of time in which a task waited for credit
+   */
+  public record StageStatus(
+      String name,
+      List<String> inputStages,
+      long recordCount,
+      double recordsPerSecond,
+      double busyFraction,
+      int busiestTask,
+      double backPressuredFraction) {}
+
+  /**
+   * The phases of one saved checkpoint. A phase of tasks gives the maximum over all tasks.
+   *
+   * @param startDelayMillis from the trigger until a source task sent its barrier
+   * @param alignmentMillis from the trigger until a keyed task had processed all that preceded the
+   *     barrier
+   * @param pauseMillis the time in which a task ran checkpoint callbacks and froze its state
+   * @param saveMillis from the last acknowledgement to the save
+   * @param publishMillis from the save to the sink's commit, or -1 while unpublished
+   * @param slowestChannel the channel whose barrier was processed last
+   */
+  public record CheckpointStatus(
+      long checkpoint,
+      long triggerEpochMillis,
+      long startDelayMillis,
+      long alignmentMillis,
+      long pauseMillis,
+      long uploadMillis,
+      long saveMillis,
+      long triggerToSaveMillis,
+      long publishMillis,
+      String slowestChannel,
+      long stateByteCount,
+      long uploadedByteCount,
+      long rowCount) {}
+
+  /**
+   * One restart of all tasks.
+   *
+   * @param isPlanned whether an operator or a rebalance asked for it, not a fault
+   * @param durationMillis from the detection of the cause until all tasks ran again, or -1 until
+   *     then
+   */
+  public record RecoveryStatus(
+      long epochMillis, String cause, boolean isPlanned, long durationMillis) {}
+}

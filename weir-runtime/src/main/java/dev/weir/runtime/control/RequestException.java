@@ -1,0 +1,28 @@
+package dev.weir.runtime.control;
+
+/** A request that the coordinator refuses. The message is one line for the user. */
+public final class RequestException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** Why a request failed. */
+  public enum Reason {
+    /**
+     * This coordinator is not the leader, or has ceased to be; the request may have taken effect.
+     */
+    NOT_LEADER,
+    NOT_FOUND,
+    /** The request does not fit the job's state, input or output. */
+    REFUSED
+  }
+
+  private final Reason reason;
+
+  public RequestException(Reason reason, String message) {
+    super(message);
+    this.reason = reason;
+  }
+
+  public Reason getReason() {
+    return reason;
+  }
+}

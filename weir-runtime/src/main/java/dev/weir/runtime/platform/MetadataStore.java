@@ -1,0 +1,38 @@
+package dev.weir.runtime.platform;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A small, durable, linearizable key-value store. All methods may block for a few seconds and are
+ * thread-safe. A key is a relative path with '/' separators. Keys are never deleted, so a version
+ * never repeats.
+ */
+public interface MetadataStore extends AutoCloseable {
+  /** The {@code expectedVersion} that creates a key. */
+  long ABSENT = -1;
+
+  /** A value and its version. The first version is 0, and each write adds 1. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Entry(byte[] value, long version) {}
+
+  Optional<Entry> readEntry(String key) throws IOException;
+
+  /**
+   * Writes {@code value} if the key's version is {@code expectedVersion}. After an exception the
+   * outcome is unknown, and the write may still take effect later.
+   *
+   * @return false if the version differs
+   */
+  boolean compareAndSet(String key, long expectedVersion, byte[] value) throws IOException;
+
+  /**
+   * Returns the sorted names of the direct children of {@code parentKey}, without the parent's
+   * name.
+   */
+  List<String> listChildren(String parentKey) throws IOException;
+
+  @Override
+  default void close() {}
+}

@@ -1,0 +1,11 @@
+package dev.weir.runtime.platform;
+
+import dev.weir.state.storage.ObjectStore;
+
+/** Everything through which a coordinator or worker reaches the outside. */
+public record Platform(
+    Scheduler scheduler,
+    Transport transport,
+    MetadataStore metadata,
+    ObjectStore objects,
+    ProtocolObserver observer) {}

@@ -1,0 +1,34 @@
+package dev.weir.runtime.platform;
+
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/** Time and threads. Thread-safe. Actions that are submitted separately may run in any order. */
+public interface Scheduler {
+  /** Returns monotonic time, for timeouts and measurements. Safety never depends on it. */
+  long getNanos();
+
+  /** Returns wall-clock time, for display only. */
+  long getEpochMillis();
+
+  /** Returns an identifier that no other call in any process returns. */
+  String createUniqueId();
+
+  /**
+   * Returns the executor of coordinator and worker state machines, which busy tasks cannot starve.
+   */
+  Executor getControlExecutor();
+
+  /** Returns the executor of tasks, with one thread for each core. */
+  Executor getTaskExecutor();
+
+  /** Returns the executor of actions that may block. */
+  Executor getBlockingExecutor();
+
+  /** Runs a short, non-blocking {@code action} after {@code delay}. */
+  void scheduleAction(Duration delay, Runnable action);
+
+  /** Blocks an action of the blocking executor. */
+  void sleepFor(Duration delay) throws InterruptedIOException;
+}

@@ -1,0 +1,86 @@
+package dev.weir.state;
+
+import dev.weir.api.codec.Codec;
+import dev.weir.api.state.StateRegistry;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state and timers of one task. One thread calls it at a time. State access applies to the
+ * selected key. An I/O failure inside a state access is an {@link UncheckedIOException}.
+ *
+ * <p>A snapshot is either saved before the next one is frozen, or the store is closed: there are no
+ * aborted checkpoints.
+ */
+public interface KeyedStore extends StateRegistry, AutoCloseable {
+  /** The most keys that {@link #prefetchKeys} takes. */
+  int MAX_PREFETCH_COUNT = 256;
+
+  /** The longest encoded key. */
+  int MAX_KEY_BYTES = 4096;
+
+  /**
+   * Looks up {@code count} encoded keys together, so that their cache misses overlap. Keys may
+   * repeat. The arrays stay unchanged until the next call.
+   */
+  void prefetchKeys(byte[] bytes, int[] offsets, int[] lengths, int count);
+
+  /**
+   * Selects a key of the last {@link #prefetchKeys}. Between the two calls there are only state and
+   * timer calls on keys of that batch.
+   */
+  void selectPrefetchedKey(int index);
+
+  void selectKey(byte[] bytes, int offset, int length);
+
+  <K> K decodeSelectedKey(Codec<K> codec);
+
+  /**
+   * Returns the remote reads that the selected key's own state and the {@code prefetchValue} calls
+   * since its selection need, or null if there are none. Once the future completes, even
+   * exceptionally, the caller selects the key again and proceeds. A state access that still needs a
+   * remote read blocks for it.
+   */
+  @Nullable CompletableFuture<?> takePendingLoad();
+
+  void registerTimer(long timestamp);
+
+  void deleteTimer(long timestamp);
+
+  /**
+   * Removes the earliest timer with {@code timestamp <= watermark} and selects its key. Returns
+   * false if there is none.
+   */
+  boolean selectDueTimer(long watermark);
+
+  /** Returns the timestamp of the timer that {@link #selectDueTimer} removed. */
+  long getSelectedTimer();
+
+  /**
+   * Marks the selected key, and returns false if it was marked already. Marks are not part of a
+   * snapshot.
+   */
+  boolean markSelectedKey();
+
+  /**
+   * Unmarks and selects one marked key. Returns false if there is none, as it must before {@link
+   * #freezeSnapshot}.
+   */
+  boolean selectMarkedKey();
+
+  /** Lets retention drop entries. All timers up to {@code watermark} have fired. */
+  void advanceWatermark(long watermark);
+
+  /**
+   * Returns whether changes have filled the memory budget, so that intake must wait for a
+   * checkpoint.
+   */
+  boolean needsCheckpoint();
+
+  /** Freezes the state, in milliseconds and without remote I/O. */
+  PendingSnapshot freezeSnapshot(long checkpoint);
+
+  /** Releases the store. Safe while an upload or load is running, which may then fail. */
+  @Override
+  void close();
+}

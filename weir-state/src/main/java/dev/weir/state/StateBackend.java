@@ -1,0 +1,17 @@
+package dev.weir.state;
+
+import java.io.IOException;
+
+/**
+ * Opens the stores of one worker, which share its memory budget and local disk cache. Thread-safe.
+ */
+public interface StateBackend extends AutoCloseable {
+  /** Restores a store, far enough to process records. Blocks. */
+  KeyedStore openStore(StoreSpec spec) throws IOException;
+
+  /** Deletes the local files of a job that no longer runs. Blocks. */
+  void deleteLocalFiles(String jobId);
+
+  @Override
+  void close();
+}

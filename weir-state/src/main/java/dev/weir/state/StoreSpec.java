@@ -1,0 +1,23 @@
+package dev.weir.state;
+
+import dev.weir.state.storage.ObjectStore;
+import java.util.List;
+
+/**
+ * What a {@link KeyedStore} is opened with.
+ *
+ * @param jobId names the job's part of the local cache
+ * @param objects the job's view of the snapshot store
+ * @param taskName unique within the job; a part of object names
+ * @param firstCheckpoint the number of the first snapshot; later ones follow without gaps
+ * @param restoredHandles the saved snapshots that overlap {@code keyGroups}; empty at the first
+ *     start
+ */
+public record StoreSpec(
+    String jobId,
+    ObjectStore objects,
+    String taskName,
+    KeyGroupRange keyGroups,
+    long epoch,
+    long firstCheckpoint,
+    List<StateHandle> restoredHandles) {}

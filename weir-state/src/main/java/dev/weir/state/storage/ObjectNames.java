@@ -1,0 +1,34 @@
+package dev.weir.state.storage;
+
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names the objects of checkpoints, relative to a job's prefix.
+ *
+ * <p>Invariant: an object that is named for checkpoint {@code c} is referenced by {@code c} and by
+ * an unbroken run of its successors, or by no checkpoint at all. So once a checkpoint {@code s >=
+ * c} is saved without it, no later checkpoint can reference it, and any collector may delete it.
+ */
+public final class ObjectNames {
+  public static final String DATA_PREFIX = "data/";
+
+  private static final Pattern NAME_PATTERN = Pattern.compile(DATA_PREFIX + "(\\d{12})-e\\d+-.+");
+
+  private ObjectNames() {}
+
+  /** Returns a name that is unique if {@code suffix} is unique within the checkpoint. */
+  public static String createName(long checkpoint, long epoch, String suffix) {
+    return String.format(Locale.ROOT, "%s%012d-e%d-%s", DATA_PREFIX, checkpoint, epoch, suffix);
+  }
+
+  /** Returns the checkpoint in {@code name}, if {@link #createName} created it. */
+  public static OptionalLong parseCheckpoint(String name) {
+    Matcher matcher = NAME_PATTERN.matcher(name);
+    return matcher.matches()
+        ? OptionalLong.of(Long.parseLong(matcher.group(1)))
+        : OptionalLong.empty();
+  }
+}

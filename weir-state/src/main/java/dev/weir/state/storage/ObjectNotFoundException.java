@@ -1,0 +1,15 @@
+package dev.weir.state.storage;
+
+import java.io.IOException;
+
+/**
+ * The store reports no such object. Stores give false reports during faults, so this never means
+ * "empty".
+ */
+public final class ObjectNotFoundException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  public ObjectNotFoundException(String name) {
+    super("The snapshot store has no object " + name);
+  }
+}

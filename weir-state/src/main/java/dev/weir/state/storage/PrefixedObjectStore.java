@@ -1,0 +1,35 @@
+package dev.weir.state.storage;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+
+/** The objects of {@code store} below {@code prefix}. */
+record PrefixedObjectStore(ObjectStore store, String prefix) implements ObjectStore {
+  @Override
+  public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
+    store.putObject(prefix + name, bytes, offset, length);
+  }
+
+  @Override
+  public byte[] getObject(String name) throws IOException {
+    return store.getObject(prefix + name);
+  }
+
+  @Override
+  public byte[] getRange(String name, long offset, int length) throws IOException {
+    return store.getRange(prefix + name, offset, length);
+  }
+
+  @Override
+  public List<ObjectInfo> listObjects(String listPrefix) throws IOException {
+    return store.listObjects(prefix + listPrefix).stream()
+        .map(object -> new ObjectInfo(object.name().substring(prefix.length()), object.byteCount()))
+        .toList();
+  }
+
+  @Override
+  public void deleteObjects(Collection<String> names) throws IOException {
+    store.deleteObjects(names.stream().map(name -> prefix + name).toList());
+  }
+}
