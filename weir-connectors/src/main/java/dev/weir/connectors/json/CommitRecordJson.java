@@ -1,0 +1,152 @@
+package dev.weir.connectors.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.CommitRecord;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The stored form of a {@link CommitRecord}: one JSON object. Unknown fields are ignored. */
+public final class CommitRecordJson {
+  private static final long FORMAT_VERSION = 1;
+  private static final JsonFactory JSON_FACTORY =
+      JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  private CommitRecordJson() {}
+
+  /** Returns the JSON object in UTF-8, with no line break. */
+  public static byte[] encodeCommit(CommitRecord commit) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (JsonGenerator generator = JSON_FACTORY.createGenerator(output)) {
+      generator.writeStartObject();
+      generator.writeNumberField("checkpoint", commit.checkpoint());
+      generator.writeObjectFieldStart("offsets");
+      for (Map.Entry<String, Long> offset : commit.offsets().entrySet()) {
+        generator.writeNumberField(offset.getKey(), offset.getValue());
+      }
+      generator.writeEndObject();
+      generator.writeArrayFieldStart("finished");
+      for (int partition : commit.finished()) generator.writeNumber(partition);
+      generator.writeEndArray();
+      generator.writeStringField("job_id", commit.jobId());
+      generator.writeNumberField("epoch", commit.epoch());
+      generator.writeNumberField("format_version", FORMAT_VERSION);
+      generator.writeEndObject();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return output.toByteArray();
+  }
+
+  /** Throws {@link JobHaltedException} if {@code json} is not a commit record of this version. */
+  public static CommitRecord decodeCommit(byte[] json) {
+    try (JsonParser parser = JSON_FACTORY.createParser(json)) {
+      return parseCommit(parser);
+    } catch (IOException exception) {
+      String reason =
+          exception instanceof JsonProcessingException jsonException
+              ? jsonException.getOriginalMessage()
+              : exception.toString();
+      throw new JobHaltedException(
+          "The output's last commit record was not written by Weir, or is damaged (%s). Restore it, or choose another --output."
+              .formatted(reason.lines().findFirst().orElse("")),
+          exception);
+    }
+  }
+
+  private static CommitRecord parseCommit(JsonParser parser) throws IOException {
+    Long checkpoint = null;
+    Map<String, Long> offsets = null;
+    List<Integer> finished = null;
+    String jobId = null;
+    Long epoch = null;
+    Long formatVersion = null;
+    expectNextToken(parser, JsonToken.START_OBJECT);
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      switch (name) {
+        case "checkpoint" -> checkpoint = parseLong(parser);
+        case "offsets" -> offsets = parseOffsets(parser);
+        case "finished" -> finished = parseFinished(parser);
+        case "epoch" -> epoch = parseLong(parser);
+        case "format_version" -> formatVersion = parseLong(parser);
+        case "job_id" -> {
+          expectNextToken(parser, JsonToken.VALUE_STRING);
+          jobId = parser.getText();
+        }
+        default -> {
+          parser.nextToken();
+          parser.skipChildren();
+        }
+      }
+    }
+    if (parser.nextToken() != null) throw new JsonParseException(parser, "data after the object");
+    if (requireField(parser, "format_version", formatVersion) != FORMAT_VERSION) {
+      throw new JobHaltedException(
+          "The output's last commit record has format_version=%d, but this release reads %d. Run the release that wrote it."
+              .formatted(formatVersion, FORMAT_VERSION));
+    }
+    return new CommitRecord(
+        requireField(parser, "checkpoint", checkpoint),
+        requireField(parser, "offsets", offsets),
+        requireField(parser, "finished", finished),
+        requireField(parser, "job_id", jobId),
+        requireField(parser, "epoch", epoch));
+  }
+
+  private static Map<String, Long> parseOffsets(JsonParser parser) throws IOException {
+    Map<String, Long> offsets = new LinkedHashMap<>();
+    expectNextToken(parser, JsonToken.START_OBJECT);
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      offsets.put(name, parseLong(parser));
+    }
+    return offsets;
+  }
+
+  private static List<Integer> parseFinished(JsonParser parser) throws IOException {
+    List<Integer> partitions = new ArrayList<>();
+    expectNextToken(parser, JsonToken.START_ARRAY);
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      expectCurrentToken(parser, JsonToken.VALUE_NUMBER_INT);
+      partitions.add(parser.getIntValue());
+    }
+    return partitions;
+  }
+
+  private static long parseLong(JsonParser parser) throws IOException {
+    expectNextToken(parser, JsonToken.VALUE_NUMBER_INT);
+    return parser.getLongValue();
+  }
+
+  private static void expectNextToken(JsonParser parser, JsonToken expected) throws IOException {
+    parser.nextToken();
+    expectCurrentToken(parser, expected);
+  }
+
+  private static void expectCurrentToken(JsonParser parser, JsonToken expected) throws IOException {
+    if (!parser.hasToken(expected)) {
+      throw new JsonParseException(
+          parser,
+          "expected %s at path '%s', found %s"
+              .formatted(
+                  expected, parser.getParsingContext().pathAsPointer(), parser.currentToken()));
+    }
+  }
+
+  private static <V> V requireField(JsonParser parser, String name, @Nullable V value)
+      throws IOException {
+    if (value == null) throw new JsonParseException(parser, "field " + name + " is missing");
+    return value;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.weir.connectors.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.CommitRecord;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CommitRecordJsonTest {
+  private static final CommitRecord COMMIT =
+      new CommitRecord(7, Map.of("0", 1200L), List.of(1), "job", 3);
+  private static final String JSON =
+      """
+      {"checkpoint":7,"offsets":{"0":1200},"finished":[1],"job_id":"job","epoch":3,"format_version":1}\
+      """;
+
+  @Test
+  void encodesTheDocumentedFields() {
+    assertThat(CommitRecordJson.encodeCommit(COMMIT)).asString(UTF_8).isEqualTo(JSON);
+  }
+
+  @Test
+  void ignoresUnknownFields() {
+    assertThat(decodeText("{\"extra\":{\"a\":[1]}," + JSON.substring(1) + "\n")).isEqualTo(COMMIT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "text", "[]", "{}", "{\"checkpoint\":\"7\"}", "{\"finished\":[", JSON + JSON})
+  void haltsOnRecordOfAnotherWriter(String text) {
+    assertThatThrownBy(() -> decodeText(text))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("not written by Weir");
+  }
+
+  @Test
+  void haltsOnLaterFormatVersion() {
+    assertThatThrownBy(() -> decodeText(JSON.replace("version\":1", "version\":2")))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("format_version=2");
+  }
+
+  private static CommitRecord decodeText(String text) {
+    return CommitRecordJson.decodeCommit(text.getBytes(UTF_8));
+  }
+}
