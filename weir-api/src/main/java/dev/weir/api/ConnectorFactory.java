@@ -3,6 +3,7 @@ package dev.weir.api;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.Source;
+import java.util.List;
 
 /**
  * Creates sources and sinks for one kind of location. A jar lists its factories in {@code
@@ -22,5 +23,13 @@ public interface ConnectorFactory {
 
   default Sink createSink(String location, JobArguments arguments) {
     throw new ConfigurationException("A %s location cannot be an output".formatted(getScheme()));
+  }
+
+  /**
+   * Decodes all rows of a CSV file, or throws {@link ConfigurationException} that names {@code
+   * fileName}, the line and the cause. Only the factory of the scheme {@code file} implements it.
+   */
+  default <T> List<T> parseTable(String fileName, byte[] content, InputFormat<T> format) {
+    throw new ConfigurationException("A %s location cannot be a table".formatted(getScheme()));
   }
 }

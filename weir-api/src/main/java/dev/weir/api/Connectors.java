@@ -3,6 +3,8 @@ package dev.weir.api;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.Source;
+import java.util.List;
+import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,6 +26,23 @@ public final class Connectors {
   public static Sink createSink(JobArguments arguments, String flagName) {
     String location = arguments.getRequiredSetting(flagName);
     return findFactory(flagName, location).createSink(location, arguments);
+  }
+
+  /**
+   * Returns the rows of the small CSV file that the parameter {@code flagName} names, if it was
+   * given. The file may have any form that a CSV input may have, but an invalid row is a {@link
+   * ConfigurationException} that names the file, the line and the cause.
+   */
+  public static <T> Optional<List<T>> readTable(
+      JobArguments arguments, String flagName, InputFormat<T> format) {
+    return arguments
+        .getFileContent(flagName)
+        .map(
+            content -> {
+              String path = arguments.getRequiredSetting(flagName);
+              return findFactory(flagName, path)
+                  .parseTable("--" + flagName + "=" + path, content, format);
+            });
   }
 
   private static ConnectorFactory findFactory(String flagName, String location) {

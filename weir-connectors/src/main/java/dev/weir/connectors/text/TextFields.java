@@ -1,0 +1,139 @@
+package dev.weir.connectors.text;
+
+import dev.weir.api.source.FieldValues;
+import dev.weir.api.source.InvalidRecordException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The reusable fields of one JSON or CSV record, and the conversions that both formats share. */
+final class TextFields implements FieldValues {
+  /** How a field was written. */
+  enum Kind {
+    ABSENT,
+    /** An integer whose text equals {@link Long#toString} of its value. */
+    INTEGER,
+    /** A JSON string. */
+    STRING,
+    /** A CSV cell. Spaces around a number or a boolean are ignored, within quotes too. */
+    CELL,
+    /** Any other JSON number, or a JSON boolean. */
+    LITERAL,
+    /** A JSON null, array or object. */
+    UNSUPPORTED
+  }
+
+  private static final int MAX_QUOTED_CHARS = 60;
+  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d++");
+  private static final Pattern DECIMAL =
+      Pattern.compile("[+-]?(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?");
+  private static final Pattern SCIENTIFIC = Pattern.compile("[+-]?\\d++[.,]?+\\d*+[eE][+-]?\\d++");
+  private static final Pattern SEPARATED_DIGITS = Pattern.compile("[+-]?\\d[\\d.,'\\h]*+");
+
+  private final List<String> names;
+  private final Kind[] kinds;
+  private final long[] integers;
+  private final String[] texts;
+
+  TextFields(List<String> names) {
+    this.names = names;
+    kinds = new Kind[names.size()];
+    integers = new long[names.size()];
+    texts = new String[names.size()];
+    clearFields();
+  }
+
+  /** Quotes input text for a message: of bounded length, and free of control characters. */
+  static String quoteText(String text) {
+    StringBuilder quoted = new StringBuilder("'");
+    text.codePoints()
+        .limit(MAX_QUOTED_CHARS)
+        .forEach(code -> quoted.appendCodePoint(Character.isISOControl(code) ? '?' : code));
+    return quoted.append(text.length() >= quoted.length() ? "...'" : "'").toString();
+  }
+
+  void clearFields() {
+    Arrays.fill(kinds, Kind.ABSENT);
+  }
+
+  void setInteger(int index, long value) {
+    kinds[index] = Kind.INTEGER;
+    integers[index] = value;
+  }
+
+  void setText(int index, Kind kind, String text) {
+    kinds[index] = kind;
+    texts[index] = text;
+  }
+
+  @Override
+  public boolean isPresent(int index) {
+    return kinds[index] != Kind.ABSENT;
+  }
+
+  @Override
+  public long getLong(int index) throws InvalidRecordException {
+    return kinds[index] == Kind.INTEGER ? integers[index] : parseLong(index);
+  }
+
+  @Override
+  public double getDouble(int index) throws InvalidRecordException {
+    String text = getScalarText(index);
+    double value = DECIMAL.matcher(text).matches() ? Double.parseDouble(text) : Double.NaN;
+    if (Double.isFinite(value)) return value;
+    throw rejectValue(index, text, "is not a finite number with a decimal point, such as 1234.5");
+  }
+
+  @Override
+  public boolean getBoolean(int index) throws InvalidRecordException {
+    String text = getScalarText(index);
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw rejectValue(index, text, "is neither true nor false");
+    };
+  }
+
+  @Override
+  public String getString(int index) throws InvalidRecordException {
+    return kinds[index] == Kind.CELL ? texts[index] : getScalarText(index);
+  }
+
+  private long parseLong(int index) throws InvalidRecordException {
+    String text = getScalarText(index);
+    if (INTEGER.matcher(text).matches()) {
+      try {
+        return Long.parseLong(text);
+      } catch (NumberFormatException _) {
+        throw rejectValue(index, text, "is outside the range of a 64-bit integer");
+      }
+    }
+    if (SCIENTIFIC.matcher(text).matches()) {
+      throw rejectValue(
+          index,
+          text,
+          "is in scientific notation, which may have lost digits; write the integer in full");
+    }
+    if (SEPARATED_DIGITS.matcher(text).matches()) {
+      throw rejectValue(
+          index, text, "has a fraction or a thousands separator; expected an integer");
+    }
+    throw rejectValue(index, text, "is not an integer");
+  }
+
+  private String getScalarText(int index) throws InvalidRecordException {
+    return switch (kinds[index]) {
+      case INTEGER -> Long.toString(integers[index]);
+      case STRING, LITERAL -> texts[index];
+      case CELL -> texts[index].strip();
+      case ABSENT -> throw new InvalidRecordException(names.get(index) + " is absent");
+      case UNSUPPORTED ->
+          throw new InvalidRecordException(names.get(index) + " is " + texts[index]);
+    };
+  }
+
+  private InvalidRecordException rejectValue(int index, String text, String cause) {
+    return new InvalidRecordException(names.get(index) + "=" + quoteText(text) + " " + cause);
+  }
+}
