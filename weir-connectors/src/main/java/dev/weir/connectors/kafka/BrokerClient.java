@@ -1,0 +1,374 @@
+package dev.weir.connectors.kafka;
+
+import dev.weir.api.JobHaltedException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.BootstrapConfiguration;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.memory.MemoryPool;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to Kafka brokers through the library's own network layer, which negotiates
+ * versions and handles TLS, SASL and re-authentication. One thread uses it; only {@link #wakeUp}
+ * and {@link #abortRequests} may be called from others.
+ *
+ * <p>Invariants: there is one connection for each broker address, and requests to it are sent in
+ * call order. When one of them fails or times out, all later ones for that address fail too.
+ * Nothing is ever sent twice, and there is no backoff: retries are the caller's.
+ */
+public final class BrokerClient implements AutoCloseable {
+  /** The most requests that a broker deduplicates for an idempotent producer. */
+  public static final int MAX_IN_FLIGHT_REQUEST_COUNT = 5;
+
+  private static final int MAX_RESPONSE_BYTES = 256 << 20;
+  private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+  private static final long MAX_IDLE_MILLIS = 300_000;
+  private static final long STALE_POLL_MILLIS = 100;
+  private static final MonotonicTime TIME = MonotonicTime.INSTANCE;
+
+  /** One broker address. Its node id is local to this client. */
+  private static final class Connection {
+    final Node node;
+    final ArrayDeque<PendingResponse<?>> unsentRequests = new ArrayDeque<>();
+    boolean wasOpened;
+
+    Connection(Node node) {
+      this.node = node;
+    }
+  }
+
+  private final KafkaLocation location;
+  private final MemoryPool receivePool;
+  private final Metrics metrics = new Metrics(TIME);
+  private final Selector selector;
+  private final NetworkClient networkClient;
+  private final Map<String, Connection> connectionsByAddress = new LinkedHashMap<>();
+  private List<Node> knownBrokers = List.of();
+  private @Nullable Node lastAnsweringBroker;
+  private long lastPollMillis;
+  private long completionCount;
+  private volatile boolean isAborted;
+
+  /** Creates a client. It connects when it sends a request. */
+  public BrokerClient(KafkaLocation location, KafkaClientConfig config) throws IOException {
+    this(location, config, MemoryPool.NONE);
+  }
+
+  /**
+   * Creates a client that receives into buffers of {@code receivePool}. The records of a fetch
+   * response are then valid only until the next call that polls the network.
+   */
+  public BrokerClient(KafkaLocation location, KafkaClientConfig config, MemoryPool receivePool)
+      throws IOException {
+    this.location = location;
+    this.receivePool = receivePool;
+    ConnectionSettings settings =
+        config.createClient(location, ConnectionSettings::parseProperties);
+    LogContext logContext = new LogContext();
+    selector =
+        new Selector(
+            MAX_RESPONSE_BYTES,
+            MAX_IDLE_MILLIS,
+            metrics,
+            TIME,
+            "weir",
+            Map.of(),
+            /* metricsPerConnection= */ false,
+            /* recordTimePerConnection= */ false,
+            settings.channelBuilder(),
+            receivePool,
+            logContext);
+    networkClient =
+        new NetworkClient(
+            selector,
+            new ManualMetadataUpdater(),
+            settings.clientId(),
+            MAX_IN_FLIGHT_REQUEST_COUNT,
+            /* reconnectBackoffMs= */ 0,
+            /* reconnectBackoffMax= */ 0,
+            settings.sendBufferBytes(),
+            settings.receiveBufferBytes(),
+            /* defaultRequestTimeoutMs= */ CONNECT_TIMEOUT_MILLIS,
+            /* connectionSetupTimeoutMs= */ CONNECT_TIMEOUT_MILLIS,
+            /* connectionSetupTimeoutMaxMs= */ CONNECT_TIMEOUT_MILLIS,
+            TIME,
+            /* discoverBrokerVersions= */ true,
+            new ApiVersions(),
+            logContext,
+            MetadataRecoveryStrategy.NONE,
+            BootstrapConfiguration.DISABLED,
+            /* metadataClusterCheckEnable= */ false);
+  }
+
+  /**
+   * Queues a request without blocking. It makes progress only while the network is polled. {@code
+   * timeout} includes connecting and the time behind earlier requests.
+   */
+  public <R extends AbstractResponse> PendingResponse<R> sendRequest(
+      Node broker, AbstractRequest.Builder<?> request, Class<R> responseType, Duration timeout) {
+    Connection connection =
+        connectionsByAddress.computeIfAbsent(
+            formatAddress(broker),
+            _ ->
+                new Connection(
+                    new Node(connectionsByAddress.size(), broker.host(), broker.port())));
+    PendingResponse<R> pending =
+        new PendingResponse<>(request, responseType, TIME.milliseconds() + timeout.toMillis());
+    connection.unsentRequests.add(pending);
+    return pending;
+  }
+
+  /** Polls until {@code pending} is done, and returns {@link PendingResponse#getResponse}. */
+  public <R extends AbstractResponse> R awaitResponse(PendingResponse<R> pending)
+      throws IOException {
+    while (!pending.isDone()) {
+      pollNetwork(Long.MAX_VALUE);
+    }
+    return pending.getResponse();
+  }
+
+  /** Sends a request and waits for its response. */
+  public <R extends AbstractResponse> R executeRequest(
+      Node broker, AbstractRequest.Builder<?> request, Class<R> responseType, Duration timeout)
+      throws IOException {
+    return awaitResponse(sendRequest(broker, request, responseType, timeout));
+  }
+
+  /**
+   * Returns the first response to a read-only request that any broker can answer. It tries each
+   * known broker once, and goes on to the next when one fails or is slow.
+   */
+  public <R extends AbstractResponse> R executeOnAnyBroker(
+      AbstractRequest.Builder<?> request, Class<R> responseType, Duration timeout)
+      throws IOException {
+    AnyBrokerRequest<R> call = new AnyBrokerRequest<>(this, request, responseType, timeout);
+    while (true) {
+      R response = call.pollResponse();
+      if (response != null) {
+        return response;
+      }
+      pollNetwork(AnyBrokerRequest.POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  /** Looks up {@code topicNames} on any broker. It never creates a topic. */
+  public MetadataResponse fetchMetadata(List<String> topicNames, Duration timeout)
+      throws IOException {
+    return executeOnAnyBroker(
+        new MetadataRequest.Builder(topicNames, false), MetadataResponse.class, timeout);
+  }
+
+  /**
+   * Sends and receives. It returns after {@code timeoutMillis} at the latest, and earlier when a
+   * request completes, on any other network event, and on {@link #wakeUp}.
+   *
+   * @throws InterruptedIOException if the thread is interrupted, or after {@link #abortRequests}
+   */
+  public void pollNetwork(long timeoutMillis) throws IOException {
+    if (isAborted || Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException("The requests to " + location + " were cancelled");
+    }
+    for (NetworkReceive receive : selector.completedReceives()) {
+      receivePool.release(receive.payload());
+    }
+    selector.clearCompletedReceives();
+    long previousCompletionCount = completionCount;
+    if (TIME.milliseconds() - lastPollMillis > STALE_POLL_MILLIS
+        && !networkClient.hasInFlightRequests()) {
+      pollOnce(0); // Notices idle connections that a broker has closed, before they are used.
+    }
+    long waitMillis = timeoutMillis;
+    for (Connection connection : connectionsByAddress.values()) {
+      waitMillis = Math.min(waitMillis, sendUnsentRequests(connection));
+    }
+    if (networkClient.hasInFlightRequests()) {
+      waitMillis = Math.min(waitMillis, 1_000); // The library checks timeouts only after a poll.
+    }
+    List<Connection> activeConnections = new ArrayList<>();
+    for (Connection connection : connectionsByAddress.values()) {
+      if (!connection.unsentRequests.isEmpty()) {
+        activeConnections.add(connection);
+      }
+    }
+    pollOnce(completionCount == previousCompletionCount ? waitMillis : 0);
+    for (Connection connection : activeConnections) {
+      if (networkClient.connectionFailed(connection.node)) {
+        failUnsentRequests(connection, createConnectionFailure(connection.node));
+      }
+    }
+  }
+
+  /** Makes the current or the next {@link #pollNetwork} return at once. Thread-safe. */
+  public void wakeUp() {
+    networkClient.wakeup();
+  }
+
+  /** Makes all current and later blocking calls fail at once. Thread-safe. */
+  public void abortRequests() {
+    isAborted = true;
+    networkClient.wakeup();
+  }
+
+  @Override
+  public void close() {
+    networkClient.close();
+    metrics.close();
+  }
+
+  KafkaLocation getLocation() {
+    return location;
+  }
+
+  /** Returns the last broker that answered, the bootstrap servers, and other known brokers. */
+  List<Node> listCandidateBrokers() {
+    Map<String, Node> brokersByAddress = new LinkedHashMap<>();
+    if (lastAnsweringBroker != null) {
+      brokersByAddress.put(formatAddress(lastAnsweringBroker), lastAnsweringBroker);
+    }
+    for (InetSocketAddress server : location.servers()) {
+      Node broker = new Node(-1, server.getHostString(), server.getPort());
+      brokersByAddress.putIfAbsent(formatAddress(broker), broker);
+    }
+    knownBrokers.forEach(broker -> brokersByAddress.putIfAbsent(formatAddress(broker), broker));
+    return List.copyOf(brokersByAddress.values());
+  }
+
+  void recordAnswer(Node broker, AbstractResponse response) {
+    lastAnsweringBroker = broker;
+    if (response instanceof MetadataResponse metadata && !metadata.brokers().isEmpty()) {
+      knownBrokers = List.copyOf(metadata.brokers());
+    }
+  }
+
+  private void pollOnce(long waitMillis) throws IOException {
+    try {
+      networkClient.poll(Math.max(0, waitMillis), TIME.milliseconds());
+    } catch (RuntimeException exception) {
+      // A response could not be parsed, so no connection's request order can be trusted.
+      IOException failure =
+          new IOException("Invalid response from " + location + ": " + exception, exception);
+      for (Connection connection : connectionsByAddress.values()) {
+        closeConnection(connection, failure);
+      }
+      throw failure;
+    }
+    lastPollMillis = TIME.milliseconds();
+  }
+
+  /** Returns the milliseconds after which {@code connection} must be checked again. */
+  private long sendUnsentRequests(Connection connection) {
+    Node node = connection.node;
+    while (!connection.unsentRequests.isEmpty()) {
+      PendingResponse<?> pending = connection.unsentRequests.element();
+      long nowMillis = TIME.milliseconds();
+      long remainingMillis = pending.deadlineMillis - nowMillis;
+      if (remainingMillis <= 0) {
+        closeConnection(connection, createTimeout(node));
+        break;
+      }
+      connection.wasOpened = true;
+      if (networkClient.ready(node, nowMillis)) {
+        connection.unsentRequests.remove();
+        networkClient.send(
+            networkClient.newClientRequest(
+                node.idString(),
+                pending.request,
+                nowMillis,
+                true,
+                (int) Math.min(Integer.MAX_VALUE, remainingMillis),
+                response -> completeRequest(connection, pending, response)),
+            nowMillis);
+      } else if (networkClient.connectionFailed(node)) {
+        failUnsentRequests(connection, createConnectionFailure(node));
+      } else {
+        long throttleMillis = networkClient.throttleDelayMs(node, nowMillis);
+        return throttleMillis > 0 ? Math.min(throttleMillis, remainingMillis) : remainingMillis;
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private void completeRequest(
+      Connection connection, PendingResponse<?> pending, ClientResponse response) {
+    completionCount++;
+    if (response.hasResponse()) {
+      pending.setResponse(response.responseBody());
+      return;
+    }
+    Exception failure;
+    if (response.versionMismatch() != null) {
+      failure =
+          new JobHaltedException(
+              "The Kafka broker at %s is not supported: %s"
+                  .formatted(
+                      formatAddress(connection.node), response.versionMismatch().getMessage()));
+    } else {
+      failure =
+          response.wasTimedOut()
+              ? createTimeout(connection.node)
+              : createConnectionFailure(connection.node);
+    }
+    pending.setFailure(failure);
+    failUnsentRequests(connection, failure);
+  }
+
+  private void closeConnection(Connection connection, IOException failure) {
+    if (connection.wasOpened) { // The library throws for a node that it has never seen.
+      networkClient.disconnect(connection.node.idString());
+    }
+    failUnsentRequests(connection, failure);
+  }
+
+  private void failUnsentRequests(Connection connection, Exception failure) {
+    completionCount += connection.unsentRequests.size();
+    connection.unsentRequests.forEach(pending -> pending.setFailure(failure));
+    connection.unsentRequests.clear();
+  }
+
+  private Exception createConnectionFailure(Node node) {
+    AuthenticationException cause = networkClient.authenticationException(node);
+    if (cause == null) {
+      return new IOException("the connection to " + formatAddress(node) + " failed");
+    }
+    return createAuthenticationFailure(formatAddress(node), cause);
+  }
+
+  /** Returns the error for a failed TLS handshake or SASL login at {@code address}. */
+  public static JobHaltedException createAuthenticationFailure(
+      String address, AuthenticationException cause) {
+    String detail = cause.getCause() == null ? "" : ": " + cause.getCause().getMessage();
+    return new JobHaltedException(
+        "Authentication with Kafka at %s failed (%s%s); check --kafka-config"
+            .formatted(address, cause.getMessage(), detail));
+  }
+
+  private static IOException createTimeout(Node node) {
+    return new IOException("the request to " + formatAddress(node) + " timed out");
+  }
+
+  private static String formatAddress(Node node) {
+    return KafkaLocation.formatAddress(node.host(), node.port());
+  }
+}

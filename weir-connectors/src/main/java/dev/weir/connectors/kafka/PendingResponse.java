@@ -1,0 +1,52 @@
+package dev.weir.connectors.kafka;
+
+import java.io.IOException;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.jspecify.annotations.Nullable;
+
+/** The outcome of one request. It completes once, inside {@link BrokerClient#pollNetwork}. */
+public final class PendingResponse<R extends AbstractResponse> {
+  final AbstractRequest.Builder<?> request;
+  final long deadlineMillis;
+
+  private final Class<R> responseType;
+  private @Nullable R response;
+  private @Nullable Exception failure;
+
+  PendingResponse(AbstractRequest.Builder<?> request, Class<R> responseType, long deadlineMillis) {
+    this.request = request;
+    this.responseType = responseType;
+    this.deadlineMillis = deadlineMillis;
+  }
+
+  public boolean isDone() {
+    return response != null || failure != null;
+  }
+
+  /**
+   * Returns the response of a request that {@link #isDone}. Its error codes are not checked.
+   *
+   * @throws IOException if the connection failed or timed out; the broker may have run the request,
+   *     or may still run it
+   * @throws dev.weir.api.JobHaltedException if authentication failed or the broker is too old
+   */
+  public R getResponse() throws IOException {
+    if (response != null) {
+      return response;
+    }
+    switch (failure) {
+      case IOException exception -> throw exception;
+      case RuntimeException exception -> throw exception;
+      case null, default -> throw new IllegalStateException(request.apiKey() + " is not done");
+    }
+  }
+
+  void setResponse(AbstractResponse body) {
+    response = responseType.cast(body);
+  }
+
+  void setFailure(Exception exception) {
+    failure = exception;
+  }
+}
