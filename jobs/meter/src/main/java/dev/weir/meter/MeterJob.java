@@ -1,0 +1,69 @@
+package dev.weir.meter;
+
+import dev.weir.api.Connectors;
+import dev.weir.api.FunctionStream;
+import dev.weir.api.Job;
+import dev.weir.api.JobArguments;
+import dev.weir.api.Pipeline;
+import dev.weir.api.SourceStream;
+import dev.weir.api.codec.Codecs;
+import dev.weir.api.source.EventTime;
+
+/**
+ * The job of docs/meter-job.md.
+ *
+ * <pre>
+ * readings -> screen =by meter=> meters -> combine =by feeder=> feeders -> alarms
+ *    |          |                  |-> billing, usage
+ *    +----------+------------------+-> rejected
+ * </pre>
+ *
+ * Every decision depends only on a record, its partition watermark and the earlier records of its
+ * meter, so neither timing nor parallelism can change a row.
+ */
+public final class MeterJob implements Job {
+  @Override
+  public String getName() {
+    return "meter";
+  }
+
+  @Override
+  public Pipeline buildPipeline(JobArguments arguments) {
+    MeterParameters parameters = MeterParameters.parseArguments(arguments);
+    Pipeline pipeline = new Pipeline(Connectors.createSink(arguments, "output"));
+
+    SourceStream<Reading> readings =
+        pipeline.readSource(
+            "readings",
+            Connectors.createSource(arguments, "input", new ReadingFormat()),
+            EventTime.fromClock(Reading::receivedAt, parameters.allowedDelay())
+                .withClockLimits(parameters.maxClockJump(), parameters.retention()));
+
+    FunctionStream<Reading> screened =
+        readings.applyFunction("screen", new ScreenFunction(parameters.retention()));
+
+    FunctionStream<FeederEnergy> meters =
+        screened
+            .partitionByKey(Reading::meterId, Codecs.LONG, Reading.CODEC)
+            .applyFunction("meters", registry -> new MeterFunction(registry, parameters));
+
+    meters
+        .combineRecords(FeederEnergy.COMBINER)
+        .partitionByKey(FeederEnergy::getFeederId, Codecs.LONG, FeederEnergy.CODEC)
+        .<AlarmRow>applyFunction(
+            "feeders", registry -> new FeederFunction(registry, parameters.feederLimits()))
+        .writeAppends("alarms", AlarmRow.FORMAT, "feeder_id");
+
+    meters
+        .getSideOutput(BillingRow.TAG)
+        .writeUpserts("billing", BillingRow.FORMAT, "meter_id", "period");
+    meters.getSideOutput(UsageRow.TAG).writeAppends("usage", UsageRow.FORMAT, "meter_id");
+    readings
+        .getInvalidRecords()
+        .mapRecords(RejectedRow::fromInvalidRecord)
+        .unionWith(screened.getSideOutput(RejectedRow.TAG))
+        .unionWith(meters.getSideOutput(RejectedRow.TAG))
+        .writeAppends("rejected", RejectedRow.FORMAT);
+    return pipeline;
+  }
+}

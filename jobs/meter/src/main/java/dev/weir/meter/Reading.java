@@ -1,0 +1,60 @@
+package dev.weir.meter;
+
+import dev.weir.api.codec.BinaryInput;
+import dev.weir.api.codec.BinaryOutput;
+import dev.weir.api.codec.Codec;
+
+/**
+ * A valid input record: the energy that one meter measured in 15 seconds, or a heartbeat, in which
+ * only {@code receivedAt} is not zero.
+ */
+record Reading(long meterId, long feederId, long timestamp, long receivedAt, int energyMilliwh) {
+  static final Codec<Reading> CODEC =
+      new Codec<>() {
+        @Override
+        public void writeValue(Reading reading, BinaryOutput output) {
+          output.writeLong(reading.meterId);
+          output.writeLong(reading.feederId);
+          output.writeInt((int) (reading.timestamp / Intervals.READING_MILLIS));
+          output.writeLong(reading.receivedAt);
+          output.writeInt(reading.energyMilliwh);
+        }
+
+        @Override
+        public Reading readValue(BinaryInput input) {
+          return new Reading(
+              input.readLong(),
+              input.readLong(),
+              input.readInt() * Intervals.READING_MILLIS,
+              input.readLong(),
+              input.readInt());
+        }
+
+        @Override
+        public String getSchema() {
+          return "meter.Reading/1";
+        }
+      };
+
+  boolean isHeartbeat() {
+    return meterId == 0;
+  }
+
+  long computeWindowEnd() {
+    return Intervals.computeWindowEnd(timestamp);
+  }
+
+  /** Returns the fields under their names in the input. */
+  String describeFields() {
+    return "meter_id="
+        + meterId
+        + " feeder_id="
+        + feederId
+        + " timestamp="
+        + timestamp
+        + " received_at="
+        + receivedAt
+        + " energy_milliwh="
+        + energyMilliwh;
+  }
+}
