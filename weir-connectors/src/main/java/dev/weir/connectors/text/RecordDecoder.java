@@ -12,6 +12,11 @@ public interface RecordDecoder<T> {
 
   T decodeRecord(byte[] bytes, int offset, int length) throws InvalidRecordException;
 
+  /** Returns whether a line that has only such bytes is blank, and therefore not a record. */
+  default boolean isBlankByte(byte value) {
+    return value == ' ' || value == '\t';
+  }
+
   /** Returns the cause for which a record above {@link #MAX_RECORD_BYTES} is invalid. */
   static String describeOversizedRecord(long byteCount) {
     return "the record has %d bytes; the limit is %d".formatted(byteCount, MAX_RECORD_BYTES);

@@ -1,0 +1,116 @@
+package dev.weir.connectors.file;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.ChunkEncoder;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.SessionContext;
+import dev.weir.api.sink.Shard;
+import dev.weir.api.sink.Sink;
+import dev.weir.api.sink.SinkSession;
+import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.chunk.CompressedChunkEncoder;
+import dev.weir.connectors.json.JsonRowEncoder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Publishes each checkpoint as one directory of JSON Lines files, which appears in one rename. */
+public final class DirectorySink implements Sink {
+  /** Each task buffers rows for each shard, and each shard costs a file and a sync. */
+  static final int MAX_SHARD_COUNT = 4;
+
+  private final OutputDirectory output;
+
+  public DirectorySink(Path outputDirectory) {
+    output = new OutputDirectory(outputDirectory.toAbsolutePath());
+  }
+
+  @Override
+  public String describeLocation() {
+    return output.path().toString();
+  }
+
+  @Override
+  public Map<String, Integer> prepareStreams(List<OutputSchema<?>> streams, int parallelism)
+      throws IOException {
+    Map<String, Integer> shardCounts = new HashMap<>();
+    for (OutputSchema<?> stream : streams) {
+      checkStreamName(stream.name());
+      shardCounts.put(stream.name(), Math.min(parallelism, MAX_SHARD_COUNT));
+    }
+    output.checkNoForeignEntries();
+    try {
+      DurableFiles.createDirectories(output.getStagingRoot());
+    } catch (IOException exception) {
+      throw new JobHaltedException(
+          "Cannot create output directory %s: %s. Choose a writable directory."
+              .formatted(output.path(), FileErrors.describeCause(exception)),
+          exception);
+    }
+    return shardCounts;
+  }
+
+  @Override
+  public Optional<CommitRecord> readLastCommit() throws IOException {
+    return output.readLastCommit();
+  }
+
+  @Override
+  public <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint) {
+    JsonRowEncoder<T> rowEncoder = new JsonRowEncoder<>(stream.format());
+    return new CompressedChunkEncoder<>(
+        CompressedChunkEncoder.Content.JSON_LINES,
+        (row, rows) -> {
+          rowEncoder.writeRow(row, rows);
+          rows.writeByte('\n');
+        });
+  }
+
+  @Override
+  public SinkSession openSession(SessionContext context) throws IOException {
+    SessionDirectory directory;
+    try {
+      directory = SessionDirectory.openSession(output.getStagingRoot(), context);
+      // An earlier session may have failed between its rename and its sync.
+      DurableFiles.syncDirectory(output.path());
+    } catch (IOException exception) {
+      throw DurableFiles.describeWriteFailure(output.path(), exception);
+    }
+    return new Session(output, directory, output.readLastCommit());
+  }
+
+  private static void checkStreamName(String name) {
+    if (name.matches("[\\p{L}\\p{N}][^/\\\\\\p{Cntrl}]{0,62}")
+        && !name.equals(OutputDirectory.COMMIT_FILE_NAME)) {
+      return;
+    }
+    throw new ConfigurationException(
+        "The stream name '%s' cannot be a directory name: it must start with a letter or digit, have at most 63 characters and no slash, and differ from %s"
+            .formatted(name, OutputDirectory.COMMIT_FILE_NAME));
+  }
+
+  private record Session(
+      OutputDirectory output, SessionDirectory directory, Optional<CommitRecord> lastCommit)
+      implements SinkSession {
+    @Override
+    public Optional<CommitRecord> getLastCommit() {
+      return lastCommit;
+    }
+
+    @Override
+    public SinkTransaction beginTransaction(CommitRecord commit, List<Shard> shards)
+        throws IOException {
+      return new DirectoryTransaction(output, directory, commit, shards);
+    }
+
+    @Override
+    public void close() {
+      directory.discardEntries();
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.weir.connectors.file;
+
+import static dev.weir.connectors.chunk.CompressedChunkEncoder.Content.JSON_LINES;
+
+import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.Shard;
+import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.chunk.CompressedChunkEncoder;
+import dev.weir.connectors.json.CommitRecordJson;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Builds one checkpoint directory within the session's directory.
+ *
+ * <p>Invariant: the rename follows the sync of every file and directory that it exposes.
+ */
+final class DirectoryTransaction implements SinkTransaction {
+  private static final int MAX_CONCURRENCY = 8;
+
+  private final OutputDirectory output;
+  private final SessionDirectory session;
+  private final CommitRecord commit;
+  private final String checkpointName;
+  private final Path stagedDirectory;
+  private final List<Path> streamDirectories;
+  private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
+
+  DirectoryTransaction(
+      OutputDirectory output, SessionDirectory session, CommitRecord commit, List<Shard> shards)
+      throws IOException {
+    this.output = output;
+    this.session = session;
+    this.commit = commit;
+    checkpointName = OutputDirectory.formatCheckpointName(commit.checkpoint());
+    stagedDirectory = session.resolveEntry(checkpointName);
+    streamDirectories =
+        shards.stream().map(Shard::stream).distinct().map(stagedDirectory::resolve).toList();
+    unwrittenShards.addAll(shards);
+    try {
+      // Creating missing ancestors would undo the fencing of this session.
+      Files.createDirectory(stagedDirectory);
+      for (Path directory : streamDirectories) Files.createDirectory(directory);
+    } catch (IOException exception) {
+      throw session.convertWriteFailure(output.path(), exception);
+    }
+  }
+
+  @Override
+  public int getMaxConcurrency() {
+    return MAX_CONCURRENCY;
+  }
+
+  @Override
+  public void writeShard(Shard shard, ChunkIterator chunks) throws IOException {
+    String fileName = String.format(Locale.ROOT, "part-%04d.jsonl", shard.index());
+    Path file = stagedDirectory.resolve(shard.stream()).resolve(fileName);
+    boolean isLoadingChunk = false;
+    try (FileChannel channel = DurableFiles.createFile(file)) {
+      while (true) {
+        isLoadingChunk = true;
+        byte[] chunk = chunks.readChunk();
+        isLoadingChunk = false;
+        if (chunk == null) break;
+        DurableFiles.writeFully(channel, CompressedChunkEncoder.decompressChunk(JSON_LINES, chunk));
+      }
+      channel.force(false);
+    } catch (IOException exception) {
+      throw isLoadingChunk ? exception : session.convertWriteFailure(output.path(), exception);
+    }
+    unwrittenShards.remove(shard);
+  }
+
+  @Override
+  public void commitTransaction() throws IOException {
+    if (!unwrittenShards.isEmpty()) {
+      throw new IllegalStateException(
+          "Cannot commit %s: shards %s are not written".formatted(checkpointName, unwrittenShards));
+    }
+    try {
+      DurableFiles.writeFile(
+          stagedDirectory.resolve(OutputDirectory.COMMIT_FILE_NAME),
+          CommitRecordJson.encodeCommit(commit));
+      for (Path directory : streamDirectories) DurableFiles.syncDirectory(directory);
+      DurableFiles.syncDirectory(stagedDirectory);
+      session.publishEntry(stagedDirectory, output.path().resolve(checkpointName));
+    } catch (IOException exception) {
+      throw session.convertWriteFailure(output.path(), exception);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.weir.connectors.file;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.ConnectorFactory;
+import dev.weir.api.JobArguments;
+import dev.weir.api.sink.Sink;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.Source;
+import dev.weir.connectors.text.CsvTable;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Creates the file source and the directory sink from a plain path. */
+public final class FileConnectorFactory implements ConnectorFactory {
+  private static final String URI_PREFIX = "file://";
+
+  @Override
+  public String getScheme() {
+    return "file";
+  }
+
+  @Override
+  public <T> Source<T> createSource(
+      String location, InputFormat<T> format, JobArguments arguments) {
+    // Files are always bounded, so the flag is a setting: adding it at a restart changes nothing.
+    if (!arguments.findSetting("bounded").orElse("true").equals("true")) {
+      throw new ConfigurationException("File input is always bounded; --bounded must be true");
+    }
+    return new FileSource<>(resolveLocation(location, arguments), format);
+  }
+
+  @Override
+  public Sink createSink(String location, JobArguments arguments) {
+    return new DirectorySink(resolveLocation(location, arguments));
+  }
+
+  @Override
+  public <T> List<T> parseTable(String fileName, byte[] content, InputFormat<T> format) {
+    return CsvTable.parseRows(fileName, content, format);
+  }
+
+  private static Path resolveLocation(String location, JobArguments arguments) {
+    String path =
+        location.startsWith(URI_PREFIX) ? location.substring(URI_PREFIX.length()) : location;
+    if (path.isEmpty()) throw new ConfigurationException("An input or output path is empty");
+    return arguments.resolvePath(path);
+  }
+}

@@ -1,0 +1,155 @@
+package dev.weir.connectors.file;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Reads one file, or the files of one directory, as one partition each in file-name order. The set
+ * of files and their content are fixed at the first start.
+ */
+public final class FileSource<T> implements Source<T> {
+  private final Path inputPath;
+  private final InputFormat<T> format;
+
+  public FileSource(Path inputPath, InputFormat<T> format) {
+    this.inputPath = inputPath;
+    this.format = format;
+  }
+
+  @Override
+  public String describeLocation() {
+    return inputPath.toString();
+  }
+
+  @Override
+  public boolean isBounded() {
+    return true;
+  }
+
+  @Override
+  public List<PartitionPosition> discoverPartitions(List<PartitionPosition> savedPositions)
+      throws IOException {
+    List<Path> paths = listFiles();
+    if (savedPositions.isEmpty()) return createStartPositions(paths);
+    List<FilePosition> savedFiles =
+        savedPositions.stream().map(FilePosition::parseDetails).toList();
+    checkFileNames(paths, savedFiles);
+    for (FilePosition savedFile : savedFiles) verifyFile(savedFile);
+    return savedPositions;
+  }
+
+  @Override
+  public SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
+      throws IOException {
+    Map<Integer, FileCursor<T>> cursors = new HashMap<>();
+    for (PartitionPosition position : positions) {
+      FilePosition savedFile = FilePosition.parseDetails(position);
+      cursors.put(
+          position.partition(),
+          new FileCursor<>(
+              verifyFile(savedFile), format, position.offset(), savedFile.bytePosition()));
+    }
+    return new FileSourceReader<>(cursors);
+  }
+
+  private List<Path> listFiles() throws IOException {
+    if (!Files.isDirectory(inputPath)) return List.of(inputPath);
+    try (Stream<Path> entries = Files.list(inputPath)) {
+      return entries
+          .filter(path -> !getFileName(path).startsWith(".") && !getFileName(path).startsWith("_"))
+          .sorted(Comparator.comparing(FileSource::getFileName))
+          .toList();
+    } catch (IOException exception) {
+      throw InputFile.convertReadFailure(inputPath, exception);
+    }
+  }
+
+  private List<PartitionPosition> createStartPositions(List<Path> paths) throws IOException {
+    if (paths.isEmpty()) {
+      throw new JobHaltedException(
+          "Input directory %s has no .jsonl or .csv file.".formatted(inputPath));
+    }
+    for (Path path : paths) checkFileType(path);
+    try {
+      return IntStream.range(0, paths.size())
+          .parallel()
+          .mapToObj(partition -> createStartPosition(partition, paths.get(partition)))
+          .toList();
+    } catch (UncheckedIOException exception) {
+      throw new IOException(exception.getMessage(), exception);
+    }
+  }
+
+  private PartitionPosition createStartPosition(int partition, Path path) {
+    try {
+      InputFile file = new InputFile(path, FileFingerprint.computeFingerprint(path));
+      long dataPosition = file.openText(format).getDataPosition();
+      FilePosition position = new FilePosition(getFileName(path), file.fingerprint(), dataPosition);
+      return new PartitionPosition(partition, 0, false, position.formatDetails());
+    } catch (IOException exception) {
+      IOException failure = InputFile.convertReadFailure(path, exception);
+      throw new UncheckedIOException(failure.getMessage(), failure);
+    }
+  }
+
+  /** Another kind of entry is refused, because skipping it could skip input. */
+  private static void checkFileType(Path path) throws IOException {
+    try {
+      if (Files.readAttributes(path, BasicFileAttributes.class).isRegularFile()
+          && InputFile.hasKnownExtension(path)) return;
+    } catch (IOException exception) {
+      throw InputFile.convertReadFailure(path, exception);
+    }
+    throw new JobHaltedException(
+        "Input %s is not a regular file with the extension .jsonl or .csv. In an input directory, only entries whose name starts with . or _ are ignored."
+            .formatted(path));
+  }
+
+  private void checkFileNames(List<Path> paths, List<FilePosition> savedFiles) {
+    Set<String> addedNames = new HashSet<>(paths.stream().map(FileSource::getFileName).toList());
+    for (FilePosition savedFile : savedFiles) {
+      if (!addedNames.remove(savedFile.fileName())) {
+        throw createFileSetException(savedFile.fileName() + " was removed or renamed");
+      }
+    }
+    if (!addedNames.isEmpty()) {
+      throw createFileSetException(Collections.min(addedNames) + " was added");
+    }
+  }
+
+  private InputFile verifyFile(FilePosition savedFile) throws IOException {
+    Path path = Files.isDirectory(inputPath) ? inputPath.resolve(savedFile.fileName()) : inputPath;
+    try {
+      return new InputFile(path, savedFile.fingerprint().verifyFile(path));
+    } catch (IOException exception) {
+      throw InputFile.convertReadFailure(path, exception);
+    }
+  }
+
+  private JobHaltedException createFileSetException(String difference) {
+    return new JobHaltedException(
+        "Input %s has changed since the job started: the file %s. Restore the original files, or start a new job with another state directory and output."
+            .formatted(inputPath, difference));
+  }
+
+  private static String getFileName(Path path) {
+    return String.valueOf(path.getFileName());
+  }
+}

@@ -1,0 +1,91 @@
+package dev.weir.connectors.file;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.connectors.json.CommitRecordJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** The layout of the directory sink's output. The checkpoint directories are its only index. */
+record OutputDirectory(Path path) {
+  static final String COMMIT_FILE_NAME = "commit.json";
+
+  private static final Pattern CHECKPOINT_NAME = Pattern.compile("checkpoint-\\d{12}");
+  private static final Pattern IGNORED_NAME = Pattern.compile("(?s)[._].*|lost\\+found");
+
+  static String formatCheckpointName(long checkpoint) {
+    return String.format(Locale.ROOT, "checkpoint-%012d", checkpoint);
+  }
+
+  Path getStagingRoot() {
+    return path.resolve("_staging");
+  }
+
+  /** Lists the directory once and reads one file, whichever older checkpoints exist. */
+  Optional<CommitRecord> readLastCommit() throws IOException {
+    Optional<String> lastName = findLastCheckpointName();
+    while (lastName.isPresent()) {
+      try {
+        return Optional.of(readCommit(lastName.get()));
+      } catch (NoSuchFileException exception) {
+        // A consumer may have deleted it after a later checkpoint appeared.
+        Optional<String> previousName = lastName;
+        lastName = findLastCheckpointName();
+        if (lastName.equals(previousName)) {
+          throw new JobHaltedException(
+              "Output %s has no %s. Restore it: the newest checkpoint directory must stay complete."
+                  .formatted(path.resolve(previousName.get()), COMMIT_FILE_NAME),
+              exception);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  void checkNoForeignEntries() throws IOException {
+    for (String name : listNames()) {
+      if (CHECKPOINT_NAME.matcher(name).matches() || IGNORED_NAME.matcher(name).matches()) continue;
+      throw new JobHaltedException(
+          "Output directory %s contains %s, which is not a checkpoint. Remove it, prefix its name with _, or choose an empty directory."
+              .formatted(path, name));
+    }
+  }
+
+  private CommitRecord readCommit(String checkpointName) throws IOException {
+    Path commitFile = path.resolve(checkpointName).resolve(COMMIT_FILE_NAME);
+    CommitRecord commit = CommitRecordJson.decodeCommit(Files.readAllBytes(commitFile));
+    if (formatCheckpointName(commit.checkpoint()).equals(checkpointName)) return commit;
+    throw new JobHaltedException(
+        "%s describes checkpoint %d. Restore the directory's original name."
+            .formatted(commitFile, commit.checkpoint()));
+  }
+
+  private Optional<String> findLastCheckpointName() throws IOException {
+    return listNames().stream()
+        .filter(CHECKPOINT_NAME.asMatchPredicate())
+        .max(Comparator.naturalOrder());
+  }
+
+  private List<String> listNames() throws IOException {
+    if (Files.exists(path) && !Files.isDirectory(path)) {
+      throw new JobHaltedException(
+          "Output %s is not a directory. Choose a new or empty directory.".formatted(path));
+    }
+    try {
+      return DurableFiles.listEntries(path).stream()
+          .map(entry -> String.valueOf(entry.getFileName()))
+          .toList();
+    } catch (IOException exception) {
+      throw new IOException(
+          "Cannot list output %s: %s".formatted(path, FileErrors.describeCause(exception)),
+          exception);
+    }
+  }
+}

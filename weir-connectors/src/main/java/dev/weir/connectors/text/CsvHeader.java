@@ -1,0 +1,99 @@
+package dev.weir.connectors.text;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import dev.weir.api.ConfigurationException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The first line of a CSV file that names every field.
+ *
+ * @param fieldIndexes for each column, the index of its field, or -1 if it is unknown
+ */
+record CsvHeader(char separator, List<Integer> fieldIndexes) {
+  private static final String SEPARATORS = ",;\t|";
+  private static final int MAX_SEARCHED_LINES = 100;
+  private static final Pattern SEPARATOR_LINE =
+      Pattern.compile("\"?sep=([\\p{Punct}\\t&&[^\"-]])\"?[\\s,;]*+", Pattern.CASE_INSENSITIVE);
+
+  /** Advances {@code lines} to the header, or throws {@link ConfigurationException}. */
+  static CsvHeader readHeader(String fileName, LineReader lines, List<String> fieldNames)
+      throws IOException {
+    String separators = SEPARATORS;
+    String closestLine = "";
+    List<String> fewestMissingNames = fieldNames;
+    int lineCount = 0;
+    while (lineCount < MAX_SEARCHED_LINES && lines.readLine() && !lines.isLineOversized()) {
+      String line = lines.getLineText();
+      if (line.isBlank()) continue;
+      lineCount++;
+      Matcher separatorLine = SEPARATOR_LINE.matcher(line);
+      if (separatorLine.matches()) {
+        separators = separatorLine.group(1);
+        continue;
+      }
+      for (int index = 0; index < separators.length(); index++) {
+        CsvHeader header = parseHeader(line, separators.charAt(index), fieldNames);
+        List<String> missingNames = header.findMissingNames(fieldNames);
+        if (missingNames.isEmpty()) return header.checkUniqueColumns(fileName, fieldNames);
+        if (closestLine.isEmpty() || missingNames.size() < fewestMissingNames.size()) {
+          closestLine = line;
+          fewestMissingNames = missingNames;
+        }
+      }
+    }
+    throw new ConfigurationException(
+        "%s: the CSV header %s lacks the column %s; expected the columns %s, separated by commas, semicolons or tabs"
+            .formatted(
+                fileName,
+                TextFields.quoteText(closestLine),
+                String.join(", ", fewestMissingNames),
+                String.join(", ", fieldNames)));
+  }
+
+  /** Returns whether {@code line} declares the separator, as {@code sep=;} does. */
+  static boolean isSeparatorLine(String line) {
+    return SEPARATOR_LINE.matcher(line).matches();
+  }
+
+  private static CsvHeader parseHeader(String line, char separator, List<String> fieldNames) {
+    List<String> normalNames = fieldNames.stream().map(CsvHeader::normalizeName).toList();
+    try {
+      return new CsvHeader(
+          separator,
+          new CsvSplitter(separator)
+              .splitLine(line).stream()
+                  .map(cell -> normalNames.indexOf(normalizeName(cell)))
+                  .toList());
+    } catch (CsvParseException _) {
+      return new CsvHeader(separator, List.of());
+    }
+  }
+
+  private static String normalizeName(String name) {
+    return name.strip().toLowerCase(Locale.ROOT);
+  }
+
+  private List<String> findMissingNames(List<String> fieldNames) {
+    List<String> missingNames = new ArrayList<>();
+    for (int index = 0; index < fieldNames.size(); index++) {
+      if (!fieldIndexes.contains(index)) missingNames.add(fieldNames.get(index));
+    }
+    return missingNames;
+  }
+
+  private CsvHeader checkUniqueColumns(String fileName, List<String> fieldNames) {
+    for (int index = 0; index < fieldNames.size(); index++) {
+      if (fieldIndexes.indexOf(index) != fieldIndexes.lastIndexOf(index)) {
+        throw new ConfigurationException(
+            "%s: the CSV header repeats the column %s; remove or rename one"
+                .formatted(fileName, fieldNames.get(index)));
+      }
+    }
+    return this;
+  }
+}

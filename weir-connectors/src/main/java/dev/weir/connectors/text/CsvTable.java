@@ -1,0 +1,46 @@
+package dev.weir.connectors.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.InvalidRecordException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Decodes a whole CSV file that is a job parameter. */
+public final class CsvTable {
+  /** A spreadsheet saves an empty row as separators alone. */
+  private static final Pattern EMPTY_ROW = Pattern.compile("[,;|\"\\h]*+");
+
+  private CsvTable() {}
+
+  /** Returns all rows, or throws {@link ConfigurationException} for the first invalid one. */
+  public static <T> List<T> parseRows(String fileName, byte[] content, InputFormat<T> format) {
+    LineReader.ByteSource source =
+        (position, target, offset, length) ->
+            System.arraycopy(content, (int) position, target, offset, length);
+    try {
+      TextFile<T> file = TextFile.openCsv(fileName, source, content.length, format);
+      LineReader lines = new LineReader(source, content.length, file.getDataPosition());
+      List<T> rows = new ArrayList<>();
+      while (file.readRecordLine(lines)) {
+        if (!lines.isLineOversized() && EMPTY_ROW.matcher(lines.getLineText()).matches()) continue;
+        try {
+          rows.add(file.decodeLine(lines));
+        } catch (InvalidRecordException exception) {
+          long lineNumber =
+              new String(content, 0, (int) lines.getLinePosition(), UTF_8).lines().count() + 1;
+          throw new ConfigurationException(
+              "%s, line %d: %s".formatted(fileName, lineNumber, exception.getMessage()), exception);
+        }
+      }
+      return rows;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}
