@@ -1,0 +1,128 @@
+package dev.weir.runtime.metadata;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats a request on the next server when one fails or hangs. ZooKeeper's own client would wait
+ * for two thirds of the session timeout, and then for up to one more second; a coordinator would
+ * lose its leadership meanwhile. See journal/metadata-store.md.
+ */
+final class ZooKeeperRequester implements AutoCloseable {
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Set<Code> TRANSIENT_CODES =
+      EnumSet.of(
+          Code.CONNECTIONLOSS,
+          Code.OPERATIONTIMEOUT,
+          Code.REQUESTTIMEOUT,
+          Code.SESSIONEXPIRED,
+          Code.SESSIONMOVED,
+          Code.THROTTLEDOP);
+
+  /** One attempt of a request, which may make several round trips of at most {@code timeout}. */
+  interface Request<T> {
+    T sendAttempt(ZooKeeperSession session, Duration timeout) throws KeeperException, IOException;
+  }
+
+  private final List<String> servers;
+  private final ZKClientConfig config;
+  private final ZooKeeperIdentity identity;
+  private int serverIndex;
+  private @Nullable ZooKeeperSession currentSession;
+  private boolean isClosed;
+
+  ZooKeeperRequester(List<String> servers, ZKClientConfig config, ZooKeeperIdentity identity) {
+    this.servers = servers;
+    this.config = config;
+    this.identity = identity;
+    serverIndex = ThreadLocalRandom.current().nextInt(servers.size());
+  }
+
+  /** Repeats {@code request} until it has an outcome or {@code totalTimeout} has passed. */
+  <T> T sendRequest(String description, Duration totalTimeout, Request<T> request)
+      throws IOException {
+    long deadlineNanos = System.nanoTime() + totalTimeout.toNanos();
+    Duration timeout = servers.size() == 1 ? totalTimeout : FAILOVER_TIMEOUT;
+    while (true) {
+      ZooKeeperSession session = getSession();
+      try {
+        return request.sendAttempt(session, timeout);
+      } catch (KeeperException e) {
+        boolean isTransient = TRANSIENT_CODES.contains(e.code());
+        if (isTransient || e.code() == Code.AUTHFAILED) {
+          discardSession(session);
+        }
+        if (!isTransient || System.nanoTime() - deadlineNanos >= 0) {
+          throw new IOException(
+              "Cannot %s in ZooKeeper at %s: %s"
+                  .formatted(description, String.join(",", servers), describeCode(e.code())),
+              e);
+        }
+        if (e.code() == Code.OPERATIONTIMEOUT) {
+          timeout = timeout.multipliedBy(2); // All servers may be slow rather than one hung.
+        }
+      }
+      try {
+        Thread.sleep(RETRY_DELAY);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("Interrupted while trying to " + description);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    ZooKeeperSession session;
+    synchronized (this) {
+      isClosed = true;
+      session = currentSession;
+      currentSession = null;
+    }
+    try {
+      if (session != null) {
+        session.startClosing().join(CLOSE_TIMEOUT);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized ZooKeeperSession getSession() throws IOException {
+    if (isClosed) {
+      throw new IOException("The metadata store is closed");
+    }
+    if (currentSession == null) {
+      serverIndex = (serverIndex + 1) % servers.size();
+      currentSession = new ZooKeeperSession(servers.get(serverIndex), config, identity);
+    }
+    return currentSession;
+  }
+
+  private synchronized void discardSession(ZooKeeperSession session) {
+    if (session.equals(currentSession)) {
+      currentSession = null;
+      session.startClosing();
+    }
+  }
+
+  private static String describeCode(Code code) {
+    return switch (code) {
+      case NOAUTH -> "access is denied; the path belongs to other cluster credentials";
+      case CONNECTIONLOSS -> "no server with a quorum is reachable";
+      case OPERATIONTIMEOUT -> "no server answered in time";
+      default -> "error " + code;
+    };
+  }
+}

@@ -1,0 +1,249 @@
+package dev.weir.runtime.storage;
+
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNotFoundException;
+import dev.weir.state.storage.ObjectStore;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.Delete;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/**
+ * Stores objects below a prefix of an S3 bucket. Every request is idempotent, because objects are
+ * immutable, so {@link S3Requester} may repeat it.
+ */
+final class S3ObjectStore implements ObjectStore {
+  /** S3's limit for one list page and for one delete request. */
+  private static final int MAX_KEYS_PER_REQUEST = 1000;
+
+  /** The time that a list or delete request gets for each key, expressed as bytes transferred. */
+  private static final long BYTES_PER_KEY = 16 << 10;
+
+  private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
+
+  private final S3Requester requester;
+  private final String bucket;
+  private final String keyPrefix;
+
+  private S3ObjectStore(S3Requester requester, String bucket, String keyPrefix) {
+    this.requester = requester;
+    this.bucket = bucket;
+    this.keyPrefix = keyPrefix;
+  }
+
+  /** Opens the store and checks with one request that the server, bucket and credentials work. */
+  static ObjectStore open(String bucket, String keyPrefix, Map<String, String> environment)
+      throws IOException {
+    S3ObjectStore store =
+        new S3ObjectStore(new S3Requester(S3Clients.create(environment)), bucket, keyPrefix);
+    try {
+      store.listPage("", null, 1);
+      return store;
+    } catch (IOException e) {
+      store.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
+    Objects.checkFromIndexSize(offset, length, bytes.length);
+    PutObjectRequest.Builder request =
+        PutObjectRequest.builder()
+            .bucket(bucket)
+            .key(resolveName(name))
+            .checksumCRC32C(computeChecksum(bytes, offset, length));
+    RequestBody body =
+        RequestBody.fromContentProvider(
+            () -> new ByteArrayInputStream(bytes, offset, length),
+            length,
+            "application/octet-stream");
+    requester.sendRequest(
+        describeRequest("write", name),
+        attempt ->
+            attempt
+                .client()
+                .putObject(request.overrideConfiguration(attempt.limitTime(length)).build(), body));
+  }
+
+  @Override
+  public byte[] getObject(String name) throws IOException {
+    return readObject(name, null);
+  }
+
+  @Override
+  public byte[] getRange(String name, long offset, int length) throws IOException {
+    if (length == 0) { // HTTP has no empty range, so this reads the byte before it.
+      byte[] _ = offset == 0 ? getObject(name) : getRange(name, offset - 1, 1);
+      return new byte[0];
+    }
+    byte[] bytes = readObject(name, "bytes=" + offset + "-" + (offset + length - 1));
+    if (bytes.length != length) {
+      throw ObjectChecks.createShortObjectException(name, offset, length);
+    }
+    return bytes;
+  }
+
+  @Override
+  public List<ObjectInfo> listObjects(String prefix) throws IOException {
+    ObjectChecks.checkPrefix(prefix);
+    List<ObjectInfo> objects = new ArrayList<>();
+    String continuationToken = null;
+    do { // A page may be short or empty and still have a successor.
+      ListObjectsV2Response page = listPage(prefix, continuationToken, MAX_KEYS_PER_REQUEST);
+      for (S3Object object : page.contents()) {
+        String name = object.key().substring(keyPrefix.length());
+        if (ObjectChecks.isValidName(name)) { // Consoles create keys that end in '/'.
+          objects.add(new ObjectInfo(name, object.size()));
+        }
+      }
+      continuationToken = page.isTruncated() ? page.nextContinuationToken() : null;
+    } while (continuationToken != null);
+    objects.sort(Comparator.comparing(ObjectInfo::name));
+    return objects;
+  }
+
+  @Override
+  public void deleteObjects(Collection<String> names) throws IOException {
+    for (List<ObjectIdentifier> batch :
+        names.stream()
+            .map(name -> ObjectIdentifier.builder().key(resolveName(name)).build())
+            .gather(Gatherers.windowFixed(MAX_KEYS_PER_REQUEST))
+            .toList()) {
+      DeleteObjectsRequest.Builder request =
+          DeleteObjectsRequest.builder()
+              .bucket(bucket)
+              .delete(Delete.builder().objects(batch).quiet(true).build());
+      requester.sendRequest(
+          describeRequest("delete objects in", ""),
+          attempt -> {
+            request.overrideConfiguration(attempt.limitTime(batch.size() * BYTES_PER_KEY));
+            return checkDeletions(attempt.client().deleteObjects(request.build()));
+          });
+    }
+  }
+
+  @Override
+  public void close() {
+    requester.close();
+  }
+
+  /** S3 reports the failure of single keys inside a successful response. */
+  private static DeleteObjectsResponse checkDeletions(DeleteObjectsResponse response)
+      throws IOException {
+    for (S3Error error : response.errors()) {
+      if (!"NoSuchKey".equals(error.code())) {
+        throw new IOException(error.code() + " for the key " + error.key());
+      }
+    }
+    return response;
+  }
+
+  private ListObjectsV2Response listPage(
+      String prefix, @Nullable String continuationToken, int maxKeys) throws IOException {
+    ListObjectsV2Request.Builder request =
+        ListObjectsV2Request.builder()
+            .bucket(bucket)
+            .prefix(keyPrefix + prefix)
+            .continuationToken(continuationToken)
+            .maxKeys(maxKeys);
+    return requester.sendRequest(
+        describeRequest("list", prefix),
+        attempt -> {
+          request.overrideConfiguration(attempt.limitTime(maxKeys * BYTES_PER_KEY));
+          return attempt.client().listObjectsV2(request.build());
+        });
+  }
+
+  /** Returns the bytes in {@code range}; none if the range starts behind the object's end. */
+  private byte[] readObject(String name, @Nullable String range) throws IOException {
+    GetObjectRequest.Builder request =
+        GetObjectRequest.builder().bucket(bucket).key(resolveName(name)).range(range);
+    return requester.sendRequest(
+        describeRequest("read", name),
+        attempt -> {
+          // The SDK's timeout ends with the response headers; readBody limits the rest.
+          request.overrideConfiguration(attempt.limitTime(0));
+          try (ResponseInputStream<GetObjectResponse> body =
+              attempt.client().getObject(request.build())) {
+            int length = Math.toIntExact(body.response().contentLength());
+            return readBody(body, length, attempt.computeTimeout(length));
+          } catch (NoSuchKeyException e) {
+            throw new ObjectNotFoundException(name);
+          } catch (S3Exception e) {
+            if (e.statusCode() == HTTP_RANGE_NOT_SATISFIABLE) {
+              return new byte[0];
+            }
+            throw e;
+          }
+        });
+  }
+
+  private static byte[] readBody(ResponseInputStream<?> body, int length, Duration timeout)
+      throws IOException {
+    CompletableFuture<Boolean> isRead = new CompletableFuture<>();
+    var _ =
+        isRead
+            .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .thenAccept(
+                isComplete -> {
+                  if (!isComplete) {
+                    body.abort();
+                  }
+                });
+    try {
+      byte[] bytes = new byte[length];
+      if (body.readNBytes(bytes, 0, length) < length) {
+        throw new EOFException("The response ended before its Content-Length of " + length);
+      }
+      isRead.complete(true);
+      return bytes;
+    } finally {
+      isRead.complete(false);
+    }
+  }
+
+  /** The server verifies this, so that damage in transit fails the upload and not a restore. */
+  private static String computeChecksum(byte[] bytes, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return Base64.getEncoder()
+        .encodeToString(ByteBuffer.allocate(4).putInt((int) checksum.getValue()).array());
+  }
+
+  private String resolveName(String name) {
+    return keyPrefix + ObjectChecks.checkName(name);
+  }
+
+  private String describeRequest(String verb, String name) {
+    return verb + " s3://" + bucket + "/" + keyPrefix + name;
+  }
+}

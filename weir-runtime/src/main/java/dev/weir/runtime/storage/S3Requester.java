@@ -1,0 +1,132 @@
+package dev.weir.runtime.storage;
+
+import dev.weir.state.storage.ObjectNotFoundException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * Spreads requests over the endpoints of one store, and repeats those that fail or hang. The first
+ * attempt has a short timeout, so that a hung server costs seconds; each further one has twice the
+ * time, so that a slow server still succeeds.
+ */
+final class S3Requester implements AutoCloseable {
+  private static final int MAX_ATTEMPTS = 5;
+  private static final Duration BASE_TIMEOUT = Duration.ofSeconds(3);
+  private static final long MIN_BYTES_PER_MILLI = 4 << 10;
+  private static final long BASE_BACKOFF_MILLIS = 50;
+  private static final Duration ENDPOINT_EXCLUSION = Duration.ofSeconds(30);
+
+  /** One attempt of a request; {@code index} counts from 0. */
+  record Attempt(S3Client client, int index) {
+    Duration computeTimeout(long byteCount) {
+      return BASE_TIMEOUT.plusMillis(byteCount / MIN_BYTES_PER_MILLI).multipliedBy(1L << index);
+    }
+
+    AwsRequestOverrideConfiguration limitTime(long byteCount) {
+      return AwsRequestOverrideConfiguration.builder()
+          .apiCallAttemptTimeout(computeTimeout(byteCount))
+          .build();
+    }
+  }
+
+  /** An idempotent request. */
+  interface Request<T> {
+    T sendAttempt(Attempt attempt) throws IOException;
+  }
+
+  private final S3Clients clients;
+  private final List<S3Clients.Endpoint> endpoints;
+  private final AtomicLongArray excludedUntilNanos;
+  private final AtomicInteger requestCounter =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt());
+
+  S3Requester(S3Clients clients) {
+    this.clients = clients;
+    endpoints = clients.endpoints();
+    excludedUntilNanos = new AtomicLongArray(endpoints.size());
+    for (int index = 0; index < endpoints.size(); index++) {
+      excludedUntilNanos.set(index, System.nanoTime());
+    }
+  }
+
+  /** Returns the first successful result. A failure has a one-line message. */
+  <T> T sendRequest(String description, Request<T> request) throws IOException {
+    for (int attemptIndex = 0; ; attemptIndex++) {
+      int endpointIndex = selectEndpoint();
+      S3Clients.Endpoint endpoint = endpoints.get(endpointIndex);
+      try {
+        return request.sendAttempt(new Attempt(endpoint.client(), attemptIndex));
+      } catch (ObjectNotFoundException e) {
+        throw e;
+      } catch (SdkException | IOException e) {
+        if (attemptIndex + 1 == MAX_ATTEMPTS || !isTransient(e)) {
+          throw new IOException(
+              "Cannot %s at %s: %s".formatted(description, endpoint.name(), describeFailure(e)), e);
+        }
+        excludedUntilNanos.set(endpointIndex, System.nanoTime() + ENDPOINT_EXCLUSION.toNanos());
+      }
+      try {
+        Thread.sleep(ThreadLocalRandom.current().nextLong(BASE_BACKOFF_MILLIS << attemptIndex));
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("Interrupted while trying to " + description);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    clients.close();
+  }
+
+  /** Returns the next endpoint that has not failed lately, or else the one that failed first. */
+  private int selectEndpoint() {
+    long nowNanos = System.nanoTime();
+    int firstIndex = Math.floorMod(requestCounter.getAndIncrement(), endpoints.size());
+    int bestIndex = firstIndex;
+    for (int step = 0; step < endpoints.size(); step++) {
+      int index = (firstIndex + step) % endpoints.size();
+      if (excludedUntilNanos.get(index) - nowNanos <= 0) {
+        return index;
+      }
+      if (excludedUntilNanos.get(index) - excludedUntilNanos.get(bestIndex) < 0) {
+        bestIndex = index;
+      }
+    }
+    return bestIndex;
+  }
+
+  private static boolean isTransient(Exception failure) {
+    if (!(failure instanceof S3Exception response)) {
+      return true;
+    }
+    return response.statusCode() >= 500
+        || response.isThrottlingException()
+        || switch (String.valueOf(response.awsErrorDetails().errorCode())) {
+          case "RequestTimeout", "IncompleteBody", "OperationAborted" -> true;
+          case "BadDigest", "XAmzContentChecksumMismatch" -> true; // Damage in transit.
+          default -> false;
+        };
+  }
+
+  private static String describeFailure(Exception failure) {
+    String text =
+        failure instanceof S3Exception response
+            ? "%s (%s, HTTP %d)"
+                .formatted(
+                    response.awsErrorDetails().errorMessage(),
+                    response.awsErrorDetails().errorCode(),
+                    response.statusCode())
+            : String.valueOf(failure.getMessage());
+    return text.replaceAll("\\s+", " ").replaceFirst(" \\(SDK Attempt Count: \\d+\\)", "");
+  }
+}
