@@ -1,0 +1,195 @@
+package dev.weir.tools;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.tools.io.InputReader;
+import dev.weir.tools.io.OutputReader;
+import dev.weir.tools.io.ReadingDecoder;
+import dev.weir.tools.io.VerificationException;
+import dev.weir.tools.load.History;
+import dev.weir.tools.verify.Rules;
+import dev.weir.tools.verify.Verifier;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Compares the meter job's output with a reference model. */
+@Command(
+    name = "verify",
+    sortOptions = false,
+    description =
+        "Check the meter job's output against its input at every commit record. Exits with 0 only if it is exact.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class VerifyCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--input",
+      required = true,
+      paramLabel = "LOCATION",
+      description = "The job's --input.")
+  String input;
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "LOCATION",
+      description = "The job's --output.")
+  String output;
+
+  @Option(
+      names = "--input-format",
+      paramLabel = "FORMAT",
+      description = "For Kafka: protobuf (default) or json.")
+  String inputFormat = "protobuf";
+
+  @Option(names = "--time-zone", paramLabel = "ZONE", description = "As for the job.")
+  ZoneId timeZone = ZoneId.of("Europe/London");
+
+  @Option(
+      names = "--allowed-delay",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "As for the job.")
+  Duration allowedDelay = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--retention",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "As for the job.")
+  Duration retention = Duration.ofDays(35);
+
+  @Option(
+      names = "--max-clock-jump",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "As for the job.")
+  Duration maxClockJump = Duration.ofHours(1);
+
+  @Option(names = "--feeder-limit-w", paramLabel = "WATTS", description = "As for the job.")
+  long defaultLimitW = 2_000_000;
+
+  @Option(names = "--feeder-limits", paramLabel = "FILE", description = "As for the job.")
+  @Nullable Path feederLimitsFile;
+
+  @Option(
+      names = "--on-clock-jump",
+      split = ",",
+      paramLabel = "PARTITION:OFFSET=accept|reject",
+      description = "Every decision that the job was given.")
+  Map<String, String> clockJumpDecisions = new HashMap<>();
+
+  @Option(
+      names = "--history",
+      paramLabel = "URI",
+      description = "The generate:// input of the job whose savepoint this job started from.")
+  @Nullable String historyUri;
+
+  @Option(
+      names = "--allow-unpublished",
+      description = "Accept input records that lie past the last commit record.")
+  boolean allowsUnpublished;
+
+  @Option(names = "--kafka-config", paramLabel = "FILE", description = "Kafka client properties.")
+  @Nullable Path kafkaConfigFile;
+
+  @Mixin ParallelismOptions parallelism;
+
+  @Option(
+      names = "--digest",
+      paramLabel = "FILE",
+      description = "Write this shard's digest instead of a verdict.")
+  @Nullable Path digestFile;
+
+  @Option(
+      names = "--merge",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Give the verdict from the digests of all shards.")
+  List<Path> mergedDigestFiles = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    checkOptions();
+    PrintWriter out = spec.commandLine().getOut();
+    try {
+      out.println(runVerifier(createVerifier()));
+      return 0;
+    } catch (VerificationException exception) {
+      out.println("FAILED: " + exception.getMessage());
+      return 1;
+    } finally {
+      out.flush();
+    }
+  }
+
+  private void checkOptions() {
+    parallelism.checkOptions();
+    if (parallelism.shardCount > 1 && digestFile == null) {
+      throw new ConfigurationException(
+          "--shards needs --digest FILE; give the files of all shards to --merge");
+    }
+    if (!List.of("protobuf", "json").contains(inputFormat)) {
+      throw new ConfigurationException(
+          "Invalid --input-format=%s: expected protobuf or json".formatted(inputFormat));
+    }
+    if (!List.of("accept", "reject").containsAll(clockJumpDecisions.values())) {
+      throw new ConfigurationException(
+          "Invalid --on-clock-jump=%s: expected accept or reject".formatted(clockJumpDecisions));
+    }
+  }
+
+  private Verifier createVerifier() throws IOException {
+    InputReader inputReader =
+        InputReader.openInput(input, inputFormat.equals("json"), kafkaConfigFile);
+    if (inputReader.countPartitions() == 0)
+      throw new ConfigurationException(
+          "--input=%s does not exist or has no partition".formatted(input));
+    Map<Long, Long> limits =
+        feederLimitsFile == null ? Map.of() : ReadingDecoder.readFeederLimits(feederLimitsFile);
+    return new Verifier(
+        inputReader,
+        OutputReader.openOutput(output, kafkaConfigFile),
+        new Rules(
+            timeZone,
+            allowedDelay,
+            retention,
+            maxClockJump,
+            defaultLimitW,
+            limits,
+            clockJumpDecisions),
+        historyUri == null ? null : History.parseUri(historyUri),
+        parallelism.threadCount);
+  }
+
+  private String runVerifier(Verifier verifier) throws IOException {
+    if (digestFile != null) {
+      verifier.computeDigest(parallelism.shardIndex, parallelism.shardCount).writeFile(digestFile);
+      return "Wrote the digest of shard %d to %s".formatted(parallelism.shardIndex, digestFile);
+    }
+    Verifier.Summary summary =
+        mergedDigestFiles.isEmpty()
+            ? verifier.verifyOutput()
+            : verifier.verifyDigests(mergedDigestFiles);
+    if (summary.unpublishedRecordCount() > 0 && !allowsUnpublished) {
+      throw new VerificationException(
+          "the published rows are exact, but %d input records lie past the last commit record; --allow-unpublished accepts that"
+              .formatted(summary.unpublishedRecordCount()));
+    }
+    return "OK commits=%d records=%d rows=%d"
+        .formatted(summary.commitCount(), summary.recordCount(), summary.rowCount());
+  }
+}

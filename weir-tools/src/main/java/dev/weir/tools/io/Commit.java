@@ -1,0 +1,52 @@
+package dev.weir.tools.io;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * A commit record. {@code offsets} holds the next unread offset of each partition that the job
+ * knew.
+ */
+public record Commit(long checkpoint, List<Long> offsets, Set<Integer> finished) {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  static Commit parseJson(byte[] json) {
+    try {
+      JsonNode root = JSON.readTree(json);
+      List<Long> offsets = new ArrayList<>();
+      for (int partition = 0; partition < root.required("offsets").size(); partition++) {
+        offsets.add(readInteger(root.path("offsets").path(Integer.toString(partition))));
+      }
+      Set<Integer> finished = new TreeSet<>();
+      root.required("finished").forEach(partition -> finished.add((int) readInteger(partition)));
+      return new Commit(readInteger(root.path("checkpoint")), offsets, finished);
+    } catch (IOException | IllegalArgumentException _) {
+      throw new VerificationException(
+          "malformed commit record " + new String(json, StandardCharsets.UTF_8));
+    }
+  }
+
+  public boolean hasPartition(int partition) {
+    return partition < offsets.size();
+  }
+
+  /** Returns 0 for a partition that the job did not know yet. */
+  public long getOffset(int partition) {
+    return hasPartition(partition) ? offsets.get(partition) : 0;
+  }
+
+  public long sumOffsets() {
+    return offsets.stream().mapToLong(Long::longValue).sum();
+  }
+
+  private static long readInteger(JsonNode node) {
+    if (!node.isIntegralNumber()) throw new IllegalArgumentException("expected an integer");
+    return node.longValue();
+  }
+}

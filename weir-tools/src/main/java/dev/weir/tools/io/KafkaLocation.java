@@ -1,0 +1,121 @@
+package dev.weir.tools.io;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.Durations;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
+
+/** A topic, or a prefix of topics, and the properties of the clients that reach it. */
+public record KafkaLocation(String servers, String topic, Map<String, String> clientProperties) {
+  private static final Pattern PATTERN = Pattern.compile("kafka://([^/@]+:\\d+)/([\\w.-]+)");
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
+
+  public static boolean isKafkaLocation(String location) {
+    return location.startsWith("kafka://");
+  }
+
+  /** Parses {@code kafka://HOST:PORT/TOPIC}; {@code configFile} has client properties. */
+  public static KafkaLocation parseLocation(String location, @Nullable Path configFile)
+      throws IOException {
+    Matcher matcher = PATTERN.matcher(location);
+    if (!matcher.matches()) {
+      throw new ConfigurationException(
+          "Invalid Kafka location: expected kafka://HOST:PORT[,HOST:PORT]/TOPIC");
+    }
+    Properties properties = new Properties();
+    if (configFile != null) {
+      try (Reader reader = Files.newBufferedReader(configFile)) {
+        properties.load(reader);
+      }
+    }
+    return new KafkaLocation(
+        matcher.group(1),
+        matcher.group(2),
+        properties.stringPropertyNames().stream()
+            .collect(Collectors.toMap(name -> name, properties::getProperty)));
+  }
+
+  /** Returns the topic {@code PREFIX.name}. */
+  public KafkaLocation resolveTopic(String name) {
+    return new KafkaLocation(servers, topic + "." + name, clientProperties);
+  }
+
+  /** Returns the client properties on top of {@code defaults}. */
+  public Map<String, Object> createConfig(Map<String, ?> defaults) {
+    Map<String, Object> config = new HashMap<>(defaults);
+    config.putAll(clientProperties);
+    config.put("bootstrap.servers", servers);
+    config.put("enable.metrics.push", false);
+    return config;
+  }
+
+  /** Returns a consumer of committed records that starts at the earliest offset. */
+  public KafkaConsumer<byte[], byte[]> createConsumer() {
+    Map<String, Object> config =
+        createConfig(
+            Map.of(
+                "max.poll.records", 10_000, "fetch.max.wait.ms", 50, "receive.buffer.bytes", -1));
+    config.put("isolation.level", "read_committed");
+    config.put("auto.offset.reset", "earliest");
+    config.put("allow.auto.create.topics", false);
+    return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+
+  /** Returns 0 if the topic does not exist. */
+  public int countPartitions() {
+    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
+      return consumer.partitionsFor(topic).size();
+    }
+  }
+
+  /**
+   * Passes the committed records of {@code partition}, at least up to its present end, to {@code
+   * action}, and returns the next offset.
+   */
+  public long scanPartition(int partition, Consumer<ConsumerRecord<byte[], byte[]>> action)
+      throws IOException {
+    TopicPartition topicPartition = new TopicPartition(topic, partition);
+    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
+      consumer.assign(List.of(topicPartition));
+      long endOffset =
+          Objects.requireNonNull(consumer.endOffsets(List.of(topicPartition)).get(topicPartition));
+      long position = consumer.position(topicPartition);
+      long progressNanos = System.nanoTime();
+      while (position < endOffset) {
+        consumer.poll(POLL_TIMEOUT).forEach(action);
+        if (consumer.position(topicPartition) > position) {
+          position = consumer.position(topicPartition);
+          progressNanos = System.nanoTime();
+        } else if (System.nanoTime() - progressNanos > STALL_TIMEOUT.toNanos()) {
+          throw new IOException(
+              "%s returned nothing at offset=%d for %s"
+                  .formatted(topicPartition, position, Durations.formatDuration(STALL_TIMEOUT)));
+        }
+      }
+      return position;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "kafka://" + servers + "/" + topic;
+  }
+}

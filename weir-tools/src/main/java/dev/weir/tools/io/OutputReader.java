@@ -1,0 +1,55 @@
+package dev.weir.tools.io;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The job's published output. Several threads may scan it at once. */
+public interface OutputReader {
+  /** A sequence of rows that can be read independently, such as a file or a topic partition. */
+  @FunctionalInterface
+  interface Split {
+    /** Passes each row and its checkpoint to {@code action}, in the order of the output. */
+    void scanRows(ObjLongConsumer<Row> action) throws IOException;
+  }
+
+  /** Reads the commit records as they become visible. */
+  interface CommitFollower extends AutoCloseable {
+    /** Returns at once the commit records that are new since the last call. */
+    List<Commit> pollCommits() throws IOException;
+
+    @Override
+    default void close() {}
+  }
+
+  static OutputReader openOutput(String location, @Nullable Path kafkaConfigFile)
+      throws IOException {
+    if (KafkaLocation.isKafkaLocation(location))
+      return new KafkaOutput(KafkaLocation.parseLocation(location, kafkaConfigFile));
+    return new DirectoryOutput(Path.of(location));
+  }
+
+  /** Returns the visible commit records in the order of their publication. */
+  List<Commit> readCommits() throws IOException;
+
+  /**
+   * Returns splits that hold at least the rows of {@code commits}, in the same order at each call.
+   */
+  List<Split> listSplits(List<Commit> commits) throws IOException;
+
+  default CommitFollower followCommits() {
+    return new CommitFollower() {
+      private int commitCount;
+
+      @Override
+      public List<Commit> pollCommits() throws IOException {
+        List<Commit> commits = readCommits();
+        List<Commit> newCommits = commits.subList(commitCount, commits.size());
+        commitCount = commits.size();
+        return newCommits;
+      }
+    };
+  }
+}

@@ -1,0 +1,175 @@
+package dev.weir.tools.verify;
+
+import dev.weir.tools.io.Commit;
+import dev.weir.tools.io.Reading;
+import dev.weir.tools.io.Row;
+import dev.weir.tools.io.RowStream;
+import dev.weir.tools.io.VerificationException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the rules to one partition's records, and emits the rejected, usage and billing rows that
+ * each commit must have. It assumes that a meter's records are all in one partition.
+ */
+final class PartitionModel {
+  private final int partition;
+  private final Rules rules;
+  private final InitialState initialState;
+  private final List<Commit> commits;
+  private final Digest digest;
+  private final RowCollector collector;
+  private final Map<Long, Meter> meters = new HashMap<>();
+  private final Map<Long, Rules.Tariff> tariffsByTimestamp = new HashMap<>();
+  private final List<Totals.Bill> changedBills = new ArrayList<>();
+  private long clock = Long.MIN_VALUE;
+  private long watermark;
+  private int commitIndex;
+
+  /** Both lists are in ascending time order. */
+  private record Meter(List<Totals.Window> windows, List<Totals.Bill> bills) {}
+
+  PartitionModel(
+      int partition,
+      long initialWatermark,
+      Rules rules,
+      InitialState initialState,
+      List<Commit> commits,
+      Digest digest,
+      RowCollector collector) {
+    this.partition = partition;
+    this.watermark = initialWatermark;
+    this.rules = rules;
+    this.initialState = initialState;
+    this.commits = commits;
+    this.digest = digest;
+    this.collector = collector;
+  }
+
+  void processRecord(Reading reading, long offset) {
+    while (commitIndex < commits.size()
+        && offset >= commits.get(commitIndex).getOffset(partition)) {
+      finishCommit();
+    }
+    if (commitIndex == commits.size()) {
+      digest.unpublishedRecordCount++;
+      return;
+    }
+    digest.publishedRecordCount++;
+    String reason = applyRules(reading, offset);
+    if (reason != null)
+      emitRow(new Row(RowStream.REJECTED, partition, offset, Row.encodeLabel(reason), 0));
+  }
+
+  /** Emits the rows that are due after the partition's last record. */
+  void finishPartition() {
+    while (commitIndex < commits.size()) finishCommit();
+    meters.values().forEach(meter -> meter.windows().forEach(this::emitRevisionZero));
+    digest.partitionCount++;
+  }
+
+  /** Returns why the record is rejected, or null. */
+  private @Nullable String applyRules(Reading reading, long offset) {
+    if (!reading.isValid() || isRejectedClockJump(reading, offset)) return "invalid";
+    clock = Math.max(clock, reading.receivedAt());
+    watermark = Math.max(watermark, clock - rules.allowedDelay().toMillis());
+    if (reading.isHeartbeat()) return null;
+    long timestamp = reading.timestamp();
+    if (timestamp > reading.receivedAt() + 5 * Rules.MINUTE_MILLIS) return "future";
+    long windowStart = timestamp - timestamp % Rules.WINDOW_MILLIS;
+    if (windowStart + Rules.WINDOW_MILLIS + rules.retention().toMillis() <= watermark)
+      return "expired";
+
+    long meterId = reading.meterId();
+    Meter meter =
+        meters.computeIfAbsent(meterId, _ -> new Meter(new ArrayList<>(1), new ArrayList<>(1)));
+    Totals.Window window =
+        findOrInsert(
+            meter.windows(),
+            windowStart,
+            other -> other.start,
+            () -> initialState.createWindow(meterId, windowStart));
+    if (!window.addTimestamp(timestamp)) return "duplicate";
+    if (windowStart + Rules.WINDOW_MILLIS <= watermark) {
+      emitRevisionZero(window);
+      window.addEnergy(reading.energyMilliwh(), false);
+      window.revision++;
+      emitRow(window.createRow());
+    } else {
+      window.addEnergy(reading.energyMilliwh(), false);
+      window.owesRevisionZero = true;
+    }
+
+    Rules.Tariff tariff = tariffsByTimestamp.computeIfAbsent(timestamp, rules::computeTariff);
+    Totals.Bill bill =
+        findOrInsert(
+            meter.bills(),
+            tariff.period(),
+            other -> other.period,
+            () -> initialState.createBill(meterId, tariff.period()));
+    bill.addEnergy(reading.energyMilliwh(), tariff.isPeak());
+    if (!bill.isChanged) changedBills.add(bill);
+    bill.isChanged = true;
+
+    long minuteStart = timestamp - timestamp % Rules.MINUTE_MILLIS;
+    if (minuteStart + Rules.MINUTE_MILLIS > watermark) {
+      digest.feederEnergies.merge(
+          new Digest.FeederMinute(reading.feederId(), minuteStart),
+          reading.energyMilliwh(),
+          Long::sum);
+    }
+    return null;
+  }
+
+  private boolean isRejectedClockJump(Reading reading, long offset) {
+    if (clock == Long.MIN_VALUE) return false;
+    long advance = reading.receivedAt() - clock;
+    if (advance <= rules.maxClockJump().toMillis() && -advance <= rules.retention().toMillis())
+      return false;
+    String decision = rules.clockJumpDecisions().get(partition + ":" + offset);
+    if (decision == null) {
+      throw new VerificationException(
+          "partition=%d offset=%d moves the clock by %d ms and was published, but no --on-clock-jump names it"
+              .formatted(partition, offset, advance));
+    }
+    return decision.equals("reject");
+  }
+
+  private void finishCommit() {
+    for (Totals.Bill bill : changedBills) {
+      emitRow(bill.createRow());
+      bill.isChanged = false;
+    }
+    changedBills.clear();
+    Commit commit = commits.get(commitIndex);
+    if (commit.hasPartition(partition) && !commit.finished().contains(partition))
+      digest.watermarks[commitIndex] = watermark;
+    commitIndex++;
+  }
+
+  private void emitRevisionZero(Totals.Window window) {
+    if (window.owesRevisionZero)
+      collector.addRow(window.createRow(), commitIndex, window.start + Rules.WINDOW_MILLIS, 1);
+    window.owesRevisionZero = false;
+  }
+
+  private void emitRow(Row row) {
+    collector.addRow(row, commitIndex, RowCollector.NO_CLOSING_TIME, 1);
+  }
+
+  /** Searches a sorted list from its end, where nearly every reading's entry is. */
+  private static <T> T findOrInsert(
+      List<T> entries, long time, ToLongFunction<T> timeGetter, Supplier<T> factory) {
+    int index = entries.size();
+    while (index > 0 && timeGetter.applyAsLong(entries.get(index - 1)) > time) index--;
+    if (index > 0 && timeGetter.applyAsLong(entries.get(index - 1)) == time)
+      return entries.get(index - 1);
+    entries.add(index, factory.get());
+    return entries.get(index);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.weir.tools;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.tools.io.InputReader;
+import dev.weir.tools.io.Reading;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GenerateCommandTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "csv"})
+  void recordsDoNotDependOnThreadsShardsOrContinuation(String format) throws IOException {
+    generateLoad("whole", "--format", format, "--rounds", 80, "--threads", 1);
+    for (int shard = 0; shard < 2; shard++) {
+      generateLoad("parts", "--format", format, "--rounds", 30, "--shard", shard, "--shards", 2);
+      generateLoad(
+          "parts",
+          "--format",
+          format,
+          "--rounds",
+          50,
+          "--first-round",
+          30,
+          "--shard",
+          shard,
+          "--shards",
+          2);
+    }
+
+    List<Reading> readings = readRecords("whole");
+    assertThat(readRecords("parts")).isEqualTo(readings);
+    assertThat(readings).hasSizeGreaterThan(300 * 80).contains(Reading.MALFORMED);
+  }
+
+  @Test
+  void sendsHeartbeatsToPartitionsWithoutMeters() throws IOException {
+    generateLoad("load", "--rounds", 3, "--skew", 1);
+
+    assertThat(readRecords("load"))
+        .filteredOn(reading -> reading.isValid() && reading.isHeartbeat())
+        .hasSize(4 * 3);
+  }
+
+  @Test
+  void refusesToOverwriteFiles() {
+    generateLoad("load", "--rounds", 1);
+
+    CommandResult result =
+        CommandResult.runCommand(
+            new GenerateCommand(),
+            "--output",
+            directory.resolve("load"),
+            "--rounds",
+            1,
+            "--partitions",
+            5);
+
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.output()).contains("exists; choose another --output");
+  }
+
+  private void generateLoad(String name, Object... flags) {
+    Stream<Object> commonFlags =
+        Stream.of(
+            "--output",
+            directory.resolve(name),
+            "--meters",
+            300,
+            "--partitions",
+            5,
+            "--dirty",
+            0.1,
+            "--late",
+            0.05);
+    CommandResult result =
+        CommandResult.runCommand(
+            new GenerateCommand(), Stream.concat(commonFlags, Stream.of(flags)).toArray());
+    assertThat(result.exitCode()).as(result.output()).isZero();
+  }
+
+  private List<Reading> readRecords(String name) throws IOException {
+    InputReader input = InputReader.openInput(directory.resolve(name).toString(), false, null);
+    List<Reading> readings = new ArrayList<>();
+    for (int partition = 0; partition < input.countPartitions(); partition++) {
+      input.scanPartition(partition, (reading, _) -> readings.add(reading));
+    }
+    return readings;
+  }
+}

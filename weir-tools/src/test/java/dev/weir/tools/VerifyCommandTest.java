@@ -1,0 +1,166 @@
+package dev.weir.tools;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Verifies a hand-computed output, and then copies of it with one fault each. */
+class VerifyCommandTest {
+  private static final long MONDAY_16_00 = 1_799_078_400_000L;
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void writeExactOutput() throws IOException {
+    writeFile(
+        "input/a.csv",
+        "meter_id,feeder_id,timestamp,received_at,energy_milliwh",
+        "7,1,%d,%d,1000".formatted(MONDAY_16_00, MONDAY_16_00 + 15_000),
+        "7,1,%d,%d,5".formatted(MONDAY_16_00, MONDAY_16_00 + 930_000),
+        "7,1,%d,%d,-30".formatted(MONDAY_16_00 + 15_000, MONDAY_16_00 + 930_000));
+    writeFile("input/b.jsonl", "{\"received_at\":%d}".formatted(MONDAY_16_00 + 90_000));
+    writeFile(
+        "output/checkpoint-000000000001/commit.json",
+        "{\"checkpoint\":1,\"offsets\":{\"0\":2,\"1\":1},\"finished\":[]}");
+    writeFile("output/checkpoint-000000000001/billing/0.jsonl", formatBillingRow(0, 1));
+    writeFile(
+        "output/checkpoint-000000000001/rejected/0.jsonl",
+        "{\"partition\":0,\"offset\":1,\"reason\":\"duplicate\",\"detail\":\"x\"}");
+    writeFile(
+        "output/checkpoint-000000000001/alarms/0.jsonl",
+        "{\"feeder_id\":1,\"minute_start\":%d,\"state\":\"raised\",\"load_w\":60}"
+            .formatted(MONDAY_16_00));
+    writeFile(
+        "output/checkpoint-000000000003/commit.json",
+        "{\"checkpoint\":3,\"offsets\":{\"0\":3,\"1\":1},\"finished\":[0,1]}");
+    writeFile("output/checkpoint-000000000003/billing/0.jsonl", formatBillingRow(30, 2));
+    writeFile(
+        "output/checkpoint-000000000003/usage/0.jsonl",
+        formatUsageRow(0, 0, 1),
+        formatUsageRow(1, 30, 2));
+  }
+
+  @Test
+  void acceptsExactOutput() {
+    assertThat(verifyOutput()).isEqualTo(new CommandResult(0, "OK commits=2 records=4 rows=6\n"));
+  }
+
+  @Test
+  void namesWrongRow() throws IOException {
+    writeFile("output/checkpoint-000000000003/billing/0.jsonl", formatBillingRow(31, 2));
+    assertFailure(
+        "first in checkpoint 3",
+        "missing:    billing meter_id=7 period=2027-01 import_milliwh=1000 peak_import_milliwh=1000 export_milliwh=30",
+        "unexpected: billing");
+  }
+
+  @Test
+  void rejectsRepeatedRow() throws IOException {
+    writeFile("output/checkpoint-000000000001/billing/1.jsonl", formatBillingRow(0, 1));
+    assertFailure("unexpected: billing meter_id=7");
+  }
+
+  @Test
+  void rejectsRowInWrongCheckpoint() throws IOException {
+    writeFile("output/checkpoint-000000000001/usage/0.jsonl", formatUsageRow(0, 0, 1));
+    writeFile("output/checkpoint-000000000003/usage/0.jsonl", formatUsageRow(1, 30, 2));
+    assertFailure("usage differ from the reference in 2 of 2 checkpoints");
+  }
+
+  @Test
+  void rejectsRevisionsOutOfOrder() throws IOException {
+    writeFile(
+        "output/checkpoint-000000000003/usage/0.jsonl",
+        formatUsageRow(1, 30, 2),
+        formatUsageRow(0, 0, 1));
+    assertFailure("out of order");
+  }
+
+  @Test
+  void rejectsExtraField() throws IOException {
+    writeFile(
+        "output/checkpoint-000000000003/billing/0.jsonl",
+        formatBillingRow(30, 2).replace("}", ",\"x\":1}"));
+    assertFailure("malformed billing row");
+  }
+
+  @Test
+  void rejectsUnpublishedInputUnlessAllowed() throws IOException {
+    Files.writeString(directory.resolve("input/b.jsonl"), "{}\n", StandardOpenOption.APPEND);
+    assertFailure("1 input records lie past the last commit record");
+    assertThat(verifyOutput("--allow-unpublished").exitCode()).isZero();
+  }
+
+  @Test
+  void rejectsPublishedClockJump() {
+    assertThat(verifyOutput("--max-clock-jump", "15m").output())
+        .contains("FAILED: partition=0 offset=1 moves the clock");
+    assertThat(verifyOutput("--max-clock-jump", "15m", "--on-clock-jump", "0:1=accept").exitCode())
+        .isZero();
+  }
+
+  @Test
+  void mergesDigestsOfShards() throws IOException {
+    assertThat(verifyInShards()).isEqualTo(verifyOutput());
+    Files.delete(directory.resolve("output/checkpoint-000000000001/alarms/0.jsonl"));
+    assertThat(verifyInShards().output()).startsWith("FAILED: rows of alarms differ");
+  }
+
+  private CommandResult verifyInShards() {
+    for (int shard = 0; shard < 2; shard++) {
+      assertThat(
+              verifyOutput(
+                      "--shard",
+                      shard,
+                      "--shards",
+                      2,
+                      "--digest",
+                      directory.resolve("digest-" + shard))
+                  .exitCode())
+          .isZero();
+    }
+    return verifyOutput("--merge", directory.resolve("digest-0"), directory.resolve("digest-1"));
+  }
+
+  private void assertFailure(String... expectedTexts) {
+    CommandResult result = verifyOutput();
+    assertThat(result.output()).startsWith("FAILED").contains(expectedTexts);
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  private CommandResult verifyOutput(Object... flags) {
+    Stream<Object> commonFlags =
+        Stream.of(
+            "--input",
+            directory.resolve("input"),
+            "--output",
+            directory.resolve("output"),
+            "--feeder-limit-w",
+            59);
+    return CommandResult.runCommand(
+        new VerifyCommand(), Stream.concat(commonFlags, Stream.of(flags)).toArray());
+  }
+
+  private static String formatBillingRow(int exportMilliwh, int readingCount) {
+    return "{\"meter_id\":7,\"period\":\"2027-01\",\"import_milliwh\":1000,\"peak_import_milliwh\":1000,\"export_milliwh\":%d,\"reading_count\":%d}"
+        .formatted(exportMilliwh, readingCount);
+  }
+
+  private static String formatUsageRow(int revision, int exportMilliwh, int readingCount) {
+    return "{\"meter_id\":7,\"window_start\":%d,\"revision\":%d,\"import_milliwh\":1000,\"export_milliwh\":%d,\"reading_count\":%d}"
+        .formatted(MONDAY_16_00, revision, exportMilliwh, readingCount);
+  }
+
+  private void writeFile(String name, String... lines) throws IOException {
+    Files.createDirectories(directory.resolve(name).getParent());
+    Files.write(directory.resolve(name), List.of(lines));
+  }
+}
