@@ -1,0 +1,90 @@
+package dev.weir.connectors.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.api.ConfigurationException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A parsed output URI. It holds no secret, and no parse error repeats the URI, which may hold one.
+ *
+ * @param tlsOptions the driver's TLS properties
+ */
+record PostgresLocation(
+    String user,
+    String host,
+    int port,
+    String database,
+    String schema,
+    Map<String, String> tlsOptions) {
+  private static final int DEFAULT_PORT = 5432;
+  private static final int MAX_PORT = 65_535;
+  private static final List<String> OPTION_NAMES =
+      List.of("schema", "sslmode", "sslrootcert", "sslcert", "sslkey");
+  private static final Pattern PASSWORD =
+      Pattern.compile("(?is)postgresql://[^/@]*:.*@.*|.*[?&]\\w*password=.*");
+  private static final Pattern URI =
+      Pattern.compile(
+          "postgresql://(?<user>[^:@/?]+)@(?<host>[\\w.-]+|\\[[\\p{XDigit}:.]+])(?::(?<port>\\d{1,5}))?"
+              + "/(?<database>[^/?@]+)(?:\\?(?<query>.+))?");
+
+  static PostgresLocation parseLocation(String location) {
+    if (PASSWORD.matcher(location).matches()) {
+      throw new ConfigurationException(
+          "A postgresql:// output must not contain a password, because it is saved with the job. Set PGPASSWORD or use ~/.pgpass on every coordinator and worker.");
+    }
+    Matcher uri = URI.matcher(location);
+    if (!uri.matches()) throw createSyntaxException();
+    int port = uri.group("port") == null ? DEFAULT_PORT : Integer.parseInt(uri.group("port"));
+    if (port < 1 || port > MAX_PORT) throw createSyntaxException();
+    Map<String, String> options = new HashMap<>();
+    if (uri.group("query") != null) {
+      for (String option : uri.group("query").split("&", -1)) {
+        String[] parts = option.split("=", 2);
+        if (parts.length != 2
+            || !OPTION_NAMES.contains(parts[0])
+            || options.put(parts[0], decodeComponent(parts[1])) != null) {
+          throw createSyntaxException();
+        }
+      }
+    }
+    String schema = Objects.requireNonNullElse(options.remove("schema"), "public");
+    Identifiers.checkIdentifier(schema);
+    return new PostgresLocation(
+        decodeComponent(uri.group("user")),
+        uri.group("host"),
+        port,
+        decodeComponent(uri.group("database")),
+        schema,
+        Map.copyOf(options));
+  }
+
+  String formatJdbcUrl() {
+    return "jdbc:postgresql://" + host + ":" + port + "/" + URLEncoder.encode(database, UTF_8);
+  }
+
+  String describeLocation() {
+    return "postgresql://%s@%s:%s/%s?schema=%s".formatted(user, host, port, database, schema);
+  }
+
+  private static String decodeComponent(String text) {
+    try {
+      return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+    } catch (IllegalArgumentException _) {
+      throw createSyntaxException();
+    }
+  }
+
+  private static ConfigurationException createSyntaxException() {
+    return new ConfigurationException(
+        "Invalid PostgreSQL output; expected postgresql://USER@HOST[:PORT]/DATABASE[?OPTION=VALUE&...] with the options "
+            + String.join(", ", OPTION_NAMES));
+  }
+}

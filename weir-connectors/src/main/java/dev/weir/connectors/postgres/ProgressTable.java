@@ -1,0 +1,150 @@
+package dev.weir.connectors.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.FencedException;
+import dev.weir.api.sink.SessionContext;
+import dev.weir.connectors.json.CommitRecordJson;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The one row that names the session that may publish into a schema, and the table of commit
+ * records (journal/postgresql-sink.md).
+ *
+ * <p>Invariant: every transaction starts by updating the row, provided that it still names the
+ * transaction's session. The row lock therefore orders each transaction wholly before the next
+ * session's claim, which then sees its commit record, or after it, where it is refused.
+ */
+final class ProgressTable {
+  private static final int FORMAT_VERSION = 1;
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
+  private static final String INSUFFICIENT_PRIVILEGE = "42501";
+  private static final int MAX_CLAIM_ATTEMPTS = 5;
+  private static final String IS_NOT_NEWER = "(job_id <> ? OR epoch <= ?)";
+
+  private final Database database;
+  private final String progressTable;
+  private final String commitsTable;
+
+  ProgressTable(Database database, String schema) {
+    this.database = database;
+    progressTable = Identifiers.quoteTable(schema, "weir_progress");
+    commitsTable = Identifiers.quoteTable(schema, "weir_commits");
+  }
+
+  void createTables() throws SQLException {
+    if (database.hasTable(progressTable)) return;
+    database.executeStatement(
+        """
+        CREATE TABLE %1$s (
+          format_version integer PRIMARY KEY, job_id text NOT NULL, epoch bigint NOT NULL,
+          session_id text NOT NULL, last_commit text NOT NULL);
+        INSERT INTO %1$s VALUES (%3$s, '', 0, 'none', '');
+        CREATE TABLE %2$s (
+          checkpoint bigint PRIMARY KEY, commit_record jsonb NOT NULL,
+          published_at timestamptz NOT NULL DEFAULT clock_timestamp())
+        """
+            .formatted(progressTable, commitsTable, FORMAT_VERSION));
+  }
+
+  Optional<CommitRecord> readLastCommit() throws SQLException {
+    if (!database.hasTable(progressTable)) return Optional.empty();
+    checkFormatVersion();
+    return decodeCommit(
+        database.queryValues("SELECT last_commit FROM " + progressTable).getFirst());
+  }
+
+  /**
+   * Makes this connection the only one that may publish, and returns the last commit record. The
+   * claim is one statement that commits by itself, so a paused client cannot hold its lock.
+   */
+  Optional<CommitRecord> claimOwnership(SessionContext context) throws SQLException, IOException {
+    checkFormatVersion();
+    database.executeStatement("SET lock_timeout = '2s'");
+    for (int attempt = 1; ; attempt++) {
+      terminateOwner(context);
+      try {
+        List<String> lastCommits =
+            database.queryValues(
+                "UPDATE %s SET job_id = ?, epoch = ?, session_id = ? WHERE %s RETURNING last_commit"
+                    .formatted(progressTable, IS_NOT_NEWER),
+                context.getJobId(),
+                context.getEpoch(),
+                database.getApplicationName(),
+                context.getJobId(),
+                context.getEpoch());
+        if (lastCommits.isEmpty()) {
+          throw new FencedException(
+              "Epoch %d cannot open %s, which a later epoch has opened"
+                  .formatted(context.getEpoch(), progressTable));
+        }
+        database.executeStatement(Database.SET_LOCK_TIMEOUT);
+        return decodeCommit(lastCommits.getFirst());
+      } catch (SQLException exception) {
+        boolean isLocked = LOCK_NOT_AVAILABLE.equals(exception.getSQLState());
+        if (!isLocked || attempt == MAX_CLAIM_ATTEMPTS) throw exception;
+      }
+    }
+  }
+
+  /** Records {@code commit} in the open transaction, which holds the row lock from here on. */
+  void recordCommit(CommitRecord commit) throws SQLException, FencedException {
+    String json = new String(CommitRecordJson.encodeCommit(commit), UTF_8);
+    List<String> insertedRows =
+        database.queryValues(
+            """
+            WITH owned AS (UPDATE %s SET last_commit = ? WHERE session_id = ? RETURNING last_commit)
+            INSERT INTO %s (checkpoint, commit_record) SELECT ?, last_commit::jsonb FROM owned
+            RETURNING checkpoint
+            """
+                .formatted(progressTable, commitsTable),
+            json,
+            database.getApplicationName(),
+            commit.checkpoint());
+    if (insertedRows.isEmpty()) {
+      throw new FencedException(
+          "Checkpoint %d cannot be published: a later session has opened %s"
+              .formatted(commit.checkpoint(), progressTable));
+    }
+  }
+
+  /**
+   * Ends the previous session's backend, which releases its locks even if its client is paused in
+   * the middle of a COPY. This is for liveness only.
+   */
+  private void terminateOwner(SessionContext context) throws SQLException, IOException {
+    context.checkEpoch();
+    try {
+      database.queryValues(
+          """
+          SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+          WHERE application_name IN (SELECT session_id FROM %s WHERE %s)
+          """
+              .formatted(progressTable, IS_NOT_NEWER),
+          context.getJobId(),
+          context.getEpoch());
+    } catch (SQLException exception) {
+      // The backend of another role ends at its idle timeout instead.
+      if (!INSUFFICIENT_PRIVILEGE.equals(exception.getSQLState())) throw exception;
+    }
+  }
+
+  private void checkFormatVersion() throws SQLException {
+    List<String> versions = database.queryValues("SELECT format_version FROM " + progressTable);
+    if (versions.equals(List.of(Integer.toString(FORMAT_VERSION)))) return;
+    throw new JobHaltedException(
+        "Table %s has rows with format_version=%s; expected one row with %d. Restore the row, or run the release that wrote it."
+            .formatted(progressTable, versions, FORMAT_VERSION));
+  }
+
+  private static Optional<CommitRecord> decodeCommit(String json) {
+    return json.isEmpty()
+        ? Optional.empty()
+        : Optional.of(CommitRecordJson.decodeCommit(json.getBytes(UTF_8)));
+  }
+}

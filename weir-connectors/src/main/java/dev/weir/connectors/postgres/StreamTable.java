@@ -1,0 +1,169 @@
+package dev.weir.connectors.postgres;
+
+import static dev.weir.connectors.postgres.Identifiers.quoteName;
+import static java.util.stream.Collectors.joining;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.Column;
+import dev.weir.api.sink.OutputSchema;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The table of one stream, and its SQL. Appends are copied into it. Upserts are copied into a
+ * temporary table and merged from there.
+ */
+final class StreamTable {
+  private static final String RESERVED_PREFIX = "weir_";
+
+  /** Leaves room for a second version of every row, so that updates do not touch the index. */
+  private static final int UPSERT_FILL_FACTOR = 45;
+
+  private final String table;
+  private final String temporaryTable;
+  private final Map<String, String> typesByColumn = new LinkedHashMap<>();
+
+  /** Empty for an append stream. */
+  private final List<String> keyColumns;
+
+  private final String columnList;
+  private final String keyList;
+
+  StreamTable(String schema, OutputSchema<?> stream, int streamIndex) {
+    checkUnreservedName(stream.name());
+    table = Identifiers.quoteTable(schema, stream.name());
+    temporaryTable = "pg_temp.weir_upserts_" + streamIndex;
+    for (Column<?> column : stream.format().columns()) {
+      checkUnreservedName(column.name());
+      typesByColumn.put(column.name(), getSqlType(column));
+    }
+    typesByColumn.put("weir_checkpoint", "bigint");
+    keyColumns =
+        stream.isUpsert() ? stream.keyColumns().stream().map(Column::name).toList() : List.of();
+    columnList = typesByColumn.keySet().stream().map(Identifiers::quoteName).collect(joining(", "));
+    keyList = keyColumns.stream().map(Identifiers::quoteName).collect(joining(", "));
+  }
+
+  boolean isUpsert() {
+    return !keyColumns.isEmpty();
+  }
+
+  /** Creates the table, or halts unless the existing one accepts this stream. */
+  void prepareTable(Database database) throws SQLException {
+    if (database.hasTable(table)) {
+      checkColumns(database);
+      if (isUpsert()) checkPrimaryKey(database);
+    } else if (isUpsert()) {
+      database.executeStatement(
+          "CREATE TABLE %s (%s, PRIMARY KEY (%s)) WITH (fillfactor = %s)"
+              .formatted(table, formatColumnDefinitions(), keyList, UPSERT_FILL_FACTOR));
+    } else {
+      database.executeStatement("CREATE TABLE %s (%s)".formatted(table, formatColumnDefinitions()));
+    }
+  }
+
+  /** Halts if the table has rows although its schema has no commit record. */
+  void checkNoForeignRows(Database database, ProgressTable progress) throws SQLException {
+    // Rows are read first: those of a concurrent first commit then come with their commit record.
+    if (!database.hasTable(table)
+        || database.queryValues("SELECT 1 FROM " + table + " LIMIT 1").isEmpty()
+        || progress.readLastCommit().isPresent()) {
+      return;
+    }
+    throw new JobHaltedException(
+        "Table %s has rows, but its schema has no commit record. Choose another schema, or empty the table."
+            .formatted(table));
+  }
+
+  void createTemporaryTable(Database database) throws SQLException {
+    database.executeStatement(
+        "CREATE TEMPORARY TABLE %s (%s, weir_row_index bigint GENERATED ALWAYS AS IDENTITY (CACHE 100000))"
+            .formatted(temporaryTable, formatColumnDefinitions()));
+  }
+
+  String formatCopyStatement() {
+    return "COPY %s (%s) FROM STDIN (FORMAT binary)"
+        .formatted(isUpsert() ? temporaryTable : table, columnList);
+  }
+
+  /** Moves the temporary rows into the table, in key order. The last row of a key stands. */
+  void mergeUpserts(Database database) throws SQLException {
+    String assignments =
+        typesByColumn.keySet().stream()
+            .filter(name -> !keyColumns.contains(name))
+            .map(name -> quoteName(name) + " = EXCLUDED." + quoteName(name))
+            .collect(joining(", "));
+    database.executeStatement(
+        """
+        INSERT INTO %1$s (%2$s)
+        SELECT DISTINCT ON (%3$s) %2$s FROM %4$s ORDER BY %3$s, weir_row_index DESC
+        ON CONFLICT (%3$s) DO UPDATE SET %5$s;
+        TRUNCATE %4$s
+        """
+            .formatted(table, columnList, keyList, temporaryTable, assignments));
+  }
+
+  /** Binary COPY has no types, so a column of another type of equal size would get wrong values. */
+  void checkColumns(Database database) throws SQLException {
+    List<String> existingColumns =
+        database.queryValues(
+            """
+            SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute
+            WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped
+            """,
+            table);
+    List<String> missingColumns = new ArrayList<>();
+    typesByColumn.forEach(
+        (name, type) -> {
+          if (!existingColumns.contains(name + " " + type)) {
+            missingColumns.add(quoteName(name) + " " + type);
+          }
+        });
+    if (missingColumns.isEmpty()) return;
+    throw new JobHaltedException(
+        "Table %s lacks the column %s. Add or convert it with ALTER TABLE, or choose another schema."
+            .formatted(table, String.join(", ", missingColumns)));
+  }
+
+  private void checkPrimaryKey(Database database) throws SQLException {
+    List<String> existingKey =
+        database.queryValues(
+            """
+            SELECT attname FROM pg_constraint
+            JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+            WHERE conrelid = ?::regclass AND contype = 'p'
+            """,
+            table);
+    if (Set.copyOf(existingKey).equals(Set.copyOf(keyColumns))) return;
+    throw new JobHaltedException(
+        "Table %s has the primary key %s; expected %s. Change it with ALTER TABLE, or choose another schema."
+            .formatted(table, existingKey, keyColumns));
+  }
+
+  private String formatColumnDefinitions() {
+    return typesByColumn.entrySet().stream()
+        .map(column -> quoteName(column.getKey()) + " " + column.getValue() + " NOT NULL")
+        .collect(joining(", "));
+  }
+
+  private static String getSqlType(Column<?> column) {
+    return switch (column) {
+      case Column.OfLong<?> _ -> "bigint";
+      case Column.OfDouble<?> _ -> "double precision";
+      case Column.OfBoolean<?> _ -> "boolean";
+      case Column.OfString<?> _ -> "text";
+    };
+  }
+
+  private static void checkUnreservedName(String name) {
+    if (!name.startsWith(RESERVED_PREFIX)) return;
+    throw new ConfigurationException(
+        "The stream or column name %s starts with %s, which the PostgreSQL sink reserves"
+            .formatted(name, RESERVED_PREFIX));
+  }
+}

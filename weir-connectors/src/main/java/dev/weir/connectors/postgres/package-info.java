@@ -1,0 +1,5 @@
+/** The PostgreSQL sink. */
+@NullMarked
+package dev.weir.connectors.postgres;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,173 @@
+package dev.weir.connectors.file;
+
+import static dev.weir.connectors.SinkFixtures.EVENTS;
+import static dev.weir.connectors.SinkFixtures.EVENTS_SHARD;
+import static dev.weir.connectors.SinkFixtures.FORMAT;
+import static dev.weir.connectors.SinkFixtures.STREAMS;
+import static dev.weir.connectors.SinkFixtures.createCommit;
+import static dev.weir.connectors.SinkFixtures.createContext;
+import static dev.weir.connectors.SinkFixtures.createRows;
+import static dev.weir.connectors.SinkFixtures.encodeRows;
+import static dev.weir.connectors.SinkFixtures.stageRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.Connectors;
+import dev.weir.api.JobArguments;
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.FencedException;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.Shard;
+import dev.weir.api.sink.Sink;
+import dev.weir.api.sink.SinkSession;
+import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.FencingContract;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DirectorySinkTest extends FencingContract {
+  @TempDir Path directory;
+  private Path output;
+
+  @Override
+  protected Sink createSink() {
+    output = directory.resolve("new/output");
+    return Connectors.createSink(new JobArguments(Map.of("output", output.toString())), "output");
+  }
+
+  @Override
+  protected void assertVisibleRows(long lastCheckpoint) throws IOException {
+    assertThat(DurableFiles.listEntries(output)).hasSize((int) lastCheckpoint + 1);
+    for (long checkpoint = 1; checkpoint <= lastCheckpoint; checkpoint++) {
+      for (String stream : List.of("events", "totals")) {
+        assertThat(readRows(checkpoint, stream, 0)).isEqualTo(formatRows(checkpoint, ROW_COUNT));
+      }
+    }
+  }
+
+  @Test
+  void writesShardsConcurrentlyInChunkOrder() throws Exception {
+    List<Shard> shards =
+        IntStream.range(0, 4).mapToObj(index -> new Shard("events", index)).toList();
+    try (SinkSession session = sink.openSession(createContext(1));
+        ExecutorService executor = Executors.newFixedThreadPool(shards.size())) {
+      SinkTransaction transaction = session.beginTransaction(createCommit(1), shards);
+      assertThatThrownBy(transaction::commitTransaction).hasMessageContaining("are not written");
+      List<Callable<Shard>> writers =
+          shards.stream()
+              .<Callable<Shard>>map(
+                  shard ->
+                      () -> {
+                        transaction.writeShard(
+                            shard, encodeRows(sink, EVENTS, 1, createRows(shard.index(), 5500)));
+                        return shard;
+                      })
+              .toList();
+      for (Future<Shard> writer : executor.invokeAll(writers)) writer.get();
+      transaction.commitTransaction();
+    }
+    for (Shard shard : shards) {
+      assertThat(readRows(1, "events", shard.index())).isEqualTo(formatRows(shard.index(), 5500));
+    }
+    assertThat(output.resolve("checkpoint-000000000001/commit.json"))
+        .content()
+        .startsWith("{\"checkpoint\":1,\"offsets\":{\"0\":10},\"finished\":[]");
+  }
+
+  @Test
+  void removesAbandonedStagingDirectories() throws IOException {
+    SinkSession staleSession = sink.openSession(createContext(1));
+    SinkTransaction staleTransaction = stageRows(sink, staleSession, 1, createRows(1, 10));
+    try (SinkSession session = sink.openSession(createContext(2))) {
+      assertThatThrownBy(staleTransaction::commitTransaction).isInstanceOf(FencedException.class);
+      assertThat(listStagedPaths()).hasSize(1);
+      stageRows(sink, session, 1, createRows(1, 10));
+    }
+    assertThat(listStagedPaths()).hasSize(1);
+  }
+
+  @Test
+  void needsOnlyNewestCheckpoint() throws IOException {
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      for (long checkpoint : List.of(1, 9, 10)) publishCheckpoint(session, checkpoint);
+    }
+    DurableFiles.deleteRecursively(output.resolve("checkpoint-000000000001"));
+    Files.delete(output.resolve("checkpoint-000000000009/commit.json"));
+    assertThat(sink.readLastCommit()).contains(createCommit(10));
+    Files.move(
+        output.resolve("checkpoint-000000000010"), output.resolve("checkpoint-000000000011"));
+    assertThatThrownBy(sink::readLastCommit).hasMessageContaining("describes checkpoint 10");
+    Files.delete(output.resolve("checkpoint-000000000011/commit.json"));
+    assertThatThrownBy(sink::readLastCommit)
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("checkpoint-000000000011 has no commit.json");
+  }
+
+  @Test
+  void refusesForeignContent() throws IOException {
+    Files.writeString(output.resolve(".hidden"), "");
+    sink.prepareStreams(STREAMS, 1);
+    Path file = Files.writeString(output.resolve("notes.txt"), "");
+    assertThatThrownBy(() -> sink.prepareStreams(STREAMS, 1))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("contains notes.txt");
+    assertThatThrownBy(new DirectorySink(file)::readLastCommit)
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("is not a directory");
+  }
+
+  @Test
+  void refusesStreamNameThatLeavesCheckpointDirectory() {
+    OutputSchema<?> stream = new OutputSchema<>("../events", FORMAT, List.of(), false);
+    assertThatThrownBy(() -> sink.prepareStreams(List.of(stream), 1))
+        .isInstanceOf(ConfigurationException.class);
+  }
+
+  @Test
+  void namesFullDiskAndExposesNothing() throws IOException {
+    Path fullDevice = Path.of("/dev/full");
+    assumeTrue(Files.isWritable(fullDevice));
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      SinkTransaction transaction =
+          session.beginTransaction(createCommit(1), List.of(EVENTS_SHARD));
+      Files.createSymbolicLink(listStagedPaths().getLast().resolve("part-0000.jsonl"), fullDevice);
+      assertThatThrownBy(
+              () ->
+                  transaction.writeShard(
+                      EVENTS_SHARD, encodeRows(sink, EVENTS, 1, createRows(1, 1))))
+          .hasMessage("Cannot write to output " + output + ": No space left on device");
+    }
+    assertThat(sink.readLastCommit()).isEmpty();
+  }
+
+  private List<Path> listStagedPaths() throws IOException {
+    try (Stream<Path> paths = Files.walk(output.resolve("_staging"))) {
+      return paths.skip(1).toList();
+    }
+  }
+
+  private List<String> readRows(long checkpoint, String stream, int shardIndex) throws IOException {
+    return Files.readAllLines(
+        output.resolve(
+            "checkpoint-%012d/%s/part-%04d.jsonl".formatted(checkpoint, stream, shardIndex)));
+  }
+
+  private static List<String> formatRows(long text, int rowCount) {
+    return IntStream.range(0, rowCount)
+        .mapToObj(id -> "{\"id\":" + id + ",\"text\":\"" + text + "\"}")
+        .toList();
+  }
+}

@@ -1,0 +1,296 @@
+package dev.weir.connectors.postgres;
+
+import static dev.weir.connectors.SinkFixtures.EVENTS;
+import static dev.weir.connectors.SinkFixtures.EVENTS_SHARD;
+import static dev.weir.connectors.SinkFixtures.FORMAT;
+import static dev.weir.connectors.SinkFixtures.STREAMS;
+import static dev.weir.connectors.SinkFixtures.createCommit;
+import static dev.weir.connectors.SinkFixtures.createContext;
+import static dev.weir.connectors.SinkFixtures.createRows;
+import static dev.weir.connectors.SinkFixtures.encodeRows;
+import static dev.weir.connectors.SinkFixtures.stageRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.FencedException;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.RowFormat;
+import dev.weir.api.sink.Shard;
+import dev.weir.api.sink.Sink;
+import dev.weir.api.sink.SinkSession;
+import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.FencingContract;
+import dev.weir.connectors.SinkFixtures.Context;
+import dev.weir.connectors.SinkFixtures.Row;
+import dev.weir.servers.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 2, unit = TimeUnit.MINUTES)
+class PostgresSinkTest extends FencingContract {
+  private static PostgresServer server;
+  private static int schemaCount;
+
+  private PostgresLocation location;
+
+  /** The server's defaults are unsafe, so the tests depend on the sink's own settings. */
+  @BeforeAll
+  static void startServer() throws IOException {
+    server =
+        PostgresServer.start(
+            Map.of(
+                "synchronous_commit", "off",
+                "wal_writer_delay", "10s",
+                "default_transaction_isolation", "serializable"));
+  }
+
+  @AfterAll
+  static void stopServer() throws IOException {
+    server.close();
+  }
+
+  @Override
+  protected Sink createSink() {
+    location =
+        PostgresLocation.parseLocation(
+            "postgresql://%s@127.0.0.1:%d/postgres?schema=Test%%22;%%3F'%d"
+                .formatted(server.getUser(), server.getPort(), schemaCount++));
+    return new PostgresSink(location, server.getPassword());
+  }
+
+  @Override
+  protected void assertVisibleRows(long lastCheckpoint) throws SQLException {
+    assertThat(readConsistentCheckpoint()).isEqualTo(lastCheckpoint);
+  }
+
+  @Test
+  void showsReadersWholeCheckpointsOnly() throws Exception {
+    try (SinkSession session = sink.openSession(createContext(1));
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      publishCheckpoint(session, 1);
+      Future<?> publisher =
+          executor.submit(
+              () -> {
+                for (int checkpoint = 2; checkpoint <= 200; checkpoint++) {
+                  publishCheckpoint(session, checkpoint);
+                }
+                return null;
+              });
+      while (!publisher.isDone()) assertThat(readConsistentCheckpoint()).isBetween(1L, 200L);
+      publisher.get();
+    }
+    assertPublished(200);
+  }
+
+  @Test
+  void fencesSessionThatPausedWithinCopy() throws Exception {
+    try (SinkSession staleSession = sink.openSession(createContext(1))) {
+      SinkTransaction staleTransaction =
+          staleSession.beginTransaction(createCommit(1), List.of(EVENTS_SHARD));
+      ChunkIterator chunks = encodeRows(sink, EVENTS, 1, createRows(9, 20_000));
+      ChunkIterator pausingChunks =
+          () -> {
+            byte[] chunk = chunks.readChunk();
+            if (chunk == null) {
+              try (SinkSession session = sink.openSession(createContext(2))) {
+                publishCheckpoint(session, 1);
+              }
+            }
+            return chunk;
+          };
+      assertThatThrownBy(() -> staleTransaction.writeShard(EVENTS_SHARD, pausingChunks))
+          .isInstanceOf(IOException.class);
+    }
+    assertPublished(1);
+  }
+
+  @Test
+  void fencesSessionWhoseBackendWasNotTerminated() throws Exception {
+    try (SinkSession staleSession = sink.openSession(createContext(1))) {
+      querySchema("UPDATE $.weir_progress SET session_id = 'another session' RETURNING 1");
+      assertThatThrownBy(() -> publishCheckpoint(staleSession, 1))
+          .isInstanceOf(FencedException.class);
+    }
+    assertThat(sink.readLastCommit()).isEmpty();
+  }
+
+  /** A deferred trigger delays the commit on the server, and the client disconnects meanwhile. */
+  @Test
+  void reportsCommitWhoseReplyWasLost() throws Exception {
+    executeInSchema(
+        """
+        CREATE FUNCTION $.delay_commit() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER delay_commit AFTER INSERT ON $.weir_commits
+          INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION $.delay_commit()
+        """);
+    try (ExecutorService executor = Executors.newSingleThreadExecutor();
+        Database lockHolder = Database.openConnection(location, server.getPassword())) {
+      lockHolder.queryValues("SELECT pg_advisory_lock(1)");
+      SinkSession session = sink.openSession(createContext(1));
+      Future<?> publisher =
+          executor.submit(
+              () ->
+                  assertThatThrownBy(() -> publishCheckpoint(session, 1))
+                      .isInstanceOf(IOException.class));
+      waitUntilRowExists("SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted");
+      session.close();
+      publisher.get();
+    }
+    waitUntilRowExists("SELECT 1 FROM $.weir_commits");
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      assertThat(session.getLastCommit()).contains(createCommit(1));
+      publishCheckpoint(session, 2);
+    }
+    assertPublished(2);
+  }
+
+  @Test
+  void keepsExactlyCommittedCheckpointsThroughServerKill() throws Exception {
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      publishCheckpoint(session, 1);
+      SinkTransaction transaction = stageRows(sink, session, 2, createRows(9, 10));
+      server.getProcess().kill();
+      assertThatThrownBy(transaction::commitTransaction).isInstanceOf(IOException.class);
+      assertThatThrownBy(sink::readLastCommit).isInstanceOf(IOException.class);
+    } finally {
+      server.getProcess().restart();
+    }
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      assertThat(session.getLastCommit()).contains(createCommit(1));
+      publishCheckpoint(session, 2);
+    }
+    assertPublished(2);
+  }
+
+  @Test
+  void keepsLastUpsertOfEachKeyAcrossBatches() throws Exception {
+    List<Row> rows = new ArrayList<>(createRows(1, 150_000));
+    rows.addAll(List.of(new Row(0, "second"), new Row(149_999, "second"), new Row(0, "third")));
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      stageRows(sink, session, 1, rows).commitTransaction();
+    }
+    assertThat(querySchema("SELECT count(*) FROM $.events")).containsExactly("150003");
+    assertThat(querySchema("SELECT count(*) FROM $.totals")).containsExactly("150000");
+    assertThat(querySchema("SELECT id || text FROM $.totals WHERE text <> '1' ORDER BY id"))
+        .containsExactly("0third", "149999second");
+  }
+
+  @Test
+  void storesAnyTextAndKeepsKeysDistinct() throws Exception {
+    RowFormat<String> format =
+        new RowFormat<String>()
+            .withString("key\"); --", text -> text)
+            .withString("value", text -> text)
+            .withDouble("ratio", text -> text.isEmpty() ? Double.NaN : -1.5)
+            .withBoolean("is_empty", String::isEmpty);
+    OutputSchema<String> stream =
+        new OutputSchema<>("Any ? text", format, List.of(format.columns().getFirst()), true);
+    int[] codePoints = new Random(1).ints(5000, 0x20000, 0x2a000).toArray();
+    String longText = new String(codePoints, 0, codePoints.length);
+    List<String> rows =
+        List.of("", "a\0", "a\ud800", "a\ufffd", "\\.\n'\t😀", longText + "1", longText + "2");
+    sink.prepareStreams(List.of(stream), 1);
+    try (SinkSession session = sink.openSession(new Context("job", 1, true, List.of(stream)))) {
+      Shard shard = new Shard(stream.name(), 0);
+      SinkTransaction transaction = session.beginTransaction(createCommit(1), List.of(shard));
+      transaction.writeShard(shard, encodeRows(sink, stream, 1, rows));
+      transaction.commitTransaction();
+    }
+    assertThat(querySchema("SELECT value FROM $.\"Any ? text\""))
+        .containsExactlyInAnyOrder(
+            "", "a\ufffd", "a\ufffd", "a\ufffd", "\\.\n'\t😀", longText + "1", longText + "2");
+    assertThat(querySchema("SELECT DISTINCT ratio || ' ' || is_empty FROM $.\"Any ? text\""))
+        .containsExactlyInAnyOrder("NaN true", "-1.5 false");
+  }
+
+  @Test
+  void refusesTablesThatDoNotFitStreams() throws Exception {
+    executeInSchema("INSERT INTO $.events VALUES (1, 'foreign', 1)");
+    assertPreparationHalts("has rows, but its schema has no commit record");
+    executeInSchema("TRUNCATE $.events; ALTER TABLE $.totals DROP CONSTRAINT totals_pkey");
+    assertPreparationHalts("has the primary key []; expected [id]");
+    executeInSchema("ALTER TABLE $.events ALTER id TYPE double precision");
+    assertPreparationHalts("lacks the column \"id\" bigint");
+    for (String name : List.of("weir_commits", "x".repeat(64))) {
+      OutputSchema<Row> stream = new OutputSchema<>(name, FORMAT, List.of(), false);
+      assertThatThrownBy(() -> sink.prepareStreams(List.of(stream), 1))
+          .isInstanceOf(ConfigurationException.class);
+    }
+  }
+
+  @Test
+  void haltsOnWrongPasswordAndReadsPasswordFile(@TempDir Path directory) throws IOException {
+    assertThatThrownBy(new PostgresSink(location, "wrong-secret")::readLastCommit)
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("password authentication failed")
+        .hasMessageNotContaining("wrong-secret");
+    Path passwordFile =
+        Files.writeString(directory.resolve("pgpass"), "*:*:*:*:" + server.getPassword());
+    System.setProperty("org.postgresql.pgpassfile", passwordFile.toString());
+    try {
+      assertThat(new PostgresSink(location, null).readLastCommit()).isEmpty();
+    } finally {
+      System.clearProperty("org.postgresql.pgpassfile");
+    }
+  }
+
+  private void assertPreparationHalts(String expectedMessage) {
+    assertThatThrownBy(() -> sink.prepareStreams(STREAMS, 1))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  /** Returns the last checkpoint, after checking in one snapshot that all tables agree with it. */
+  private long readConsistentCheckpoint() throws SQLException {
+    List<String> values =
+        querySchema(
+            """
+            SELECT unnest(ARRAY[
+              (SELECT max(checkpoint) FROM $.weir_commits), (SELECT count(*) FROM $.weir_commits),
+              (SELECT count(*) FROM $.events), (SELECT sum(text::bigint) FROM $.events),
+              (SELECT sum(text::bigint) FROM $.totals), (SELECT sum(weir_checkpoint) FROM $.totals)])
+            """);
+    long checkpoint = Long.parseLong(values.getFirst());
+    long rowCount = ROW_COUNT * checkpoint;
+    assertThat(values.stream().map(Long::valueOf))
+        .containsExactly(
+            checkpoint, checkpoint, rowCount, rowCount * (checkpoint + 1) / 2, rowCount, rowCount);
+    return checkpoint;
+  }
+
+  private void waitUntilRowExists(String sql) throws SQLException, InterruptedException {
+    while (querySchema(sql).isEmpty()) Thread.sleep(10);
+  }
+
+  /** Runs {@code sql}, in which {@code $} stands for the test's schema. */
+  private List<String> querySchema(String sql) throws SQLException {
+    try (Database database = Database.openConnection(location, server.getPassword())) {
+      return database.queryValues(sql.replace("$", Identifiers.quoteName(location.schema())));
+    }
+  }
+
+  private void executeInSchema(String sql) throws SQLException {
+    try (Database database = Database.openConnection(location, server.getPassword())) {
+      database.executeStatement(sql.replace("$", Identifiers.quoteName(location.schema())));
+    }
+  }
+}

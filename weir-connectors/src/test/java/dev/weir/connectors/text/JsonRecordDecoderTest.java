@@ -1,0 +1,121 @@
+package dev.weir.connectors.text;
+
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.api.source.InvalidRecordException;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JsonRecordDecoderTest {
+  private final JsonRecordDecoder<String> decoder =
+      new JsonRecordDecoder<>(TestFormats.ID_AND_AMOUNT);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {"id":1,"amount":-2}                          | 1/-2
+          { "amount" : 2 , "id" : 1 }                   | 1/2
+          {"id":"1","amount":"-2"}                      | 1/-2
+          {"id":1}                                      | 1/-
+          {"\\u0069d":1,"amount":-0}                    | 1/0
+          {"id":1,"x":null,"x":{"id":[2.5]},"amount":2} | 1/2
+          {"id":9223372036854775807,"amount":-9223372036854775808} | 9223372036854775807/-9223372036854775808
+          {"id":9223372036854775808}                    | invalid: id='9223372036854775808' is outside the range
+          {"id":1,"amount":null}                        | invalid: amount is null
+          {"id":1,"amount":2.0}                         | invalid: amount='2.0' has a fraction
+          {"id":1e3}                                    | invalid: id='1e3' is in scientific notation
+          {"id":1,"id":1}                               | invalid: id is repeated
+          {"id":[1]}                                    | invalid: id is an array
+          {"id":true}                                   | invalid: id='true' is not an integer
+          {"id":""}                                     | invalid: id='' is not an integer
+          {"id":"١"}                                    | invalid: id='١' is not an integer
+          {"ID":1}                                      | invalid: id is absent
+          {"id":01}                                     | invalid: malformed JSON
+          {"id":1,}                                     | invalid: malformed JSON
+          {"id":1                                       | invalid: malformed JSON
+          {"id":1}x                                     | invalid: malformed JSON
+          {"id":1}{"id":2}                              | invalid: the record has content after
+          [{"id":1}]                                    | invalid: the record is not a JSON object
+          ``                                            | invalid: the record is not a JSON object
+          """)
+  void appliesTextFormatRules(String json, String expectedResult) {
+    String result = decodeText(decoder, json);
+    if (expectedResult.startsWith("invalid")) {
+      assertThat(result).startsWith(expectedResult).doesNotContain("Source");
+    } else {
+      assertThat(result).isEqualTo(expectedResult);
+    }
+  }
+
+  @Test
+  void decodesOtherTypes() {
+    JsonRecordDecoder<String> otherDecoder = new JsonRecordDecoder<>(TestFormats.OTHER_TYPES);
+    assertThat(decodeText(otherDecoder, "{\"text\":\" é\\n\",\"ratio\":1.5e1,\"flag\":true}"))
+        .isEqualTo(" é\n/15.0/true");
+    assertThat(decodeText(otherDecoder, "{\"text\":\"a\",\"ratio\":\"NaN\",\"flag\":true}"))
+        .startsWith("invalid: ratio='NaN'");
+  }
+
+  @Test
+  void readsOnlyUtf8() {
+    assertThat(decodeText(decoder, "\ufeff{\"id\":1}")).isEqualTo("1/-");
+    assertThat(decodeText(decoder, new String("{\"id\":1}".getBytes(UTF_16LE), UTF_8)))
+        .startsWith("invalid");
+  }
+
+  @Test
+  void limitsNestingDepth() {
+    int depth = JsonRecordDecoder.MAX_NESTING_DEPTH - 1;
+    assertThat(decodeText(decoder, nestArrays(depth))).isEqualTo("1/-");
+    assertThat(decodeText(decoder, nestArrays(depth + 1))).contains("invalid", "nesting depth");
+  }
+
+  @Test
+  void limitsRecordSize() {
+    String json = "{\"id\":1}" + " ".repeat(RecordDecoder.MAX_RECORD_BYTES - 8);
+    assertThat(decodeText(decoder, json)).isEqualTo("1/-");
+    assertThat(decodeText(decoder, json + " ")).contains("invalid", "limit is 1048576");
+  }
+
+  /** A leading space disables the fast path, and a new decoder has no history. */
+  @Property(tries = 5000, seed = "1")
+  void fastPathOfUsedDecoderEqualsFullParser(@ForAll long seed) {
+    Random random = new Random(seed);
+    StringBuilder json =
+        new StringBuilder(
+            "{\"id\":%d,\"amount\":%d}"
+                .formatted(random.nextLong() >> random.nextInt(64), random.nextInt(20) - 10));
+    String alphabet = "{}[]\":,-+.e 019\tid";
+    for (int editCount = random.nextInt(3); editCount > 0; editCount--) {
+      int index = random.nextInt(json.length());
+      if (random.nextBoolean()) json.deleteCharAt(index);
+      if (random.nextBoolean())
+        json.insert(index, alphabet.charAt(random.nextInt(alphabet.length())));
+    }
+    assertThat(decodeText(decoder, json.toString()))
+        .isEqualTo(decodeText(new JsonRecordDecoder<>(TestFormats.ID_AND_AMOUNT), " " + json));
+  }
+
+  private static String nestArrays(int depth) {
+    return "{\"id\":1,\"x\":" + "[".repeat(depth) + "]".repeat(depth) + "}";
+  }
+
+  /** Surrounds the record with bytes that would change the result if they were read. */
+  private static String decodeText(RecordDecoder<String> recordDecoder, String json) {
+    byte[] bytes = ("{{" + json + "7}").getBytes(UTF_8);
+    try {
+      return recordDecoder.decodeRecord(bytes, 2, bytes.length - 4);
+    } catch (InvalidRecordException exception) {
+      return "invalid: " + exception.getMessage();
+    }
+  }
+}
