@@ -1,0 +1,92 @@
+package dev.weir.connectors.kafka.sink;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.FencedException;
+import dev.weir.connectors.json.CommitRecordJson;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+
+/** Reads the topic of commit records. */
+final class CommitLog {
+  /** A commit and an aborted attempt take two offsets each, so this range usually has a commit. */
+  private static final long FIRST_SEARCH_OFFSET_COUNT = 4;
+
+  private final CommittedRecordReader reader;
+  private final TopicPartition partition;
+
+  CommitLog(RetryingClient client, String topicName) {
+    reader = new CommittedRecordReader(client);
+    partition = new TopicPartition(topicName, 0);
+  }
+
+  long readEndOffset(IsolationLevel isolation) throws IOException {
+    return reader.readEndOffset(partition, isolation);
+  }
+
+  /**
+   * Returns the last committed record before {@code endOffset}, or empty if there never was one.
+   */
+  Optional<CommitRecord> findLastCommit(long endOffset) throws IOException {
+    if (endOffset == 0) return Optional.empty();
+    long logStartOffset = reader.readStartOffset(partition);
+    long rangeEnd = endOffset;
+    for (long offsetCount = FIRST_SEARCH_OFFSET_COUNT;
+        rangeEnd > logStartOffset;
+        offsetCount *= 2) {
+      long rangeStart = Math.max(logStartOffset, rangeEnd - offsetCount);
+      List<byte[]> values = reader.readValues(partition, rangeStart, rangeEnd, Integer.MAX_VALUE);
+      if (!values.isEmpty()) return Optional.of(CommitRecordJson.decodeCommit(values.getLast()));
+      rangeEnd = rangeStart;
+    }
+    if (logStartOffset > 0) {
+      throw new JobHaltedException(
+          "Topic %s has no commit record, and its records before offset %d were deleted, so what was published is unknown. Choose another --output."
+              .formatted(partition.topic(), logStartOffset));
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Checks that the uncommitted record at {@code recordOffset} directly follows the last commit
+   * that a session knows of. The session has seen the log up to {@code knownEndOffset}.
+   */
+  void checkNoCommitBetween(long knownEndOffset, long recordOffset) throws IOException {
+    if (recordOffset < knownEndOffset) {
+      throw new IOException(
+          "Topic %s was truncated or recreated: its end went from offset %d to %d"
+              .formatted(partition.topic(), knownEndOffset, recordOffset));
+    }
+    if (!reader.readValues(partition, knownEndOffset, recordOffset, 1).isEmpty()) {
+      throw new FencedException(
+          "Another writer has committed to topic %s between offsets %d and %d"
+              .formatted(partition.topic(), knownEndOffset, recordOffset));
+    }
+  }
+
+  /** Returns a partition of {@code topics} that has a committed record, if there is one. */
+  Optional<TopicPartition> findPartitionWithRows(Collection<OutputTopic> topics)
+      throws IOException {
+    List<TopicPartition> partitions =
+        topics.stream().flatMap(topic -> topic.listPartitions().stream()).toList();
+    for (var end : reader.readEndOffsets(partitions, IsolationLevel.READ_COMMITTED).entrySet()) {
+      TopicPartition candidate = end.getKey();
+      if (end.getValue() > 0
+          && !reader
+              .readValues(candidate, reader.readStartOffset(candidate), end.getValue(), 1)
+              .isEmpty()) {
+        return Optional.of(candidate);
+      }
+    }
+    return Optional.empty();
+  }
+
+  String describeRowsWithoutCommit(TopicPartition partitionWithRows) {
+    return "Topic %s has records, but %s has no commit record: either they are not Weir's, or the commit records were lost. Choose another --output, or delete the topics."
+        .formatted(partitionWithRows.topic(), partition.topic());
+  }
+}

@@ -1,0 +1,165 @@
+package dev.weir.connectors.kafka.sink;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.utils.Utils;
+
+/** Reads offsets and a few records as a {@code read_committed} consumer sees them. */
+final class CommittedRecordReader {
+  /** The last version that identifies topics by name. */
+  private static final short MAX_FETCH_VERSION = 12;
+
+  private static final int MAX_FETCH_BYTES = 1 << 20;
+  private static final int MAX_FETCH_WAIT_MILLIS = 100;
+
+  private final RetryingClient client;
+
+  CommittedRecordReader(RetryingClient client) {
+    this.client = client;
+  }
+
+  long readStartOffset(TopicPartition partition) throws IOException {
+    return Objects.requireNonNull(
+        listOffsets(
+                List.of(partition),
+                ListOffsetsRequest.EARLIEST_TIMESTAMP,
+                IsolationLevel.READ_UNCOMMITTED)
+            .get(partition));
+  }
+
+  long readEndOffset(TopicPartition partition, IsolationLevel isolation) throws IOException {
+    return Objects.requireNonNull(readEndOffsets(List.of(partition), isolation).get(partition));
+  }
+
+  /** Returns last stable offsets for {@code READ_COMMITTED}, and high watermarks otherwise. */
+  Map<TopicPartition, Long> readEndOffsets(
+      List<TopicPartition> partitions, IsolationLevel isolation) throws IOException {
+    return listOffsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP, isolation);
+  }
+
+  /**
+   * Returns the values of the first {@code maxCount} committed records from {@code startOffset} up
+   * to, but excluding, {@code endOffset}. It waits for open transactions in that range to end.
+   */
+  List<byte[]> readValues(TopicPartition partition, long startOffset, long endOffset, int maxCount)
+      throws IOException {
+    List<byte[]> values = new ArrayList<>();
+    long offset = startOffset;
+    while (offset < endOffset && values.size() < maxCount) {
+      FetchResponseData.PartitionData fetched = fetchBatches(partition, offset);
+      List<AbortedTransaction> abortedTransactions =
+          new ArrayList<>(Objects.requireNonNullElse(fetched.abortedTransactions(), List.of()));
+      for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
+        batch.ensureValid();
+        if (batch.isControlBatch()) {
+          abortedTransactions.removeIf(transaction -> containsBatch(transaction, batch));
+        } else if (!batch.isTransactional()
+            || abortedTransactions.stream()
+                .noneMatch(transaction -> containsBatch(transaction, batch))) {
+          for (Record record : batch) {
+            if (record.offset() >= offset
+                && record.offset() < endOffset
+                && values.size() < maxCount) {
+              values.add(record.hasValue() ? Utils.toArray(record.value()) : new byte[0]);
+            }
+          }
+        }
+        offset = batch.nextOffset();
+      }
+    }
+    return values;
+  }
+
+  /** Valid until the transaction's marker, which is the producer's next control batch. */
+  private static boolean containsBatch(AbortedTransaction transaction, RecordBatch batch) {
+    return transaction.producerId() == batch.producerId()
+        && transaction.firstOffset() <= batch.baseOffset();
+  }
+
+  /** Returns at least one batch. */
+  private FetchResponseData.PartitionData fetchBatches(TopicPartition partition, long offset)
+      throws IOException {
+    FetchRequest.PartitionData position =
+        new FetchRequest.PartitionData(
+            Uuid.ZERO_UUID,
+            offset,
+            FetchRequest.INVALID_LOG_START_OFFSET,
+            MAX_FETCH_BYTES,
+            Optional.empty());
+    FetchRequest.Builder request =
+        FetchRequest.Builder.forConsumer(
+                MAX_FETCH_VERSION, MAX_FETCH_WAIT_MILLIS, 1, Map.of(partition, position))
+            .isolationLevel(IsolationLevel.READ_COMMITTED);
+    return client.executeWithRetries(
+        "read %s at offset %d".formatted(partition, offset),
+        () ->
+            client
+                .executeRequest(client.findLeader(partition), request, FetchResponse.class)
+                .data()
+                .responses()
+                .stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .filter(
+                    fetched -> FetchResponse.recordsOrFail(fetched).batches().iterator().hasNext())
+                .findFirst()
+                .orElseThrow(
+                    () -> new IOException("another producer has an open transaction there")));
+  }
+
+  private Map<TopicPartition, Long> listOffsets(
+      List<TopicPartition> partitions, long timestamp, IsolationLevel isolation)
+      throws IOException {
+    if (partitions.isEmpty()) return Map.of();
+    return client.executeWithRetries(
+        "list the offsets of " + partitions.getFirst().topic(),
+        () -> {
+          Map<Node, Map<TopicPartition, ListOffsetsPartition>> queriesByLeader = new HashMap<>();
+          for (TopicPartition partition : partitions) {
+            queriesByLeader
+                .computeIfAbsent(client.findLeader(partition), _ -> new HashMap<>())
+                .put(
+                    partition,
+                    new ListOffsetsPartition()
+                        .setPartitionIndex(partition.partition())
+                        .setTimestamp(timestamp));
+          }
+          Map<TopicPartition, Long> offsets = new HashMap<>();
+          for (var queries : queriesByLeader.entrySet()) {
+            ListOffsetsRequest.Builder request =
+                ListOffsetsRequest.Builder.forConsumer(false, isolation)
+                    .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(queries.getValue()));
+            for (var topic :
+                client
+                    .executeRequest(queries.getKey(), request, ListOffsetsResponse.class)
+                    .topics()) {
+              topic
+                  .partitions()
+                  .forEach(
+                      result ->
+                          offsets.put(
+                              new TopicPartition(topic.name(), result.partitionIndex()),
+                              result.offset()));
+            }
+          }
+          return offsets;
+        });
+  }
+}

@@ -1,0 +1,64 @@
+package dev.weir.connectors.kafka.sink;
+
+import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.Shard;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Sends staged batches without decoding them. Other workers can write to its transactions. */
+final class DirectWriter implements TransactionalWriter {
+  private final TransactionCoordinatorClient coordinator;
+  private final Map<String, OutputTopic> topicsByStream;
+  private final BatchSender sender;
+  private final String transactionalId;
+
+  /** {@code coordinator} has a producer epoch that no transaction has used. */
+  DirectWriter(
+      SinkSettings settings,
+      TransactionCoordinatorClient coordinator,
+      Map<String, OutputTopic> topicsByStream) {
+    this.coordinator = coordinator;
+    this.topicsByStream = topicsByStream;
+    sender = new BatchSender(settings.location(), settings.clientConfig());
+    transactionalId = settings.getTransactionalId();
+  }
+
+  @Override
+  public void beginTransaction(List<Shard> shards) throws IOException {
+    TransactionHandle handle = getHandle();
+    coordinator.addPartitions(
+        shards.stream().map(shard -> handle.getTopic(shard).getPartition(shard.index())).toList());
+  }
+
+  @Override
+  public long writeChunks(Shard shard, ChunkIterator chunks) throws IOException {
+    return sender.writeChunks(getHandle(), shard, chunks);
+  }
+
+  @Override
+  public int getMaxConcurrency() {
+    return BatchSender.MAX_CONCURRENCY;
+  }
+
+  @Override
+  public Optional<byte[]> getSharedHandle() {
+    return Optional.of(getHandle().encodeHandle());
+  }
+
+  @Override
+  public void commitTransaction() throws IOException {
+    coordinator.commitTransaction();
+    coordinator.incrementEpoch();
+  }
+
+  @Override
+  public void close() {
+    sender.close();
+  }
+
+  private TransactionHandle getHandle() {
+    return new TransactionHandle(transactionalId, coordinator.getProducer(), topicsByStream);
+  }
+}

@@ -1,0 +1,112 @@
+package dev.weir.connectors.kafka.sink;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobArguments;
+import dev.weir.api.sink.ChunkEncoder;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.RowFormat;
+import dev.weir.api.sink.SessionContext;
+import dev.weir.api.sink.ShardWriter;
+import dev.weir.api.sink.Sink;
+import dev.weir.api.sink.SinkSession;
+import dev.weir.connectors.json.JsonRowEncoder;
+import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.KafkaLocation;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Publishes each stream to the topic {@code PREFIX.<stream>} and commit records to {@code
+ * PREFIX.commits}, in one transaction for each checkpoint. A shard is a partition. Thread-safe.
+ */
+public final class KafkaSink implements Sink {
+  private final SinkSettings settings;
+  private final Map<RowFormat<?>, JsonRowEncoder<?>> valueEncoders = new ConcurrentHashMap<>();
+
+  /** Reads the sink's flags from {@code arguments}. It opens no connection. */
+  public KafkaSink(KafkaLocation location, KafkaClientConfig config, JobArguments arguments) {
+    settings = SinkSettings.parseSettings(location, config, arguments);
+  }
+
+  @Override
+  public String describeLocation() {
+    return settings.location().toString();
+  }
+
+  @Override
+  public Map<String, Integer> prepareStreams(List<OutputSchema<?>> streams, int parallelism)
+      throws IOException {
+    try (RetryingClient client = createClient()) {
+      OutputTopics outputTopics = new OutputTopics(settings.location(), client);
+      outputTopics.createMissingTopics(streams, settings.choosePartitionCount(parallelism));
+      Map<String, OutputTopic> topics =
+          outputTopics.describeTopics(streams, ConfigurationException::new);
+      topics.remove(OutputTopics.COMMITS);
+      checkNoRowsWithoutCommit(
+          new CommitLog(client, settings.getCommitsTopicName()), topics.values());
+      Map<String, Integer> shardCounts = new LinkedHashMap<>();
+      topics.forEach((stream, topic) -> shardCounts.put(stream, topic.partitionCount()));
+      return shardCounts;
+    }
+  }
+
+  @Override
+  public Optional<CommitRecord> readLastCommit() throws IOException {
+    try (RetryingClient client = createClient()) {
+      if (!new OutputTopics(settings.location(), client)
+          .findMissingTopics(List.of(OutputTopics.COMMITS))
+          .isEmpty()) {
+        return Optional.empty();
+      }
+      CommitLog commitLog = new CommitLog(client, settings.getCommitsTopicName());
+      return commitLog.findLastCommit(commitLog.readEndOffset(IsolationLevel.READ_COMMITTED));
+    }
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // Each encoder is stored under its own format.
+  public <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint) {
+    JsonRowEncoder<?> valueEncoder =
+        valueEncoders.computeIfAbsent(stream.format(), JsonRowEncoder::new);
+    return new RowBatchEncoder<>(stream, (JsonRowEncoder<T>) valueEncoder, checkpoint);
+  }
+
+  @Override
+  public SinkSession openSession(SessionContext context) throws IOException {
+    return KafkaSinkSession.openSession(settings, context);
+  }
+
+  @Override
+  public ShardWriter openWriter(byte[] sharedHandle) throws IOException {
+    return new SharedTransactionWriter(
+        new BatchSender(settings.location(), settings.clientConfig()),
+        TransactionHandle.decodeHandle(sharedHandle));
+  }
+
+  /**
+   * Refuses foreign rows at submission. It fences nobody, so it decides only if the commit log is
+   * still empty after rows were seen; a session checks the other cases.
+   */
+  private static void checkNoRowsWithoutCommit(CommitLog commitLog, Collection<OutputTopic> topics)
+      throws IOException {
+    if (commitLog.readEndOffset(IsolationLevel.READ_UNCOMMITTED) > 0) return;
+    Optional<TopicPartition> partitionWithRows = commitLog.findPartitionWithRows(topics);
+    if (partitionWithRows.isPresent()
+        && commitLog.readEndOffset(IsolationLevel.READ_UNCOMMITTED) == 0) {
+      throw new ConfigurationException(
+          commitLog.describeRowsWithoutCommit(partitionWithRows.get()));
+    }
+  }
+
+  private RetryingClient createClient() throws IOException {
+    return new RetryingClient(settings.location(), settings.clientConfig());
+  }
+}

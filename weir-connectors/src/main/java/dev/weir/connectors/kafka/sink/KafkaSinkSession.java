@@ -1,0 +1,191 @@
+package dev.weir.connectors.kafka.sink;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.FencedException;
+import dev.weir.api.sink.SessionContext;
+import dev.weir.api.sink.Shard;
+import dev.weir.api.sink.SinkSession;
+import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.json.CommitRecordJson;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * The commit protocol, which is the same for both writers.
+ *
+ * <p>Opening fences earlier writers and settles their transaction, then checks the job's epoch, and
+ * only then reads the last commit record. Any process can fence, a stale one too; it then fails the
+ * epoch check, and the rightful one opens a new session.
+ *
+ * <p>Invariants: a transaction commits only if its commit record directly follows the last commit
+ * that this session knows of. That holds even if the session read from a deposed partition leader.
+ * After any failure, the session begins and commits nothing.
+ */
+final class KafkaSinkSession implements SinkSession {
+  private static final Shard COMMITS_SHARD = new Shard(OutputTopics.COMMITS, 0);
+
+  /** The offsets that a commit takes: the record and the transaction marker. */
+  private static final int OFFSETS_PER_COMMIT = 2;
+
+  private final RetryingClient client;
+  private final TransactionalWriter writer;
+  private final CommitLog commitLog;
+  private final Optional<CommitRecord> lastCommit;
+  private long knownEndOffset;
+  private boolean canBeginTransaction = true;
+
+  private KafkaSinkSession(RetryingClient client, TransactionalWriter writer, CommitLog commitLog)
+      throws IOException {
+    this.client = client;
+    this.writer = writer;
+    this.commitLog = commitLog;
+    // The last stable offset could precede the last commit, if another producer has a transaction.
+    knownEndOffset = commitLog.readEndOffset(IsolationLevel.READ_UNCOMMITTED);
+    lastCommit = commitLog.findLastCommit(knownEndOffset);
+  }
+
+  static KafkaSinkSession openSession(SinkSettings settings, SessionContext context)
+      throws IOException {
+    context.checkEpoch(); // A process that is known to be stale need not fence the rightful one.
+    RetryingClient client = new RetryingClient(settings.location(), settings.clientConfig());
+    TransactionalWriter writer = null;
+    try {
+      Map<String, OutputTopic> topics =
+          new OutputTopics(settings.location(), client)
+              .describeTopics(context.getStreams(), JobHaltedException::new);
+      writer = openWriter(settings, client, topics, context);
+      context.checkEpoch();
+      KafkaSinkSession session =
+          new KafkaSinkSession(
+              client, writer, new CommitLog(client, settings.getCommitsTopicName()));
+      session.checkLastCommit(context, topics.values());
+      return session;
+    } catch (IOException | RuntimeException exception) {
+      if (writer != null) writer.close();
+      client.close();
+      throw exception;
+    }
+  }
+
+  private static TransactionalWriter openWriter(
+      SinkSettings settings,
+      RetryingClient client,
+      Map<String, OutputTopic> topics,
+      SessionContext context)
+      throws IOException {
+    TransactionCoordinatorClient coordinator =
+        new TransactionCoordinatorClient(
+            client, settings.getTransactionalId(), settings.transactionTimeout());
+    coordinator.incrementEpoch();
+    return switch (settings.writerType()) {
+      case DIRECT -> new DirectWriter(settings, coordinator, topics);
+      case PRODUCER ->
+          new ProducerWriter(settings, coordinator.getTimeoutMillis(), topics, context);
+    };
+  }
+
+  private void checkLastCommit(SessionContext context, Collection<OutputTopic> topics)
+      throws IOException {
+    if (lastCommit.isEmpty()) {
+      Optional<TopicPartition> partitionWithRows = commitLog.findPartitionWithRows(topics);
+      if (partitionWithRows.isPresent()) {
+        context
+            .checkEpoch(); // A later epoch may have published them since the commit log was read.
+        throw new JobHaltedException(commitLog.describeRowsWithoutCommit(partitionWithRows.get()));
+      }
+    } else if (lastCommit.get().jobId().equals(context.getJobId())
+        && lastCommit.get().epoch() > context.getEpoch()) {
+      throw new FencedException(
+          "A session of epoch %d cannot publish, because epoch %d has published checkpoint %d"
+              .formatted(
+                  context.getEpoch(), lastCommit.get().epoch(), lastCommit.get().checkpoint()));
+    }
+  }
+
+  @Override
+  public Optional<CommitRecord> getLastCommit() {
+    return lastCommit;
+  }
+
+  @Override
+  public SinkTransaction beginTransaction(CommitRecord commit, List<Shard> shards)
+      throws IOException {
+    if (!canBeginTransaction) {
+      throw new IOException(
+          "The Kafka session is closed, or its previous transaction did not complete");
+    }
+    canBeginTransaction = false;
+    writer.beginTransaction(Stream.concat(shards.stream(), Stream.of(COMMITS_SHARD)).toList());
+    return new Transaction(commit, shards);
+  }
+
+  @Override
+  public void close() {
+    canBeginTransaction = false;
+    writer.close();
+    client.close();
+  }
+
+  private final class Transaction implements SinkTransaction {
+    private final CommitRecord commit;
+    private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
+
+    /** Counts the writes that are in progress or have failed, and the commit. */
+    private final AtomicInteger incompleteCallCount = new AtomicInteger();
+
+    Transaction(CommitRecord commit, List<Shard> shards) {
+      this.commit = commit;
+      unwrittenShards.addAll(shards);
+    }
+
+    @Override
+    public void writeShard(Shard shard, ChunkIterator chunks) throws IOException {
+      incompleteCallCount.incrementAndGet();
+      if (!unwrittenShards.remove(shard)) {
+        throw new IllegalStateException(
+            shard + " is not an unwritten shard of checkpoint " + commit.checkpoint());
+      }
+      writer.writeChunks(shard, chunks);
+      incompleteCallCount.decrementAndGet();
+    }
+
+    @Override
+    public int getMaxConcurrency() {
+      return writer.getMaxConcurrency();
+    }
+
+    @Override
+    public Optional<byte[]> getSharedHandle() {
+      return writer.getSharedHandle();
+    }
+
+    @Override
+    public void commitTransaction() throws IOException {
+      unwrittenShards.clear();
+      if (incompleteCallCount.getAndIncrement() != 0) {
+        throw new IOException(
+            "Cannot commit checkpoint %d after a failed write or an earlier commit"
+                .formatted(commit.checkpoint()));
+      }
+      ArrayDeque<byte[]> chunks = new ArrayDeque<>();
+      chunks.add(ChunkBuilder.encodeValue(CommitRecordJson.encodeCommit(commit)));
+      long recordOffset = writer.writeChunks(COMMITS_SHARD, chunks::poll);
+      commitLog.checkNoCommitBetween(knownEndOffset, recordOffset);
+      writer.commitTransaction();
+      knownEndOffset = recordOffset + OFFSETS_PER_COMMIT;
+      canBeginTransaction = true;
+    }
+  }
+}

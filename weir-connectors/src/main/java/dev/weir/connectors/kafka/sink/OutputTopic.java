@@ -1,0 +1,24 @@
+package dev.weir.connectors.kafka.sink;
+
+import dev.weir.api.JobHaltedException;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+
+/** What a writer must know of one topic. */
+record OutputTopic(String name, int partitionCount, int maxMessageBytes) {
+  TopicPartition getPartition(int index) {
+    return new TopicPartition(name, Objects.checkIndex(index, partitionCount));
+  }
+
+  List<TopicPartition> listPartitions() {
+    return IntStream.range(0, partitionCount).mapToObj(this::getPartition).toList();
+  }
+
+  JobHaltedException createRowTooLargeError(String sizeDescription) {
+    return new JobHaltedException(
+        "A record for topic %s %s, which exceeds the topic's max.message.bytes=%d. Raise that limit and resume the job."
+            .formatted(name, sizeDescription, maxMessageBytes));
+  }
+}

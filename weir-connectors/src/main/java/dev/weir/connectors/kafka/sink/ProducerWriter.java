@@ -1,0 +1,194 @@
+package dev.weir.connectors.kafka.sink;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.SessionContext;
+import dev.weir.api.sink.Shard;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes staged batches and sends their records through the stock transactional producer.
+ *
+ * <p>Before {@code transaction.version} 2, the producer keeps its epoch across transactions, so a
+ * delayed commit request could end a later one. Each transaction therefore has a new producer.
+ */
+final class ProducerWriter implements TransactionalWriter {
+  private static final int MAX_CONCURRENCY = 4;
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+  private static final int BUFFER_BYTES = 64 << 20;
+  private static final int BLOCK_TIMEOUT_MILLIS = 30_000;
+
+  private final SinkSettings settings;
+  private final int transactionTimeoutMillis;
+  private final Map<String, OutputTopic> topicsByStream;
+  private final SessionContext context;
+  private volatile KafkaProducer<byte[], byte[]> producer;
+
+  ProducerWriter(
+      SinkSettings settings,
+      int transactionTimeoutMillis,
+      Map<String, OutputTopic> topicsByStream,
+      SessionContext context)
+      throws IOException {
+    this.settings = settings;
+    this.transactionTimeoutMillis = transactionTimeoutMillis;
+    this.topicsByStream = topicsByStream;
+    this.context = context;
+    producer = openProducer(settings, transactionTimeoutMillis, topicsByStream.values());
+  }
+
+  @Override
+  public void beginTransaction(List<Shard> shards) throws IOException {
+    try {
+      producer.beginTransaction();
+    } catch (KafkaException | IllegalStateException exception) {
+      throw KafkaErrors.translateFailure(
+          "begin a transaction of " + settings.getTransactionalId(), exception);
+    }
+  }
+
+  @Override
+  public long writeChunks(Shard shard, ChunkIterator chunks) throws IOException {
+    OutputTopic topic = Objects.requireNonNull(topicsByStream.get(shard.stream()), shard.stream());
+    // The resizer detects a row above the topic's limit, with the same message for both writers.
+    ChunkIterator checkedChunks = new ChunkResizer(chunks, topic);
+    AtomicReference<@Nullable Exception> firstFailure = new AtomicReference<>();
+    Callback callback =
+        (_, failure) -> {
+          if (failure != null) firstFailure.compareAndSet(null, failure);
+        };
+    try {
+      Future<RecordMetadata> lastResult = null;
+      for (byte[] chunk = checkedChunks.readChunk();
+          chunk != null;
+          chunk = checkedChunks.readChunk()) {
+        for (Record record : ChunkFormat.getBatch(chunk).records()) {
+          lastResult =
+              producer.send(
+                  new ProducerRecord<>(
+                      topic.name(),
+                      shard.index(),
+                      Utils.toNullableArray(record.key()),
+                      Utils.toArray(record.value()),
+                      Arrays.asList(record.headers())),
+                  callback);
+          // A failed send can block for the whole timeout, so the next one must not start.
+          if (firstFailure.get() != null) throw new ExecutionException(firstFailure.get());
+        }
+      }
+      long lastOffset = lastResult == null ? -1 : lastResult.get().offset();
+      if (firstFailure.get() != null) throw new ExecutionException(firstFailure.get());
+      return lastOffset;
+    } catch (KafkaException
+        | IllegalStateException
+        | ExecutionException
+        | InterruptedException exception) {
+      Throwable failure = Objects.requireNonNullElse(firstFailure.get(), exception);
+      if (failure instanceof RecordTooLargeException) {
+        throw new JobHaltedException(
+            "The producer refused a record for topic %s: %s Raise that limit, or use --kafka-writer direct, and resume the job."
+                .formatted(topic.name(), failure.getMessage()),
+            failure);
+      }
+      throw KafkaErrors.translateFailure("write to " + topic.getPartition(shard.index()), failure);
+    }
+  }
+
+  @Override
+  public int getMaxConcurrency() {
+    return MAX_CONCURRENCY;
+  }
+
+  @Override
+  public Optional<byte[]> getSharedHandle() {
+    return Optional.empty();
+  }
+
+  @Override
+  public void commitTransaction() throws IOException {
+    try {
+      producer.commitTransaction();
+    } catch (KafkaException | IllegalStateException exception) {
+      throw KafkaErrors.translateFailure(
+          "commit a transaction of " + settings.getTransactionalId(), exception);
+    }
+    close();
+    producer = openProducer(settings, transactionTimeoutMillis, topicsByStream.values());
+    context.checkEpoch(); // The new producer has fenced all others, a rightful one included.
+  }
+
+  @Override
+  public void close() {
+    closeProducer(producer);
+  }
+
+  private static KafkaProducer<byte[], byte[]> openProducer(
+      SinkSettings settings, int transactionTimeoutMillis, Collection<OutputTopic> topics)
+      throws IOException {
+    int maxMessageBytes =
+        topics.stream().mapToInt(OutputTopic::maxMessageBytes).min().orElseThrow();
+    KafkaProducer<byte[], byte[]> producer =
+        settings
+            .clientConfig()
+            .createClient(
+                settings.location(),
+                properties -> {
+                  properties.put(
+                      ProducerConfig.TRANSACTIONAL_ID_CONFIG, settings.getTransactionalId());
+                  properties.put(
+                      ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, transactionTimeoutMillis);
+                  properties.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, BLOCK_TIMEOUT_MILLIS);
+                  properties.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, BLOCK_TIMEOUT_MILLIS);
+                  properties.put(
+                      ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG,
+                      (int) RetryingClient.REQUEST_TIMEOUT.toMillis());
+                  properties.putIfAbsent(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
+                  properties.putIfAbsent(
+                      ProducerConfig.BATCH_SIZE_CONFIG,
+                      Math.min(MAX_BATCH_BYTES, maxMessageBytes / 2));
+                  properties.putIfAbsent(ProducerConfig.BUFFER_MEMORY_CONFIG, BUFFER_BYTES);
+                  properties.putIfAbsent(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, BUFFER_BYTES);
+                  properties.putIfAbsent(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, 10);
+                  return new KafkaProducer<>(
+                      properties, new ByteArraySerializer(), new ByteArraySerializer());
+                });
+    try {
+      producer.initTransactions();
+      return producer;
+    } catch (KafkaException exception) {
+      closeProducer(producer);
+      throw KafkaErrors.translateFailure(
+          "initialize transactional id " + settings.getTransactionalId(), exception);
+    }
+  }
+
+  private static void closeProducer(KafkaProducer<?, ?> producer) {
+    try {
+      producer.close(Duration.ZERO);
+    } catch (InterruptException exception) {
+      Thread.currentThread().interrupt(); // The producer has released its resources nevertheless.
+    }
+  }
+}

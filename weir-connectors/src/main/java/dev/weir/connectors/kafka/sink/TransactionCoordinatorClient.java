@@ -1,0 +1,114 @@
+package dev.weir.connectors.kafka.sink;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidTxnTimeoutException;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+
+/**
+ * Drives the transactions of one transactional id with the protocol that precedes {@code
+ * transaction.version} 2, which every broker accepts.
+ *
+ * <p>Invariant: a producer epoch is used for at most one transaction. A delayed or repeated request
+ * therefore cannot affect a later transaction, and a transaction that the broker has aborted cannot
+ * continue, because the abort raises the epoch.
+ */
+final class TransactionCoordinatorClient {
+  private static final int MIN_NEGOTIATED_TIMEOUT_MILLIS = 1_000;
+
+  private final RetryingClient client;
+  private final String transactionalId;
+  private int timeoutMillis;
+  private ProducerIdentity producer =
+      new ProducerIdentity(RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH);
+
+  TransactionCoordinatorClient(RetryingClient client, String transactionalId, Duration maxTimeout) {
+    this.client = client;
+    this.transactionalId = transactionalId;
+    timeoutMillis = Math.toIntExact(maxTimeout.toMillis());
+  }
+
+  ProducerIdentity getProducer() {
+    return producer;
+  }
+
+  /** Returns the transaction timeout that the broker accepted in {@link #incrementEpoch}. */
+  int getTimeoutMillis() {
+    return timeoutMillis;
+  }
+
+  /**
+   * Obtains a new producer epoch, and returns when the previous transaction has ended in all of its
+   * partitions. The first call fences all other producers; a later one fails if this one is fenced.
+   */
+  void incrementEpoch() throws IOException {
+    InitProducerIdResponseData response =
+        client.executeWithRetries(
+            "initialize transactional id " + transactionalId, this::requestProducerEpoch);
+    producer = new ProducerIdentity(response.producerId(), response.producerEpoch());
+  }
+
+  /** Begins a transaction. Brokers accept its batches only for {@code partitions}. */
+  void addPartitions(List<TopicPartition> partitions) throws IOException {
+    executeOnCoordinator(
+        "begin a transaction of ",
+        AddPartitionsToTxnRequest.Builder.forClient(
+            transactionalId, producer.id(), producer.epoch(), partitions));
+  }
+
+  /** Commits the transaction. It is idempotent until the next {@link #incrementEpoch}. */
+  void commitTransaction() throws IOException {
+    EndTxnRequestData request =
+        new EndTxnRequestData()
+            .setTransactionalId(transactionalId)
+            .setProducerId(producer.id())
+            .setProducerEpoch(producer.epoch())
+            .setCommitted(true);
+    executeOnCoordinator(
+        "commit a transaction of ",
+        new EndTxnRequest.Builder(request, /* isTransactionV2Enabled= */ false));
+  }
+
+  /** Halves the timeout until it is within the broker's {@code transaction.max.timeout.ms}. */
+  private InitProducerIdResponseData requestProducerEpoch() throws IOException {
+    while (true) {
+      InitProducerIdRequestData request =
+          new InitProducerIdRequestData()
+              .setTransactionalId(transactionalId)
+              .setTransactionTimeoutMs(timeoutMillis)
+              .setProducerId(producer.id())
+              .setProducerEpoch(producer.epoch());
+      try {
+        return client
+            .executeRequest(
+                client.findCoordinator(transactionalId),
+                new InitProducerIdRequest.Builder(request),
+                InitProducerIdResponse.class)
+            .data();
+      } catch (InvalidTxnTimeoutException exception) {
+        if (timeoutMillis <= MIN_NEGOTIATED_TIMEOUT_MILLIS) throw exception;
+        timeoutMillis /= 2;
+      }
+    }
+  }
+
+  private void executeOnCoordinator(String actionPrefix, AbstractRequest.Builder<?> request)
+      throws IOException {
+    client.executeWithRetries(
+        actionPrefix + transactionalId,
+        () ->
+            client.executeRequest(
+                client.findCoordinator(transactionalId), request, AbstractResponse.class));
+  }
+}

@@ -1,0 +1,39 @@
+package dev.weir.connectors.kafka.sink;
+
+import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.Shard;
+import dev.weir.api.sink.Sink;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Sends the transactions of one session, one at a time. Creating it has fenced all earlier writers.
+ * After any exception it is only closed.
+ *
+ * <p>Invariant: each transaction has its own producer epoch.
+ */
+interface TransactionalWriter extends AutoCloseable {
+  /** Begins a transaction that writes to exactly {@code shards}. */
+  void beginTransaction(List<Shard> shards) throws IOException;
+
+  /**
+   * Writes all of the transaction's chunks of {@code shard}, and returns the offset of the last
+   * record, or -1 if there is none. Thread-safe for different shards.
+   */
+  long writeChunks(Shard shard, ChunkIterator chunks) throws IOException;
+
+  int getMaxConcurrency();
+
+  /**
+   * Returns the argument of {@link Sink#openWriter} for the open transaction, if it is supported.
+   */
+  Optional<byte[]> getSharedHandle();
+
+  /** Commits, and returns when the transaction is visible in all of its partitions. */
+  void commitTransaction() throws IOException;
+
+  /** Returns at once. The next session, or the broker's timeout, aborts an open transaction. */
+  @Override
+  void close();
+}

@@ -1,0 +1,386 @@
+package dev.weir.connectors.kafka.sink;
+
+import static dev.weir.connectors.kafka.sink.TestOutput.SHARDS;
+import static dev.weir.connectors.kafka.sink.TestOutput.SHARD_COUNT;
+import static dev.weir.connectors.kafka.sink.TestOutput.createCommit;
+import static dev.weir.connectors.kafka.sink.TestOutput.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.FencedException;
+import dev.weir.api.sink.SinkSession;
+import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.kafka.sink.TestOutput.Row;
+import dev.weir.servers.KafkaCluster;
+import dev.weir.servers.Ports;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.FeatureUpdate;
+import org.apache.kafka.clients.admin.FinalizedVersionRange;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The sink against one broker, which it reaches through a {@link RequestProxy}. */
+@Timeout(120)
+class KafkaSinkTest {
+  private static RequestProxy proxy;
+  private static KafkaCluster cluster;
+  private static Admin admin;
+
+  @BeforeAll
+  static void startBroker(@TempDir Path directory) throws IOException {
+    proxy = new RequestProxy();
+    int port = Ports.findFreePort();
+    cluster =
+        KafkaCluster.createBuilder(directory)
+            .setFirstPort(port)
+            .addListener("PROXIED", "PLAINTEXT")
+            .addProperties(
+                Map.of(
+                    "advertised.listeners",
+                        "PLAINTEXT://127.0.0.1:%d,PROXIED://%s".formatted(port, proxy.getAddress()),
+                    "transaction.max.timeout.ms", "600000", // Below the sink's default timeout.
+                    "transaction.abort.timed.out.transaction.cleanup.interval.ms", "100"))
+            .start();
+    proxy.startForwarding(cluster.getBootstrapServers("PROXIED"));
+    admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()));
+  }
+
+  @AfterAll
+  static void stopBroker() throws IOException {
+    admin.close();
+    proxy.close();
+    cluster.close();
+  }
+
+  abstract static class ProxiedScenarios extends TransactionScenarios {
+    @Override
+    TestOutput prepareOutput(String writer) throws IOException {
+      return createPreparedOutput(writer);
+    }
+
+    @Override
+    RequestProxy getProxy() {
+      return proxy;
+    }
+
+    @Override
+    Admin getAdmin() {
+      return admin;
+    }
+  }
+
+  @Nested
+  class TransactionVersion0 extends ProxiedScenarios {
+    @BeforeAll
+    static void selectVersion() throws Exception {
+      setTransactionVersion(0);
+    }
+  }
+
+  @Nested
+  class TransactionVersion2 extends ProxiedScenarios {
+    @BeforeAll
+    static void selectVersion() throws Exception {
+      setTransactionVersion(2);
+    }
+  }
+
+  @Test
+  void createsTopicsOnlyWhenPreparingAndKeepsTheirPartitionCount() throws Exception {
+    TestOutput output = createOutput("direct");
+    assertThat(output.createSink().readLastCommit()).isEmpty();
+    assertThat(admin.listTopics().names().get()).noneMatch(name -> name.startsWith(output.prefix));
+    assertThat(output.prepareStreams()).isEqualTo(Map.of("rows", SHARD_COUNT));
+    output.flags.put("output-partitions", "7");
+    assertThat(output.prepareStreams()).isEqualTo(Map.of("rows", SHARD_COUNT));
+  }
+
+  @Test
+  void continuesWithTheOtherWriterAndPublishesEmptyCheckpoint() throws IOException {
+    TestOutput output = createPreparedOutput("producer");
+    try (SinkSession session = output.openSession(1)) {
+      output.publishCheckpoint(session, 1);
+    }
+    output.flags.put("kafka-writer", "direct");
+    try (SinkSession session = output.openSession(1)) {
+      output.publishCheckpoint(session, 2);
+      output.assertPublished(1, 2);
+      session.beginTransaction(createCommit(3), List.of()).commitTransaction();
+    }
+    assertThat(output.createSink().readLastCommit()).contains(createCommit(3));
+  }
+
+  @ForBothWriters
+  void haltsOnRowAboveTopicLimitAndSplitsChunksOnceItFits(String writer) throws Exception {
+    TestOutput output = createOutput(writer);
+    createTopic(output, "rows", Map.of("max.message.bytes", "20000"));
+    output.prepareStreams();
+    Random random = new Random(1);
+    List<Row> rows =
+        IntStream.range(0, 500)
+            .mapToObj(id -> new Row(id, TestOutput.generateText(random, id == 400 ? 30_000 : 400)))
+            .toList();
+    assertThatThrownBy(() -> publishRows(output, rows))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContainingAll(output.prefix + ".rows", "max.message.bytes=20000");
+    setTopicConfig(output, "rows", "max.message.bytes", "40000");
+    publishRows(output, rows);
+    assertThat(output.readTopic("rows"))
+        .isEqualTo(rows.stream().map(row -> TestOutput.createExpectedRecord(0, row, 1)).toList());
+  }
+
+  @Test
+  void refusesRowsWithoutCommitRecord() throws Exception {
+    TestOutput output = createPreparedOutput("direct");
+    try (var producer = createForeignProducer()) {
+      producer.send(new ProducerRecord<>(output.prefix + ".rows", "row")).get();
+      producer.commitTransaction();
+    }
+    waitUntil(() -> !output.readTopic("rows").isEmpty());
+    assertThatThrownBy(output::prepareStreams)
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("has no commit record");
+    assertThatThrownBy(() -> output.openSession(1))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("has no commit record");
+  }
+
+  @Test
+  void haltsWhenCommitRecordsWereDeleted() throws Exception {
+    TestOutput output = createPreparedOutput("direct");
+    try (SinkSession session = output.openSession(1)) {
+      session.beginTransaction(createCommit(1), List.of()).commitTransaction();
+    }
+    admin
+        .deleteRecords(
+            Map.of(
+                new TopicPartition(output.prefix + ".commits", 0), RecordsToDelete.beforeOffset(2)))
+        .all()
+        .get();
+    assertThatThrownBy(output.createSink()::readLastCommit)
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("were deleted");
+    assertThatThrownBy(() -> output.openSession(1)).isInstanceOf(JobHaltedException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "commits,retention.ms,86400000",
+    "commits,retention.bytes,1000000",
+    "commits,cleanup.policy,compact",
+    "rows,cleanup.policy,compact"
+  })
+  void refusesTopicThatWouldLoseRecords(String streamName, String key, String value)
+      throws Exception {
+    TestOutput output = createOutput("direct");
+    createTopic(output, streamName, Map.of(key, value));
+    assertThatThrownBy(output::prepareStreams)
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining(key + "=" + value);
+  }
+
+  @Test
+  void findsLastCommitBehindOpenAndAbortedTransactionsOfOtherProducers() throws Exception {
+    TestOutput output = createPreparedOutput("direct");
+    try (SinkSession session = output.openSession(1)) {
+      output.publishCheckpoint(session, 1);
+    }
+    try (var producer = createForeignProducer();
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      for (int index = 0; index < 30; index++) {
+        producer.send(new ProducerRecord<>(output.prefix + ".commits", "aborted")).get();
+      }
+      Future<Optional<CommitRecord>> lastCommit =
+          executor.submit(
+              () -> {
+                try (SinkSession session = output.openSession(1)) {
+                  return session.getLastCommit();
+                }
+              });
+      assertThatThrownBy(() -> lastCommit.get(300, TimeUnit.MILLISECONDS))
+          .isInstanceOf(TimeoutException.class);
+      producer.abortTransaction();
+      assertThat(lastCommit.get()).contains(createCommit(1));
+    }
+  }
+
+  @ForBothWriters
+  void refusesCommitAfterCommitRecordThatTheSessionHasNotRead(String writer) throws Exception {
+    TestOutput output = createPreparedOutput(writer);
+    try (SinkSession session = output.openSession(1);
+        var producer = createForeignProducer()) {
+      output.publishCheckpoint(session, 1);
+      producer.send(new ProducerRecord<>(output.prefix + ".commits", "other")).get();
+      producer.commitTransaction();
+      assertThatThrownBy(() -> output.publishCheckpoint(session, 2))
+          .isInstanceOf(FencedException.class)
+          .hasMessageContaining("Another writer has committed");
+    }
+    assertThat(output.readTopic("rows")).isNotEmpty().allMatch(row -> row.checkpoint().equals("1"));
+  }
+
+  @Test
+  void failsWhenBrokerStopsAnswering() throws Exception {
+    TestOutput directOutput = createPreparedOutput("direct");
+    TestOutput producerOutput = createPreparedOutput("producer");
+    try (SinkSession directSession = directOutput.openSession(1);
+        SinkSession producerSession = producerOutput.openSession(1);
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      List<Callable<Void>> calls = new ArrayList<>();
+      for (SinkTransaction transaction :
+          List.of(
+              directOutput.writeCheckpoint(directSession, 1, 1),
+              producerOutput.writeCheckpoint(producerSession, 1, 1))) {
+        calls.add(
+            () -> {
+              directOutput.writeShards(transaction, 1, 1, SHARD_COUNT);
+              return null;
+            });
+      }
+      proxy.setDiscardingRequests(true);
+      for (Future<Void> call : executor.invokeAll(calls)) {
+        assertThatThrownBy(call::get).cause().isExactlyInstanceOf(IOException.class);
+      }
+    } finally {
+      proxy.setDiscardingRequests(false);
+    }
+    directOutput.assertPublished();
+    producerOutput.assertPublished();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "kafka-writer,fast",
+    "output-partitions,0",
+    "output-partitions,1025",
+    "kafka-transaction-timeout,2d"
+  })
+  void refusesInvalidFlag(String name, String value) {
+    TestOutput output = createOutput("direct");
+    output.flags.put(name, value);
+    assertThatThrownBy(output::createSink)
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("--" + name + "=" + value);
+  }
+
+  private static TestOutput createOutput(String writer) {
+    return new TestOutput(proxy.getAddress(), cluster.getBootstrapServers(), writer);
+  }
+
+  private static TestOutput createPreparedOutput(String writer) throws IOException {
+    TestOutput output = createOutput(writer);
+    output.prepareStreams();
+    return output;
+  }
+
+  private static void publishRows(TestOutput output, List<Row> rows) throws IOException {
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = session.beginTransaction(createCommit(1), SHARDS.subList(0, 1));
+      transaction.writeShard(SHARDS.getFirst(), output.stageRows(1, List.of(rows)));
+      transaction.commitTransaction();
+    }
+  }
+
+  /** Returns a producer with an open transaction and a transactional id that is not Weir's. */
+  private static KafkaProducer<String, String> createForeignProducer() {
+    Map<String, Object> properties =
+        Map.of(
+            "bootstrap.servers",
+            cluster.getBootstrapServers(),
+            "transactional.id",
+            "other",
+            "enable.metrics.push",
+            false);
+    var producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+    producer.initTransactions();
+    producer.beginTransaction();
+    return producer;
+  }
+
+  private static void createTopic(TestOutput output, String streamName, Map<String, String> config)
+      throws Exception {
+    admin
+        .createTopics(
+            List.of(new NewTopic(output.prefix + "." + streamName, 1, (short) 1).configs(config)))
+        .all()
+        .get();
+  }
+
+  private static void setTopicConfig(TestOutput output, String streamName, String key, String value)
+      throws Exception {
+    ConfigResource topic =
+        new ConfigResource(ConfigResource.Type.TOPIC, output.prefix + "." + streamName);
+    admin
+        .incrementalAlterConfigs(
+            Map.of(
+                topic,
+                List.of(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET))))
+        .all()
+        .get();
+    waitUntil(
+        () ->
+            admin
+                .describeConfigs(List.of(topic))
+                .all()
+                .get()
+                .get(topic)
+                .get(key)
+                .value()
+                .equals(value));
+  }
+
+  private static void setTransactionVersion(int version) throws Exception {
+    FeatureUpdate.UpgradeType type =
+        version == 0 ? FeatureUpdate.UpgradeType.SAFE_DOWNGRADE : FeatureUpdate.UpgradeType.UPGRADE;
+    admin
+        .updateFeatures(
+            Map.of("transaction.version", new FeatureUpdate((short) version, type)),
+            new UpdateFeaturesOptions())
+        .all()
+        .get();
+    waitUntil(
+        () -> {
+          FinalizedVersionRange range =
+              admin
+                  .describeFeatures()
+                  .featureMetadata()
+                  .get()
+                  .finalizedFeatures()
+                  .get("transaction.version");
+          return version == (range == null ? 0 : range.maxVersionLevel());
+        });
+  }
+}

@@ -1,0 +1,129 @@
+package dev.weir.connectors.kafka.sink;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** A loopback proxy for a plaintext broker listener that loses or delays chosen requests. */
+final class RequestProxy implements AutoCloseable {
+  enum Fault {
+    /** The broker runs the request, and the connection closes in place of the response. */
+    DROP_RESPONSE,
+    /** The connection closes in place of the request, which {@link #deliverRequest} can deliver. */
+    DROP_REQUEST,
+    /** The broker runs the request, and the client waits. */
+    HOLD_RESPONSE,
+    /** The broker does not get the request, and the client waits. */
+    HOLD_REQUEST
+  }
+
+  private record Rule(ApiKeys apiKey, Fault fault, CompletableFuture<byte[]> request) {}
+
+  private final ServerSocket server = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
+  private final AtomicReference<Rule> nextRule = new AtomicReference<>();
+  private volatile int brokerPort;
+  private volatile boolean isDiscardingRequests;
+
+  RequestProxy() throws IOException {}
+
+  String getAddress() {
+    return "127.0.0.1:" + server.getLocalPort();
+  }
+
+  void startForwarding(String brokerAddress) {
+    brokerPort = Integer.parseInt(brokerAddress.substring(brokerAddress.indexOf(':') + 1));
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              try {
+                while (true) {
+                  Socket client = server.accept();
+                  Thread.ofVirtual().start(() -> forwardRequests(client));
+                }
+              } catch (IOException _) {
+                // The proxy was closed.
+              }
+            });
+  }
+
+  /** Applies {@code fault} to the next request of {@code apiKey}, and then yields that request. */
+  CompletableFuture<byte[]> injectFault(ApiKeys apiKey, Fault fault) {
+    Rule rule = new Rule(apiKey, fault, new CompletableFuture<>());
+    nextRule.set(rule);
+    return rule.request();
+  }
+
+  void setDiscardingRequests(boolean isDiscardingRequests) {
+    this.isDiscardingRequests = isDiscardingRequests;
+  }
+
+  /** Sends {@code request} on a new connection and waits for the response. */
+  void deliverRequest(byte[] request) throws IOException {
+    try (Socket broker = new Socket(InetAddress.getLoopbackAddress(), brokerPort)) {
+      writeFrame(broker, request);
+      readFrame(broker);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+
+  private void forwardRequests(Socket client) {
+    try (client;
+        Socket broker = new Socket(InetAddress.getLoopbackAddress(), brokerPort)) {
+      while (true) {
+        byte[] request = readFrame(client);
+        Rule rule = nextRule.get();
+        if (rule != null
+            && rule.apiKey().id == ByteBuffer.wrap(request).getShort()
+            && nextRule.compareAndSet(rule, null)) {
+          applyRule(rule, request, client);
+          return;
+        }
+        if (!isDiscardingRequests) {
+          writeFrame(broker, request);
+          writeFrame(client, readFrame(broker));
+        }
+      }
+    } catch (IOException _) {
+      // One side has closed its connection, and now both are closed.
+    }
+  }
+
+  private void applyRule(Rule rule, byte[] request, Socket client) throws IOException {
+    if (rule.fault() == Fault.DROP_RESPONSE || rule.fault() == Fault.HOLD_RESPONSE)
+      deliverRequest(request);
+    rule.request().complete(request);
+    if (rule.fault() == Fault.HOLD_REQUEST || rule.fault() == Fault.HOLD_RESPONSE) {
+      client.getInputStream().transferTo(OutputStream.nullOutputStream());
+    }
+  }
+
+  private static byte[] readFrame(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    byte[] frame = new byte[input.readInt()];
+    input.readFully(frame);
+    return frame;
+  }
+
+  private static void writeFrame(Socket socket, byte[] frame) throws IOException {
+    socket.setTcpNoDelay(true);
+    socket
+        .getOutputStream()
+        .write(
+            ByteBuffer.allocate(Integer.BYTES + frame.length)
+                .putInt(frame.length)
+                .put(frame)
+                .array());
+  }
+}

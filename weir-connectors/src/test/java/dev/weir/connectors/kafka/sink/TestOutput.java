@@ -1,0 +1,251 @@
+package dev.weir.connectors.kafka.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.api.JobArguments;
+import dev.weir.api.sink.ChunkEncoder;
+import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.FencedException;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.RowFormat;
+import dev.weir.api.sink.SessionContext;
+import dev.weir.api.sink.Shard;
+import dev.weir.api.sink.ShardWriter;
+import dev.weir.api.sink.Sink;
+import dev.weir.api.sink.SinkSession;
+import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.json.CommitRecordJson;
+import dev.weir.connectors.kafka.KafkaConnectorFactory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.serialization.StringDeserializer;
+
+/** A Kafka output with a new prefix, and a stock {@code read_committed} consumer to check it. */
+final class TestOutput {
+  record Row(long id, String text) {}
+
+  /** A record as a consumer sees it. */
+  record VisibleRecord(int partition, String key, String value, String checkpoint) {}
+
+  static final String JOB_ID = "job-1";
+  static final int SHARD_COUNT = 3;
+  static final RowFormat<Row> FORMAT =
+      new RowFormat<Row>().withLong("id", Row::id).withString("text", Row::text);
+  static final OutputSchema<Row> STREAM =
+      new OutputSchema<>("rows", FORMAT, FORMAT.findColumns(List.of("id")), false);
+  static final List<Shard> SHARDS =
+      IntStream.range(0, SHARD_COUNT).mapToObj(index -> new Shard("rows", index)).toList();
+
+  /**
+   * The row counts of each shard's chunks: some are merged, and more are sent than fit in flight.
+   */
+  private static final List<Integer> CHUNK_ROW_COUNTS =
+      List.of(1, 2, 150, 150, 150, 3, 150, 150, 150, 1);
+
+  final String prefix = "output-" + UUID.randomUUID();
+  final Map<String, String> flags = new HashMap<>(Map.of("output-partitions", "" + SHARD_COUNT));
+  private final String sinkServers;
+  private final String readerServers;
+
+  TestOutput(String sinkServers, String readerServers, String writer) {
+    this.sinkServers = sinkServers;
+    this.readerServers = readerServers;
+    flags.put("kafka-writer", writer);
+  }
+
+  Sink createSink() {
+    return new KafkaConnectorFactory()
+        .createSink("kafka://" + sinkServers + "/" + prefix, new JobArguments(flags));
+  }
+
+  Map<String, Integer> prepareStreams() throws IOException {
+    return createSink().prepareStreams(List.of(STREAM), 1);
+  }
+
+  SinkSession openSession(long epoch) throws IOException {
+    return openSession(epoch, () -> true);
+  }
+
+  SinkSession openSession(long epoch, BooleanSupplier isEpochCurrent) throws IOException {
+    return createSink()
+        .openSession(
+            new SessionContext() {
+              @Override
+              public String getJobId() {
+                return JOB_ID;
+              }
+
+              @Override
+              public long getEpoch() {
+                return epoch;
+              }
+
+              @Override
+              public List<OutputSchema<?>> getStreams() {
+                return List.of(STREAM);
+              }
+
+              @Override
+              public void checkEpoch() throws IOException {
+                if (!isEpochCurrent.getAsBoolean())
+                  throw new FencedException("stale epoch " + epoch);
+              }
+            });
+  }
+
+  static CommitRecord createCommit(long checkpoint) {
+    return new CommitRecord(checkpoint, Map.of("0", checkpoint * 100), List.of(), JOB_ID, 1);
+  }
+
+  /**
+   * Begins the transaction of {@code checkpoint} and writes its first {@code shardCount} shards.
+   */
+  SinkTransaction writeCheckpoint(SinkSession session, long checkpoint, int shardCount)
+      throws IOException {
+    SinkTransaction transaction = session.beginTransaction(createCommit(checkpoint), SHARDS);
+    writeShards(transaction, checkpoint, 0, shardCount);
+    return transaction;
+  }
+
+  void writeShards(ShardWriter writer, long checkpoint, int startIndex, int endIndex)
+      throws IOException {
+    for (Shard shard : SHARDS.subList(startIndex, endIndex)) {
+      writer.writeShard(shard, stageShard(checkpoint, shard.index()));
+    }
+  }
+
+  void publishCheckpoint(SinkSession session, long checkpoint) throws IOException {
+    writeCheckpoint(session, checkpoint, SHARD_COUNT).commitTransaction();
+  }
+
+  ChunkIterator stageShard(long checkpoint, int shardIndex) {
+    return stageRows(checkpoint, generateRows(checkpoint, shardIndex));
+  }
+
+  ChunkIterator stageRows(long checkpoint, List<List<Row>> rowsByChunk) {
+    ChunkEncoder<Row> encoder = createSink().createEncoder(STREAM, checkpoint);
+    ArrayDeque<byte[]> chunks = new ArrayDeque<>();
+    for (List<Row> rows : rowsByChunk) {
+      rows.forEach(encoder::appendRow);
+      chunks.add(encoder.finishChunk());
+    }
+    return chunks::poll;
+  }
+
+  /**
+   * Asserts that exactly the rows and commit records of {@code checkpoints} are visible, in order.
+   */
+  void assertPublished(long... checkpoints) {
+    List<VisibleRecord> expectedRows = new ArrayList<>();
+    for (Shard shard : SHARDS) {
+      for (long checkpoint : checkpoints) {
+        generateRows(checkpoint, shard.index()).stream()
+            .flatMap(List::stream)
+            .forEach(row -> expectedRows.add(createExpectedRecord(shard.index(), row, checkpoint)));
+      }
+    }
+    List<VisibleRecord> rows = readTopic("rows");
+    assertThat(rows.size()).isEqualTo(expectedRows.size());
+    assertThat(rows).isEqualTo(expectedRows);
+    assertThat(
+            readTopic("commits").stream()
+                .map(record -> CommitRecordJson.decodeCommit(record.value().getBytes(UTF_8))))
+        .isEqualTo(LongStream.of(checkpoints).mapToObj(TestOutput::createCommit).toList());
+  }
+
+  static VisibleRecord createExpectedRecord(int partition, Row row, long checkpoint) {
+    return new VisibleRecord(
+        partition,
+        "" + row.id(),
+        "{\"id\":%d,\"text\":\"%s\"}".formatted(row.id(), row.text()),
+        "" + checkpoint);
+  }
+
+  /** Returns the committed records, ordered by partition and offset. */
+  List<VisibleRecord> readTopic(String streamName) {
+    String topic = prefix + "." + streamName;
+    Map<String, Object> properties =
+        Map.of(
+            "bootstrap.servers",
+            readerServers,
+            "isolation.level",
+            "read_committed",
+            "fetch.max.wait.ms",
+            10,
+            "enable.metrics.push",
+            false);
+    try (var consumer =
+        new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(topic).stream()
+              .map(info -> new TopicPartition(topic, info.partition()))
+              .toList();
+      consumer.assign(partitions);
+      consumer.seekToBeginning(partitions);
+      Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
+      List<VisibleRecord> records = new ArrayList<>();
+      while (partitions.stream()
+          .anyMatch(partition -> consumer.position(partition) < endOffsets.get(partition))) {
+        for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofMillis(10))) {
+          Header header = record.headers().lastHeader("checkpoint");
+          records.add(
+              new VisibleRecord(
+                  record.partition(),
+                  record.key(),
+                  record.value(),
+                  header == null ? null : new String(header.value(), UTF_8)));
+        }
+      }
+      records.sort(Comparator.comparingInt(VisibleRecord::partition));
+      return records;
+    }
+  }
+
+  /** Returns text that LZ4 cannot compress. */
+  static String generateText(Random random, int length) {
+    byte[] bytes = new byte[length * 3 / 4];
+    random.nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    long startNanos = System.nanoTime();
+    while (!condition.call()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(60));
+      Thread.sleep(20);
+    }
+  }
+
+  private static List<List<Row>> generateRows(long checkpoint, int shardIndex) {
+    Random random = new Random(checkpoint * SHARD_COUNT + shardIndex);
+    return CHUNK_ROW_COUNTS.stream()
+        .map(
+            rowCount ->
+                Stream.generate(
+                        () -> new Row(random.nextLong(), generateText(random, random.nextInt(240))))
+                    .limit(rowCount)
+                    .toList())
+        .toList();
+  }
+}

@@ -1,0 +1,244 @@
+package dev.weir.connectors.kafka.sink;
+
+import static dev.weir.connectors.kafka.sink.TestOutput.SHARDS;
+import static dev.weir.connectors.kafka.sink.TestOutput.SHARD_COUNT;
+import static dev.weir.connectors.kafka.sink.TestOutput.createCommit;
+import static dev.weir.connectors.kafka.sink.TestOutput.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.FencedException;
+import dev.weir.api.sink.ShardWriter;
+import dev.weir.api.sink.SinkSession;
+import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.kafka.sink.RequestProxy.Fault;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.Test;
+
+/** Atomicity and fencing, for one {@code transaction.version}, and for both writers. */
+abstract class TransactionScenarios {
+  abstract TestOutput prepareOutput(String writer) throws IOException;
+
+  abstract RequestProxy getProxy();
+
+  abstract Admin getAdmin();
+
+  @ForBothWriters
+  void exposesEachCheckpointOnlyAtItsCommit(String writer) throws IOException {
+    TestOutput output = prepareOutput(writer);
+    try (SinkSession session = output.openSession(1)) {
+      assertThat(session.getLastCommit()).isEmpty();
+      output.writeCheckpoint(session, 1, SHARD_COUNT);
+    }
+    try (SinkSession session = output.openSession(1)) {
+      assertThat(session.getLastCommit()).isEmpty();
+      output.publishCheckpoint(session, 1);
+      SinkTransaction transaction = output.writeCheckpoint(session, 2, SHARD_COUNT);
+      assertThat(output.createSink().readLastCommit()).contains(createCommit(1));
+      output.assertPublished(1);
+      transaction.commitTransaction();
+      assertThat(output.createSink().readLastCommit()).contains(createCommit(2));
+      output.assertPublished(1, 2);
+    }
+  }
+
+  @ForBothWriters
+  void refusesCommitOfZombieSession(String writer) throws IOException {
+    TestOutput output = prepareOutput(writer);
+    try (SinkSession zombie = output.openSession(1)) {
+      SinkTransaction zombieTransaction = output.writeCheckpoint(zombie, 1, SHARD_COUNT);
+      try (SinkSession session = output.openSession(1)) {
+        SinkTransaction transaction = output.writeCheckpoint(session, 1, SHARD_COUNT);
+        assertThatThrownBy(zombieTransaction::commitTransaction)
+            .isInstanceOf(FencedException.class);
+        transaction.commitTransaction();
+      }
+    }
+    output.assertPublished(1);
+  }
+
+  @Test
+  void acceptsSharedWriterOnlyWithinItsTransaction() throws IOException {
+    TestOutput output = prepareOutput("direct");
+    byte[] abortedHandle;
+    try (SinkSession session = output.openSession(1)) {
+      abortedHandle = output.writeCheckpoint(session, 1, 1).getSharedHandle().orElseThrow();
+    }
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction first = output.writeCheckpoint(session, 1, 1);
+      byte[] committedHandle = first.getSharedHandle().orElseThrow();
+      assertSharedWriterIsFenced(output, abortedHandle);
+      try (ShardWriter sharedWriter = output.createSink().openWriter(committedHandle)) {
+        output.writeShards(sharedWriter, 1, 1, SHARD_COUNT);
+      }
+      first.commitTransaction();
+      SinkTransaction second = output.writeCheckpoint(session, 2, 1);
+      assertSharedWriterIsFenced(output, committedHandle);
+      output.writeShards(second, 2, 1, SHARD_COUNT);
+      second.commitTransaction();
+    }
+    output.assertPublished(1, 2);
+  }
+
+  @ForBothWriters
+  void recoversWhenStaleProcessFencesTheRightfulSession(String writer) throws IOException {
+    TestOutput output = prepareOutput(writer);
+    try (SinkSession session = output.openSession(1)) {
+      output.publishCheckpoint(session, 1);
+      Iterator<Boolean> staleEpochChecks = List.of(true, false).iterator();
+      assertThatThrownBy(() -> output.openSession(0, staleEpochChecks::next))
+          .isInstanceOf(FencedException.class)
+          .hasMessage("stale epoch 0");
+      assertThatThrownBy(() -> output.publishCheckpoint(session, 2))
+          .isInstanceOf(FencedException.class);
+    }
+    assertThatThrownBy(() -> output.openSession(0))
+        .isInstanceOf(FencedException.class)
+        .hasMessageContaining("epoch 1 has published checkpoint 1");
+    try (SinkSession session = output.openSession(1)) {
+      assertThat(session.getLastCommit()).contains(createCommit(1));
+      output.publishCheckpoint(session, 2);
+    }
+    output.assertPublished(1, 2);
+  }
+
+  @ForBothWriters
+  void repeatsNothingAfterLostResponses(String writer) throws IOException {
+    TestOutput output = prepareOutput(writer);
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = output.writeCheckpoint(session, 1, 0);
+      for (int index = 0; index < SHARD_COUNT; index++) {
+        CompletableFuture<byte[]> produce =
+            getProxy().injectFault(ApiKeys.PRODUCE, Fault.DROP_RESPONSE);
+        output.writeShards(transaction, 1, index, index + 1);
+        assertThat(produce).isDone();
+      }
+      CompletableFuture<byte[]> endTransaction =
+          getProxy().injectFault(ApiKeys.END_TXN, Fault.DROP_RESPONSE);
+      transaction.commitTransaction();
+      CompletableFuture<byte[]> epochIncrement =
+          getProxy().injectFault(ApiKeys.INIT_PRODUCER_ID, Fault.DROP_RESPONSE);
+      output.publishCheckpoint(session, 2);
+      output.publishCheckpoint(session, 3);
+      assertThat(List.of(endTransaction, epochIncrement)).allMatch(CompletableFuture::isDone);
+    }
+    output.assertPublished(1, 2, 3);
+  }
+
+  @ForBothWriters
+  void findsCommitOfUnknownOutcomeThatSucceeded(String writer) throws Exception {
+    TestOutput output = prepareOutput(writer);
+    interruptCommit(output, Fault.HOLD_RESPONSE);
+    try (SinkSession session = output.openSession(1)) {
+      assertThat(session.getLastCommit()).contains(createCommit(1));
+    }
+    output.assertPublished(1);
+  }
+
+  @ForBothWriters
+  void ignoresCommitOfUnknownOutcomeThatArrivesInTheNextSession(String writer) throws Exception {
+    TestOutput output = prepareOutput(writer);
+    byte[] delayedCommit = interruptCommit(output, Fault.HOLD_REQUEST);
+    try (SinkSession session = output.openSession(1)) {
+      assertThat(session.getLastCommit()).isEmpty();
+      SinkTransaction transaction = output.writeCheckpoint(session, 1, 1);
+      getProxy().deliverRequest(delayedCommit);
+      output.writeShards(transaction, 1, 1, SHARD_COUNT);
+      output.assertPublished();
+      transaction.commitTransaction();
+    }
+    output.assertPublished(1);
+  }
+
+  @ForBothWriters
+  void ignoresDelayedRequestsOfThePreviousTransaction(String writer) throws Exception {
+    TestOutput output = prepareOutput(writer);
+    try (SinkSession session = output.openSession(1)) {
+      CompletableFuture<byte[]> delayedProduce =
+          getProxy().injectFault(ApiKeys.PRODUCE, Fault.DROP_REQUEST);
+      SinkTransaction first = output.writeCheckpoint(session, 1, SHARD_COUNT);
+      CompletableFuture<byte[]> delayedCommit =
+          getProxy().injectFault(ApiKeys.END_TXN, Fault.DROP_REQUEST);
+      first.commitTransaction();
+      SinkTransaction second = output.writeCheckpoint(session, 2, 1);
+      getProxy().deliverRequest(delayedProduce.get());
+      getProxy().deliverRequest(delayedCommit.get());
+      output.writeShards(second, 2, 1, SHARD_COUNT);
+      output.assertPublished(1);
+      second.commitTransaction();
+    }
+    output.assertPublished(1, 2);
+  }
+
+  @ForBothWriters
+  void commitsNoPartOfTransactionThatTimedOut(String writer) throws Exception {
+    TestOutput output = prepareOutput(writer);
+    output.flags.put("kafka-transaction-timeout", "1s");
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = session.beginTransaction(createCommit(1), SHARDS);
+      assertThatThrownBy(
+              () -> {
+                output.writeShards(transaction, 1, 0, 1);
+                waitUntil(() -> getTransactionState(output) == TransactionState.COMPLETE_ABORT);
+                output.writeShards(transaction, 1, 1, SHARD_COUNT);
+              })
+          .isInstanceOf(FencedException.class);
+      assertThatThrownBy(transaction::commitTransaction).isInstanceOf(IOException.class);
+    }
+    output.flags.remove("kafka-transaction-timeout");
+    try (SinkSession session = output.openSession(1)) {
+      assertThat(session.getLastCommit()).isEmpty();
+      output.publishCheckpoint(session, 1);
+    }
+    output.assertPublished(1);
+  }
+
+  private TransactionState getTransactionState(TestOutput output) throws Exception {
+    String transactionalId = "weir-" + output.prefix;
+    return getAdmin()
+        .describeTransactions(List.of(transactionalId))
+        .description(transactionalId)
+        .get()
+        .state();
+  }
+
+  /** Interrupts the commit of checkpoint 1 while it waits, and returns its commit request. */
+  private byte[] interruptCommit(TestOutput output, Fault fault) throws Exception {
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = output.writeCheckpoint(session, 1, SHARD_COUNT);
+      CompletableFuture<byte[]> request = getProxy().injectFault(ApiKeys.END_TXN, fault);
+      FutureTask<Void> commit =
+          new FutureTask<>(
+              () -> {
+                transaction.commitTransaction();
+                return null;
+              });
+      Thread thread = Thread.ofPlatform().start(commit);
+      request.join();
+      thread.interrupt();
+      assertThatThrownBy(commit::get).hasCauseInstanceOf(InterruptedIOException.class);
+      return request.join();
+    }
+  }
+
+  private static void assertSharedWriterIsFenced(TestOutput output, byte[] handle)
+      throws IOException {
+    try (ShardWriter zombie = output.createSink().openWriter(handle)) {
+      // Two rows, because a broker acknowledges a repeat of a recent sequence range as a duplicate.
+      ChunkIterator chunks =
+          output.stageRows(
+              9, List.of(List.of(new TestOutput.Row(1, "a"), new TestOutput.Row(2, "b"))));
+      assertThatThrownBy(() -> zombie.writeShard(SHARDS.getLast(), chunks))
+          .isInstanceOf(FencedException.class);
+    }
+  }
+}
