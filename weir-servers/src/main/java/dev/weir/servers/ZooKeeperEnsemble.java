@@ -52,11 +52,16 @@ public final class ZooKeeperEnsemble implements AutoCloseable {
           "server." + (index + 1),
           "127.0.0.1:" + Ports.findFreePort() + ":" + Ports.findFreePort());
     }
+    // A quorum member with an empty disk does not vote until it has caught up.
+    properties.put("db.autocreate", Boolean.toString(serverCount == 1));
     properties.putAll(extraProperties);
     for (int index = 0; index < serverCount; index++) {
       int port = Ports.findFreePort();
       String serverId = Integer.toString(index + 1);
       Path dataDirectory = directory.resolve("zookeeper-" + index);
+      if (!Files.exists(dataDirectory)) { // This file exempts the very first start from that rule.
+        Files.createFile(Files.createDirectories(dataDirectory).resolve("initialize"));
+      }
       properties.put("clientPort", Integer.toString(port));
       properties.put("dataDir", dataDirectory.toString());
       Path configFile =

@@ -1,16 +1,20 @@
 package dev.weir.runtime.metadata;
 
 import dev.weir.runtime.storage.DurableFiles;
+import java.io.BufferedInputStream;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
-import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
 
 /**
  * ZooKeeper's files, written so that a server without peers can always reopen them. By default
@@ -18,14 +22,13 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
  * snapshot is incomplete. Here a snapshot is synced and renamed before older files are purged.
  */
 final class CrashSafeLog extends FileTxnSnapLog {
+  private static final String LOG_PREFIX = FileTxnLog.LOG_FILE_PREFIX;
+  private static final String SNAPSHOT_PREFIX = FileSnap.SNAPSHOT_FILE_PREFIX;
   private static final int RETAINED_SNAPSHOT_COUNT = 3;
   private static final long PREALLOCATION_BYTES = 1 << 20;
 
-  private final Path directory;
-
   private CrashSafeLog(Path directory) throws IOException {
     super(directory.toFile(), directory.toFile());
-    this.directory = directory;
   }
 
   static CrashSafeLog open(Path directory) throws IOException {
@@ -37,7 +40,25 @@ final class CrashSafeLog extends FileTxnSnapLog {
         Files.delete(file);
       }
     }
+    deleteUnwrittenLog(files);
     return new CrashSafeLog(directory);
+  }
+
+  /** A power loss before a log's first sync can leave only zeros, which ZooKeeper rejects. */
+  private static void deleteUnwrittenLog(Path files) throws IOException {
+    List<File> logs = Util.sortDataDir(files.toFile().listFiles(), LOG_PREFIX, true);
+    if (logs.isEmpty() || !logs.getLast().getName().startsWith(LOG_PREFIX)) {
+      return;
+    }
+    Path newestLog = logs.getLast().toPath();
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(newestLog))) {
+      for (int value; (value = input.read()) >= 0; ) {
+        if (value != 0) {
+          return;
+        }
+      }
+    }
+    Files.delete(newestLog);
   }
 
   @Override
@@ -45,7 +66,22 @@ final class CrashSafeLog extends FileTxnSnapLog {
       throws IOException {
     File snapshot = super.save(tree, sessions, true);
     DurableFiles.syncPath(getSnapDir().toPath());
-    PurgeTxnLog.purge(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT);
+    purgeOldFiles();
     return snapshot;
+  }
+
+  /** ZooKeeper's PurgeTxnLog does the same, but prints each file name to standard output. */
+  private void purgeOldFiles() throws IOException {
+    File oldestSnapshot = findNValidSnapshots(RETAINED_SNAPSHOT_COUNT).getLast();
+    long oldestZxid = Util.getZxidFromName(oldestSnapshot.getName(), SNAPSHOT_PREFIX);
+    List<File> retainedLogs = List.of(getSnapshotLogs(oldestZxid));
+    for (String prefix : List.of(SNAPSHOT_PREFIX, LOG_PREFIX)) {
+      for (File file : Util.sortDataDir(getSnapDir().listFiles(), prefix, true)) {
+        long zxid = Util.getZxidFromName(file.getName(), prefix); // Negative for another prefix.
+        if (zxid >= 0 && zxid < oldestZxid && !retainedLogs.contains(file)) {
+          Files.delete(file.toPath());
+        }
+      }
+    }
   }
 }

@@ -232,8 +232,10 @@ public final class ZooKeeperMetadataStore implements MetadataStore {
         session.runOperations(
             List.of(Op.create(path, new byte[0], nodeAcl, CreateMode.PERSISTENT)), timeout);
       } catch (KeeperException.NodeExistsException | KeeperException.NoAuthException e) {
-        // An operator may have created an ancestor below a node that is closed to this identity.
-        session.readAcl(path, timeout);
+        // An ancestor may exist already, even below a node that is closed to this identity.
+        if (path.equals(root) && e.code() == KeeperException.Code.NOAUTH) {
+          throw e;
+        }
       }
     }
   }

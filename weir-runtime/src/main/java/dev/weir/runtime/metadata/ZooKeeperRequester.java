@@ -119,7 +119,7 @@ final class ZooKeeperRequester implements AutoCloseable {
 
   private static String describeCode(Code code) {
     return switch (code) {
-      case NOAUTH -> "access is denied; the path belongs to other cluster credentials";
+      case NOAUTH -> "access is denied; the path belongs to other cluster credentials or users";
       case CONNECTIONLOSS -> "no server with a quorum is reachable";
       case OPERATIONTIMEOUT -> "no server answered in time";
       default -> "error " + code;

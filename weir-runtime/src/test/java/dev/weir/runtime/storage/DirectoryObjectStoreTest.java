@@ -1,0 +1,54 @@
+package dev.weir.runtime.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DirectoryObjectStoreTest extends ObjectStoreContract {
+  @TempDir Path directory;
+
+  @Override
+  ObjectStore openEmptyStore() throws IOException {
+    return ObjectStores.open(directory.resolve("store").toString());
+  }
+
+  @Test
+  void deletesOnlyAbandonedTemporaryFiles() throws IOException {
+    Path temporary = directory.resolve("store").resolve(DirectoryObjectStore.TEMPORARY_DIRECTORY);
+    Path active = Files.createFile(temporary.resolve("active"));
+    Path abandoned = Files.createFile(temporary.resolve("abandoned"));
+    Files.setLastModifiedTime(
+        abandoned,
+        FileTime.from(Instant.now().minus(DirectoryObjectStore.ABANDONED_AGE.multipliedBy(2))));
+    assertThat(openEmptyStore().listObjects("")).isEmpty();
+    assertThat(active).exists();
+    assertThat(abandoned).doesNotExist();
+  }
+
+  @Test
+  void failsWhileRootIsMissing() throws IOException {
+    Files.move(directory.resolve("store"), directory.resolve("unmounted"));
+    assertThatThrownBy(() -> store.putObject("data/a", new byte[1]))
+        .isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> store.listObjects("data/")).isInstanceOf(IOException.class);
+    Files.move(directory.resolve("unmounted"), directory.resolve("store"));
+    store.putObject("data/a", new byte[1]);
+    assertThat(store.listObjects("data/")).hasSize(1);
+  }
+
+  @Test
+  void refusesUnknownSchemeAndRegularFile() throws IOException {
+    assertThatThrownBy(() -> ObjectStores.open("gs://bucket")).hasMessageContaining("s3://bucket");
+    Path file = Files.createFile(directory.resolve("file"));
+    assertThatThrownBy(() -> ObjectStores.open(file.toString()))
+        .hasMessageContaining("as the snapshot directory");
+  }
+}

@@ -1,0 +1,160 @@
+package dev.weir.runtime.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import dev.weir.servers.MinioServer;
+import dev.weir.servers.Ports;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class S3ObjectStoreTest extends ObjectStoreContract {
+  private static MinioServer minio;
+
+  @BeforeAll
+  static void startServer(@TempDir Path directory) throws IOException {
+    minio = MinioServer.start(directory);
+  }
+
+  @AfterAll
+  static void stopServer() {
+    minio.close();
+  }
+
+  @Override
+  ObjectStore openEmptyStore() throws IOException {
+    return ObjectStores.open("s3://weir/" + UUID.randomUUID() + "/", minio.getClientEnvironment());
+  }
+
+  @Test
+  void reportsConfigurationErrorsInOneLine() throws IOException {
+    assertOpenFails("s3://missing/prefix", minio.getClientEnvironment(), "NoSuchBucket");
+    assertOpenFails(
+        "s3://weir",
+        createEnvironment("AWS_SECRET_ACCESS_KEY", "hunter2"),
+        "SignatureDoesNotMatch");
+    String closedEndpoint = "http://127.0.0.1:" + Ports.findFreePort();
+    assertOpenFails(
+        "s3://weir", createEnvironment("AWS_ENDPOINT_URL", closedEndpoint), "Connection refused");
+    assertOpenFails(
+        "s3://weir", createEnvironment("AWS_ENDPOINT_URL", "http://u:hunter2@127.0.0.1"), "form");
+    assertOpenFails("s3://u:hunter2@weir", minio.getClientEnvironment(), "without credentials");
+  }
+
+  @Test
+  void keepsObjectThroughServerKill() throws IOException {
+    store.putObject("data/a", new byte[] {7});
+    minio.getProcess().restart();
+    assertThat(store.getObject("data/a")).containsExactly(7);
+  }
+
+  @Test
+  void avoidsEndpointThatHangs(@TempDir Path directory) throws IOException {
+    try (MinioServer hungServer = MinioServer.start(directory)) {
+      hungServer.getProcess().pause();
+      String endpoints = hungServer.getEndpoint() + "," + minio.getEndpoint();
+      try (ObjectStore spread =
+          ObjectStores.open(
+              "s3://weir/spread", createEnvironment("WEIR_S3_ENDPOINTS", endpoints))) {
+        for (int index = 0; index < 4; index++) {
+          spread.putObject("object-" + index, new byte[1]);
+        }
+        assertThat(spread.listObjects("")).hasSize(4);
+      }
+    }
+  }
+
+  @Test
+  void retriesThrottledTruncatedAndHungResponses() throws IOException {
+    AtomicInteger attemptCount = new AtomicInteger();
+    runWithMockServer(
+        exchange -> {
+          int attempt = attemptCount.incrementAndGet();
+          if (attempt == 1) { // Hangs in the middle of the body.
+            exchange.sendResponseHeaders(200, 4);
+            exchange.getResponseBody().write(new byte[2]);
+            exchange.getResponseBody().flush();
+            return;
+          }
+          exchange.sendResponseHeaders(attempt == 2 ? 503 : 200, attempt == 2 ? -1 : 4);
+          if (attempt > 2) {
+            exchange.getResponseBody().write(new byte[] {1, 2, 3, 4}, 0, attempt == 3 ? 2 : 4);
+          }
+          exchange.close();
+        },
+        mocked -> assertThat(mocked.getObject("object")).containsExactly(1, 2, 3, 4));
+    assertThat(attemptCount).hasValue(4);
+  }
+
+  @Test
+  void uploadsPlainBodyWithChecksum() throws IOException {
+    List<String> received = new CopyOnWriteArrayList<>();
+    runWithMockServer(
+        exchange -> {
+          received.add(exchange.getRequestHeaders().getFirst("x-amz-content-sha256"));
+          received.add(exchange.getRequestHeaders().getFirst("x-amz-checksum-crc32c"));
+          received.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        },
+        mocked -> mocked.putObject("object", "123456789".getBytes(UTF_8)));
+    assertThat(received).containsExactly("UNSIGNED-PAYLOAD", "4waSgw==", "123456789");
+  }
+
+  private interface StoreAction {
+    void useStore(ObjectStore store) throws IOException;
+  }
+
+  /** Serves the key "object" with {@code objectHandler}, in a bucket that lists as empty. */
+  private static void runWithMockServer(HttpHandler objectHandler, StoreAction action)
+      throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/weir/object", objectHandler);
+    server.createContext(
+        "/weir",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write("<ListBucketResult/>".getBytes(UTF_8));
+          exchange.close();
+        });
+    server.start();
+    String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
+    try (ObjectStore mocked =
+        ObjectStores.open("s3://weir", createEnvironment("AWS_ENDPOINT_URL", endpoint))) {
+      action.useStore(mocked);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private static Map<String, String> createEnvironment(String name, String value) {
+    Map<String, String> environment = new HashMap<>(minio.getClientEnvironment());
+    environment.put(name, value);
+    return environment;
+  }
+
+  private static void assertOpenFails(
+      String location, Map<String, String> environment, String expectedText) {
+    assertThatThrownBy(() -> ObjectStores.open(location, environment))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(expectedText)
+        .hasMessageNotContainingAny("\n", "hunter2");
+  }
+}
