@@ -28,6 +28,7 @@ public interface OutputReader {
       throws IOException {
     if (KafkaLocation.isKafkaLocation(location))
       return new KafkaOutput(KafkaLocation.parseLocation(location, kafkaConfigFile));
+    if (location.startsWith("postgresql://")) return new PostgresOutput(location);
     return new DirectoryOutput(Path.of(location));
   }
 
@@ -38,6 +39,11 @@ public interface OutputReader {
    * Returns splits that hold at least the rows of {@code commits}, in the same order at each call.
    */
   List<Split> listSplits(List<Commit> commits) throws IOException;
+
+  /** Returns whether a billing row replaces the earlier ones of its key. */
+  default boolean keepsOnlyLatestBilling() {
+    return false;
+  }
 
   default CommitFollower followCommits() {
     return new CommitFollower() {

@@ -22,6 +22,7 @@ final class PartitionModel {
   private final Rules rules;
   private final InitialState initialState;
   private final List<Commit> commits;
+  private final boolean emitsEveryBill; // Otherwise only the last row of each key.
   private final Digest digest;
   private final RowCollector collector;
   private final Map<Long, Meter> meters = new HashMap<>();
@@ -40,6 +41,7 @@ final class PartitionModel {
       Rules rules,
       InitialState initialState,
       List<Commit> commits,
+      boolean emitsEveryBill,
       Digest digest,
       RowCollector collector) {
     this.partition = partition;
@@ -47,6 +49,7 @@ final class PartitionModel {
     this.rules = rules;
     this.initialState = initialState;
     this.commits = commits;
+    this.emitsEveryBill = emitsEveryBill;
     this.digest = digest;
     this.collector = collector;
   }
@@ -69,7 +72,13 @@ final class PartitionModel {
   /** Emits the rows that are due after the partition's last record. */
   void finishPartition() {
     while (commitIndex < commits.size()) finishCommit();
-    meters.values().forEach(meter -> meter.windows().forEach(this::emitRevisionZero));
+    for (Meter meter : meters.values()) {
+      meter.windows().forEach(this::emitRevisionZero);
+      if (emitsEveryBill) continue;
+      for (Totals.Bill bill : meter.bills()) {
+        collector.addRow(bill.createRow(), bill.lastCommitIndex, RowCollector.NO_CLOSING_TIME, 1);
+      }
+    }
     digest.partitionCount++;
   }
 
@@ -142,7 +151,8 @@ final class PartitionModel {
 
   private void finishCommit() {
     for (Totals.Bill bill : changedBills) {
-      emitRow(bill.createRow());
+      if (emitsEveryBill) emitRow(bill.createRow());
+      bill.lastCommitIndex = commitIndex;
       bill.isChanged = false;
     }
     changedBills.clear();

@@ -22,6 +22,7 @@ class Totals {
     final long meterId;
     final long period;
     boolean isChanged;
+    int lastCommitIndex;
 
     Bill(long meterId, long period) {
       this.meterId = meterId;

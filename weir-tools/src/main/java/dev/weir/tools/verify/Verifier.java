@@ -176,6 +176,7 @@ public final class Verifier {
               rules,
               initialState,
               commits,
+              !output.keepsOnlyLatestBilling(),
               digest,
               collectors.apply(digest));
       long endOffset = input.scanPartition(partition, model::processRecord);

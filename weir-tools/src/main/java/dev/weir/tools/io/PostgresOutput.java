@@ -1,0 +1,109 @@
+package dev.weir.tools.io;
+
+import dev.weir.api.ConfigurationException;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Output in the tables of one PostgreSQL schema. The driver reads {@code ~/.pgpass} unless {@code
+ * PGPASSWORD} is set. The billing table changes in place, so the job must not be publishing.
+ */
+final class PostgresOutput implements OutputReader {
+  private static final int FETCH_SIZE = 10_000;
+
+  private final String jdbcUrl;
+  private final Properties properties = new Properties();
+  private final String quotedSchema;
+
+  /** Parses {@code postgresql://USER@HOST[:PORT]/DATABASE[?OPTION=VALUE&...]}. */
+  PostgresOutput(String location) {
+    URI uri;
+    try {
+      uri = new URI(location);
+    } catch (URISyntaxException _) {
+      throw createSyntaxException();
+    }
+    if (uri.getHost() == null || uri.getUserInfo() == null || uri.getUserInfo().contains(":"))
+      throw createSyntaxException();
+    jdbcUrl =
+        "jdbc:postgresql://%s:%d%s"
+            .formatted(uri.getHost(), uri.getPort() < 0 ? 5432 : uri.getPort(), uri.getRawPath());
+    for (String option : uri.getQuery() == null ? new String[0] : uri.getQuery().split("&", -1)) {
+      String[] parts = option.split("=", 2);
+      if (parts.length != 2 || !parts[0].matches("schema|ssl(mode|rootcert|cert|key)"))
+        throw createSyntaxException();
+      properties.setProperty(parts[0], parts[1]);
+    }
+    quotedSchema = '"' + properties.getProperty("schema", "public").replace("\"", "\"\"") + '"';
+    properties.setProperty("user", uri.getUserInfo());
+    String password = System.getenv("PGPASSWORD");
+    if (password != null) properties.setProperty("password", password);
+  }
+
+  @Override
+  public List<Commit> readCommits() throws IOException {
+    List<Commit> commits = new ArrayList<>();
+    scanQuery(
+        "SELECT commit_record::text, checkpoint FROM %s.weir_commits ORDER BY checkpoint"
+            .formatted(quotedSchema),
+        (json, _) -> commits.add(Commit.parseJson(json)));
+    return commits;
+  }
+
+  @Override
+  public List<Split> listSplits(List<Commit> commits) {
+    return Stream.of(RowStream.values()).map(this::createSplit).toList();
+  }
+
+  @Override
+  public boolean keepsOnlyLatestBilling() {
+    return true;
+  }
+
+  private Split createSplit(RowStream stream) {
+    String order =
+        switch (stream) {
+          case USAGE -> ", revision";
+          case ALARMS -> ", minute_start";
+          case BILLING, REJECTED -> "";
+        };
+    String query =
+        "SELECT (to_jsonb(r) - 'weir_checkpoint')::text, weir_checkpoint FROM %s.%s r ORDER BY weir_checkpoint%s"
+            .formatted(quotedSchema, stream.getName(), order);
+    return action ->
+        scanQuery(
+            query, (json, checkpoint) -> action.accept(Row.parseJson(stream, json), checkpoint));
+  }
+
+  private void scanQuery(String query, ObjLongConsumer<byte[]> action) throws IOException {
+    try (Connection connection = DriverManager.getConnection(jdbcUrl, properties);
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false); // The driver streams rows only inside a transaction.
+      statement.setFetchSize(FETCH_SIZE);
+      try (ResultSet rows = statement.executeQuery(query)) {
+        while (rows.next())
+          action.accept(rows.getString(1).getBytes(StandardCharsets.UTF_8), rows.getLong(2));
+      }
+    } catch (SQLException exception) {
+      throw new IOException(
+          "Cannot read %s: %s".formatted(jdbcUrl, exception.getMessage()), exception);
+    }
+  }
+
+  private static ConfigurationException createSyntaxException() {
+    return new ConfigurationException(
+        "Invalid PostgreSQL location: expected postgresql://USER@HOST[:PORT]/DATABASE[?schema=SCHEMA], with no password");
+  }
+}
