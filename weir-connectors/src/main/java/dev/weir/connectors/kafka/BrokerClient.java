@@ -4,12 +4,14 @@ import dev.weir.api.JobHaltedException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ClientResponse;
@@ -20,7 +22,6 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -28,6 +29,9 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.helpers.NOPLogger;
 
 /**
  * Sends requests to Kafka brokers through the library's own network layer, which negotiates
@@ -59,14 +63,25 @@ public final class BrokerClient implements AutoCloseable {
     }
   }
 
+  /** Failures reach the caller as exceptions, so the library need not log each attempt. */
+  private static final class SilentLogContext extends LogContext {
+    @Override
+    public Logger logger(Class<?> owner) {
+      return LoggerFactory.getLogger(owner).isDebugEnabled()
+          ? super.logger(owner)
+          : NOPLogger.NOP_LOGGER;
+    }
+  }
+
   private final KafkaLocation location;
   private final MemoryPool receivePool;
   private final Metrics metrics = new Metrics(TIME);
   private final Selector selector;
   private final NetworkClient networkClient;
   private final Map<String, Connection> connectionsByAddress = new LinkedHashMap<>();
+  private final List<ByteBuffer> receiveBuffers = new ArrayList<>();
   private List<Node> knownBrokers = List.of();
-  private @Nullable Node lastAnsweringBroker;
+  private @Nullable Node preferredBroker;
   private long lastPollMillis;
   private long completionCount;
   private volatile boolean isAborted;
@@ -78,7 +93,7 @@ public final class BrokerClient implements AutoCloseable {
 
   /**
    * Creates a client that receives into buffers of {@code receivePool}. The records of a fetch
-   * response are then valid only until the next call that polls the network.
+   * response are then valid only until {@link #releaseReceiveBuffers}.
    */
   public BrokerClient(KafkaLocation location, KafkaClientConfig config, MemoryPool receivePool)
       throws IOException {
@@ -86,7 +101,7 @@ public final class BrokerClient implements AutoCloseable {
     this.receivePool = receivePool;
     ConnectionSettings settings =
         config.createClient(location, ConnectionSettings::parseProperties);
-    LogContext logContext = new LogContext();
+    LogContext logContext = new SilentLogContext();
     selector =
         new Selector(
             MAX_RESPONSE_BYTES,
@@ -190,10 +205,6 @@ public final class BrokerClient implements AutoCloseable {
     if (isAborted || Thread.currentThread().isInterrupted()) {
       throw new InterruptedIOException("The requests to " + location + " were cancelled");
     }
-    for (NetworkReceive receive : selector.completedReceives()) {
-      receivePool.release(receive.payload());
-    }
-    selector.clearCompletedReceives();
     long previousCompletionCount = completionCount;
     if (TIME.milliseconds() - lastPollMillis > STALE_POLL_MILLIS
         && !networkClient.hasInFlightRequests()) {
@@ -220,6 +231,19 @@ public final class BrokerClient implements AutoCloseable {
     }
   }
 
+  /** Returns the buffers of all responses received so far to the pool. */
+  public void releaseReceiveBuffers() {
+    receiveBuffers.forEach(receivePool::release);
+    receiveBuffers.clear();
+  }
+
+  /** Makes {@link #executeOnAnyBroker} start at a random broker, in case the last one is stale. */
+  public void selectRandomBroker() {
+    if (!knownBrokers.isEmpty()) {
+      preferredBroker = knownBrokers.get(ThreadLocalRandom.current().nextInt(knownBrokers.size()));
+    }
+  }
+
   /** Makes the current or the next {@link #pollNetwork} return at once. Thread-safe. */
   public void wakeUp() {
     networkClient.wakeup();
@@ -241,11 +265,11 @@ public final class BrokerClient implements AutoCloseable {
     return location;
   }
 
-  /** Returns the last broker that answered, the bootstrap servers, and other known brokers. */
+  /** Returns the preferred broker, the bootstrap servers, and other known brokers. */
   List<Node> listCandidateBrokers() {
     Map<String, Node> brokersByAddress = new LinkedHashMap<>();
-    if (lastAnsweringBroker != null) {
-      brokersByAddress.put(formatAddress(lastAnsweringBroker), lastAnsweringBroker);
+    if (preferredBroker != null) {
+      brokersByAddress.put(formatAddress(preferredBroker), preferredBroker);
     }
     for (InetSocketAddress server : location.servers()) {
       Node broker = new Node(-1, server.getHostString(), server.getPort());
@@ -256,7 +280,7 @@ public final class BrokerClient implements AutoCloseable {
   }
 
   void recordAnswer(Node broker, AbstractResponse response) {
-    lastAnsweringBroker = broker;
+    preferredBroker = broker;
     if (response instanceof MetadataResponse metadata && !metadata.brokers().isEmpty()) {
       knownBrokers = List.copyOf(metadata.brokers());
     }
@@ -275,6 +299,10 @@ public final class BrokerClient implements AutoCloseable {
       throw failure;
     }
     lastPollMillis = TIME.milliseconds();
+    if (!receivePool.equals(MemoryPool.NONE)) {
+      selector.completedReceives().forEach(receive -> receiveBuffers.add(receive.payload()));
+    }
+    selector.clearCompletedReceives();
   }
 
   /** Returns the milliseconds after which {@code connection} must be checked again. */

@@ -3,13 +3,26 @@ package dev.weir.connectors.kafka;
 import dev.weir.api.ConnectorFactory;
 import dev.weir.api.JobArguments;
 import dev.weir.api.sink.Sink;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.Source;
 import dev.weir.connectors.kafka.sink.KafkaSink;
+import dev.weir.connectors.kafka.source.KafkaSource;
 
 /** Creates the source and the sink of {@code kafka://} locations. */
 public final class KafkaConnectorFactory implements ConnectorFactory {
   @Override
   public String getScheme() {
     return "kafka";
+  }
+
+  @Override
+  public <T> Source<T> createSource(
+      String location, InputFormat<T> format, JobArguments arguments) {
+    return new KafkaSource<>(
+        KafkaLocation.parseLocation(location),
+        KafkaClientConfig.createForInput(arguments),
+        format,
+        arguments);
   }
 
   @Override

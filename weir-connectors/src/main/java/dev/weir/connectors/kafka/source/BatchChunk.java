@@ -1,0 +1,231 @@
+package dev.weir.connectors.kafka.source;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.source.RecordConsumer;
+import dev.weir.connectors.text.RecordDecoder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor over complete record batches as the broker sent them. It allocates nothing for a record.
+ *
+ * <p>Invariant: the position passes a batch, even a marker or an aborted one, only after its CRC
+ * was checked. A corrupt batch halts the job at every attempt to read it.
+ */
+final class BatchChunk implements RecordChunk {
+  private static final short ABORT_MARKER_TYPE = 0;
+
+  private final ByteBuffer batches;
+  private final ChunkMemory memory;
+  private final @Nullable AbortedTransactions abortedTransactions;
+  private int nextBatchIndex;
+
+  // The open batch, if unreadRecordCount > 0.
+  private @Nullable Decompressor decompressor;
+  private byte[] records;
+  private int recordIndex;
+  private int recordLimit;
+  private int unreadRecordCount;
+  private long baseOffset;
+  private long batchNextOffset;
+  private int leaderEpoch;
+
+  /** Copies {@code length} bytes, which are complete batches, from the start of {@code source}. */
+  BatchChunk(
+      ByteBuffer source,
+      int length,
+      @Nullable List<AbortedTransaction> transactions,
+      ChunkMemory memory) {
+    this.memory = memory;
+    records = memory.acquireArray(length);
+    source.get(source.position(), records, 0, length);
+    batches = ByteBuffer.wrap(records, 0, length);
+    abortedTransactions =
+        transactions == null || transactions.isEmpty()
+            ? null
+            : new AbortedTransactions(transactions);
+  }
+
+  @Override
+  public <T> int readRecords(
+      ReadPosition position,
+      int maxRecordCount,
+      RecordDecoder<T> decoder,
+      RecordConsumer<T> consumer) {
+    int recordCount = 0;
+    while (recordCount < maxRecordCount && !isExhausted()) {
+      if (unreadRecordCount == 0) {
+        openBatch(position);
+      }
+      int readCount = Math.min(unreadRecordCount, maxRecordCount - recordCount);
+      if (!emitRecords(position, readCount, decoder, consumer)) {
+        return REFUSED;
+      }
+      recordCount += readCount;
+      if (unreadRecordCount == 0) {
+        closeBatch(position);
+      }
+    }
+    return recordCount;
+  }
+
+  @Override
+  public boolean isExhausted() {
+    return unreadRecordCount == 0 && nextBatchIndex == batches.limit();
+  }
+
+  @Override
+  public int getSizeBytes() {
+    return batches.capacity();
+  }
+
+  @Override
+  public void releaseMemory() {
+    memory.releaseArray(batches.array());
+  }
+
+  /** Reads {@code readCount} records of the open batch. Returns false if one is refused. */
+  private <T> boolean emitRecords(
+      ReadPosition position, int readCount, RecordDecoder<T> decoder, RecordConsumer<T> consumer) {
+    byte[] bytes = records;
+    int index = recordIndex;
+    int remainingCount = readCount;
+    long nextOffset = position.getOffset();
+    long endOffset = position.getEndOffset();
+    try {
+      for (; remainingCount > 0; remainingCount--) {
+        // A record: length, attributes, timestamp delta, offset delta, key, value and headers.
+        long length = Varints.readInt(bytes, index);
+        int recordEnd = Varints.getNextIndex(length) + Varints.getValue(length);
+        int timestampEnd = Varints.skipLong(bytes, Varints.getNextIndex(length) + 1);
+        long offsetDelta = Varints.readInt(bytes, timestampEnd);
+        long keyLength = Varints.readInt(bytes, Varints.getNextIndex(offsetDelta));
+        int keyEnd = Varints.getNextIndex(keyLength) + Math.max(0, Varints.getValue(keyLength));
+        long valueField = Varints.readInt(bytes, keyEnd);
+        int valueIndex = Varints.getNextIndex(valueField);
+        int valueLength = Math.max(NULL_LENGTH, Varints.getValue(valueField));
+        if (recordEnd > recordLimit || (long) valueIndex + Math.max(0, valueLength) >= recordEnd) {
+          throw createCorrupt(position, "a record exceeds its length or its batch");
+        }
+        long offset = baseOffset + Varints.getValue(offsetDelta);
+        if (offset >= nextOffset && offset < endOffset) {
+          if (!RecordChunk.emitRecord(offset, bytes, valueIndex, valueLength, decoder, consumer)) {
+            return false;
+          }
+          nextOffset = offset + 1;
+        }
+        index = recordEnd;
+      }
+      return true;
+    } finally {
+      recordIndex = index;
+      unreadRecordCount -= readCount - remainingCount;
+      position.advanceOffset(nextOffset, leaderEpoch);
+    }
+  }
+
+  /** Opens the next batch. A marker or an aborted batch is opened with no records. */
+  private void openBatch(ReadPosition position) {
+    int index = nextBatchIndex;
+    int endIndex = index + BatchHeader.getBatchBytes(batches, index);
+    baseOffset = BatchHeader.getBaseOffset(batches, index);
+    batchNextOffset = BatchHeader.getNextOffset(batches, index);
+    leaderEpoch = BatchHeader.getLeaderEpoch(batches, index);
+    CRC32C crc = new CRC32C();
+    int crcStartIndex = index + BatchHeader.ATTRIBUTES_INDEX;
+    crc.update(batches.array(), crcStartIndex, endIndex - crcStartIndex);
+    if ((int) crc.getValue() != BatchHeader.getCrc(batches, index)) {
+      throw createCorrupt(position, "its CRC does not match");
+    }
+    int recordCount = BatchHeader.getRecordCount(batches, index);
+    if (recordCount < 0) {
+      throw createCorrupt(position, "its record count is " + recordCount);
+    }
+    recordIndex = 0;
+    recordLimit = 0;
+    if (BatchHeader.isControl(batches, index)) {
+      if (abortedTransactions != null && recordCount > 0) {
+        loadRecords(position, index, endIndex);
+        if (readMarkerType(position) == ABORT_MARKER_TYPE) {
+          abortedTransactions.recordAbortMarker(
+              BatchHeader.getProducerId(batches, index), batchNextOffset);
+        }
+        recordIndex = recordLimit;
+      }
+    } else if (recordCount > 0 && !isAborted(index)) {
+      loadRecords(position, index, endIndex);
+      unreadRecordCount = recordCount;
+    }
+    nextBatchIndex = endIndex;
+  }
+
+  private void closeBatch(ReadPosition position) {
+    if (recordIndex != recordLimit) {
+      unreadRecordCount = 1; // Keeps the batch open, so that no later read passes it.
+      recordLimit = 0;
+      throw createCorrupt(position, "it has more records than its header says");
+    }
+    position.advanceOffset(batchNextOffset, leaderEpoch);
+    if (decompressor != null) {
+      memory.releaseDecompressor(decompressor);
+      decompressor = null;
+    }
+  }
+
+  private boolean isAborted(int index) {
+    return abortedTransactions != null
+        && BatchHeader.isTransactional(batches, index)
+        && abortedTransactions.isAborted(
+            BatchHeader.getProducerId(batches, index), batchNextOffset);
+  }
+
+  private void loadRecords(ReadPosition position, int index, int endIndex) {
+    int compressionId = BatchHeader.getCompressionId(batches, index);
+    int startIndex = index + BatchHeader.SIZE_BYTES;
+    if (compressionId == 0) {
+      records = batches.array();
+      recordIndex = startIndex;
+      recordLimit = endIndex;
+      return;
+    }
+    decompressor = memory.acquireDecompressor();
+    try {
+      recordLimit =
+          decompressor.decompressRecords(
+              compressionId, batches.array(), startIndex, endIndex - startIndex);
+    } catch (Decompressor.OversizedBatchException _) {
+      throw new JobHaltedException(
+          ("Kafka topic %s partition=%d: the record batch at offset=%d decompresses to more than"
+                  + " %d MiB; resume the job with --kafka-reader consumer")
+              .formatted(
+                  position.getTopicName(),
+                  position.getPartition(),
+                  baseOffset,
+                  Decompressor.MAX_OUTPUT_BYTES >> 20));
+    } catch (IOException exception) {
+      throw createCorrupt(position, String.valueOf(exception.getMessage()));
+    }
+    records = decompressor.getOutput();
+  }
+
+  /** Returns the type in a control record's key, which is a 16-bit version and a 16-bit type. */
+  private short readMarkerType(ReadPosition position) {
+    int attributesIndex = Varints.getNextIndex(Varints.readInt(records, recordIndex));
+    long offsetDelta = Varints.readInt(records, Varints.skipLong(records, attributesIndex + 1));
+    long keyLength = Varints.readInt(records, Varints.getNextIndex(offsetDelta));
+    int keyIndex = Varints.getNextIndex(keyLength);
+    if (Varints.getValue(keyLength) < 2 * Short.BYTES || keyIndex > recordLimit - 2 * Short.BYTES) {
+      throw createCorrupt(position, "its control record has no type");
+    }
+    return ByteBuffer.wrap(records).getShort(keyIndex + Short.BYTES);
+  }
+
+  private JobHaltedException createCorrupt(ReadPosition position, String cause) {
+    return InputFailures.createCorrupt(
+        position.getTopicName(), position.getPartition(), baseOffset, cause);
+  }
+}

@@ -1,0 +1,74 @@
+package dev.weir.connectors.kafka.source;
+
+import java.nio.ByteBuffer;
+
+/** Reads the header fields of the Kafka record batch (format 2) that starts at {@code index}. */
+final class BatchHeader {
+  static final int SIZE_BYTES = 61;
+  static final byte SUPPORTED_FORMAT = 2;
+
+  /** The bytes up to and including the format version, whose index is the same in all formats. */
+  static final int PREFIX_BYTES = 17;
+
+  /** The CRC covers everything from here to the end of the batch. */
+  static final int ATTRIBUTES_INDEX = 21;
+
+  private static final int LENGTH_INDEX = 8;
+  private static final int LEADER_EPOCH_INDEX = 12;
+  private static final int FORMAT_INDEX = 16;
+  private static final int CRC_INDEX = 17;
+  private static final int LAST_OFFSET_DELTA_INDEX = 23;
+  private static final int PRODUCER_ID_INDEX = 43;
+  private static final int RECORD_COUNT_INDEX = 57;
+  private static final int COMPRESSION_MASK = 0x07;
+  private static final int TRANSACTIONAL_FLAG = 0x10;
+  private static final int CONTROL_FLAG = 0x20;
+
+  private BatchHeader() {}
+
+  static long getBaseOffset(ByteBuffer buffer, int index) {
+    return buffer.getLong(index);
+  }
+
+  /** Returns the offset after the batch's last. */
+  static long getNextOffset(ByteBuffer buffer, int index) {
+    return getBaseOffset(buffer, index) + buffer.getInt(index + LAST_OFFSET_DELTA_INDEX) + 1;
+  }
+
+  /** Returns the size of the whole batch, header included. */
+  static int getBatchBytes(ByteBuffer buffer, int index) {
+    return LEADER_EPOCH_INDEX + buffer.getInt(index + LENGTH_INDEX);
+  }
+
+  static int getLeaderEpoch(ByteBuffer buffer, int index) {
+    return buffer.getInt(index + LEADER_EPOCH_INDEX);
+  }
+
+  static byte getFormat(ByteBuffer buffer, int index) {
+    return buffer.get(index + FORMAT_INDEX);
+  }
+
+  static int getCrc(ByteBuffer buffer, int index) {
+    return buffer.getInt(index + CRC_INDEX);
+  }
+
+  static int getCompressionId(ByteBuffer buffer, int index) {
+    return buffer.getShort(index + ATTRIBUTES_INDEX) & COMPRESSION_MASK;
+  }
+
+  static boolean isTransactional(ByteBuffer buffer, int index) {
+    return (buffer.getShort(index + ATTRIBUTES_INDEX) & TRANSACTIONAL_FLAG) != 0;
+  }
+
+  static boolean isControl(ByteBuffer buffer, int index) {
+    return (buffer.getShort(index + ATTRIBUTES_INDEX) & CONTROL_FLAG) != 0;
+  }
+
+  static long getProducerId(ByteBuffer buffer, int index) {
+    return buffer.getLong(index + PRODUCER_ID_INDEX);
+  }
+
+  static int getRecordCount(ByteBuffer buffer, int index) {
+    return buffer.getInt(index + RECORD_COUNT_INDEX);
+  }
+}

@@ -1,0 +1,250 @@
+package dev.weir.connectors.kafka.source;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.connectors.kafka.BrokerClient;
+import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.MonotonicTime;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.ClusterResource;
+import org.apache.kafka.common.ClusterResourceListener;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.WakeupException;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/**
+ * Fetches through the stock {@link KafkaConsumer}.
+ *
+ * <p>Invariant: the consumer follows a recreated topic without an error, so after each update of
+ * its metadata, records are held back until the topic's identity was verified again.
+ */
+final class ConsumerFetcher extends Fetcher {
+  private static final Duration BACKLOG_POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration IDLE_POLL_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The consumer hides outages, so the leader of a partition this long idle is probed. */
+  private static final long PROBE_INTERVAL_MILLIS = 2_000;
+
+  /** The consumer reports its metadata updates to a deserializer that listens for them. */
+  private final class ListeningDeserializer extends ByteArrayDeserializer
+      implements ClusterResourceListener {
+    @Override
+    public void onUpdate(ClusterResource cluster) {
+      isVerified = false;
+    }
+  }
+
+  private final KafkaLocation location;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final BrokerClient client;
+  private final TopicInspector inspector;
+  private final Map<TopicPartition, PartitionQueue> queuesByPartition = new HashMap<>();
+  private final Map<PartitionQueue, Long> activityMillisByQueue = new HashMap<>();
+  private ConsumerRecords<byte[], byte[]> heldRecords = ConsumerRecords.empty();
+  private boolean isVerified;
+
+  ConsumerFetcher(
+      KafkaLocation location,
+      KafkaClientConfig config,
+      List<KafkaPosition> positions,
+      Runnable dataListener)
+      throws IOException {
+    super(positions, dataListener);
+    this.location = location;
+    client = new BrokerClient(location, config);
+    inspector = new TopicInspector(client, location);
+    try {
+      consumer = config.createClient(location, this::createConsumer);
+    } catch (IOException | RuntimeException exception) {
+      client.close();
+      throw exception;
+    }
+    for (PartitionQueue queue : queues) {
+      int partition = queue.getFetchPosition().getPartition();
+      queuesByPartition.put(new TopicPartition(location.name(), partition), queue);
+      activityMillisByQueue.put(queue, MonotonicTime.INSTANCE.milliseconds());
+    }
+    consumer.assign(queuesByPartition.keySet());
+    for (KafkaPosition position : positions) {
+      Optional<Integer> leaderEpoch =
+          Optional.of(position.leaderEpoch()).filter(epoch -> epoch != KafkaPosition.NO_EPOCH);
+      consumer.seek(
+          new TopicPartition(location.name(), position.partition()),
+          new OffsetAndMetadata(position.offset(), leaderEpoch, ""));
+    }
+  }
+
+  @Override
+  void fetchOnce() {
+    try {
+      if (!isVerified) {
+        inspector.verifyTopic(listUnfinishedPositions());
+        isVerified = true;
+      }
+      queueHeldRecords();
+      probeIdlePartitions();
+      pollConsumer();
+    } catch (IOException exception) {
+      isVerified = false;
+      for (PartitionQueue queue : queues) {
+        if (isFetchable(queue)) {
+          recordFailure(queue, exception.getMessage());
+        }
+      }
+      waitBeforeRetry();
+    }
+  }
+
+  @Override
+  void wakeUp() {
+    consumer.wakeup();
+  }
+
+  @Override
+  void abortRequests() {
+    client.abortRequests();
+    consumer.wakeup();
+  }
+
+  @Override
+  void closeClients() {
+    client.close();
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
+  }
+
+  private KafkaConsumer<byte[], byte[]> createConsumer(Map<String, Object> properties) {
+    properties.putIfAbsent("max.poll.records", 2_000);
+    properties.putIfAbsent("max.partition.fetch.bytes", partitionFetchBytes);
+    properties.putIfAbsent("fetch.max.bytes", 8 << 20);
+    properties.putIfAbsent("fetch.min.bytes", 64 << 10);
+    properties.putIfAbsent("fetch.max.wait.ms", 200);
+    properties.putIfAbsent("request.timeout.ms", 10_000);
+    properties.putIfAbsent("receive.buffer.bytes", -1);
+    // The library registers an MBean for each client id, and warns if an id is in use.
+    properties.put("client.id", properties.get("client.id") + "-" + System.identityHashCode(this));
+    return new KafkaConsumer<>(
+        properties, new ListeningDeserializer(), new ByteArrayDeserializer());
+  }
+
+  private void pollConsumer() throws IOException {
+    List<TopicPartition> pausedPartitions = new ArrayList<>();
+    List<TopicPartition> activePartitions = new ArrayList<>();
+    boolean hasBacklog = false;
+    for (Map.Entry<TopicPartition, PartitionQueue> entry : queuesByPartition.entrySet()) {
+      boolean isActive = isFetchable(entry.getValue());
+      (isActive ? activePartitions : pausedPartitions).add(entry.getKey());
+      hasBacklog |= isActive && entry.getValue().hasBacklog();
+    }
+    try {
+      consumer.pause(pausedPartitions);
+      consumer.resume(activePartitions);
+      heldRecords = consumer.poll(hasBacklog ? BACKLOG_POLL_TIMEOUT : IDLE_POLL_TIMEOUT);
+    } catch (WakeupException _) {
+      // A queue has room again, or the fetcher is closing.
+    } catch (KafkaException exception) {
+      inspector.describeTopic(listUnfinishedPositions()); // A recreated topic is the real cause.
+      throw translateFailure(exception);
+    }
+  }
+
+  private void queueHeldRecords() {
+    boolean isChanged = false;
+    for (Map.Entry<TopicPartition, PartitionQueue> entry : queuesByPartition.entrySet()) {
+      PartitionQueue queue = entry.getValue();
+      OffsetAndMetadata next = heldRecords.nextOffsets().get(entry.getKey());
+      if (next != null) {
+        int leaderEpoch = next.leaderEpoch().orElse(KafkaPosition.NO_EPOCH);
+        queue.addChunk(
+            new ConsumerChunk(heldRecords.records(entry.getKey()), next.offset(), leaderEpoch),
+            next.offset(),
+            leaderEpoch);
+        activityMillisByQueue.put(queue, MonotonicTime.INSTANCE.milliseconds());
+        queue.clearFailure();
+        isChanged = true;
+      }
+      if ((next != null || queue.hasBacklog()) && !queue.hasFailure()) {
+        isChanged |= queue.updateBacklog(consumer.currentLag(entry.getKey()).orElse(1) > 0);
+      }
+    }
+    heldRecords = ConsumerRecords.empty();
+    if (isChanged) {
+      notifyListener();
+    }
+  }
+
+  private void probeIdlePartitions() throws IOException {
+    long nowMillis = MonotonicTime.INSTANCE.milliseconds();
+    List<PartitionQueue> idleQueues = new ArrayList<>();
+    activityMillisByQueue.forEach(
+        (queue, activityMillis) -> {
+          if (isFetchable(queue) && nowMillis - activityMillis >= PROBE_INTERVAL_MILLIS) {
+            idleQueues.add(queue);
+          }
+        });
+    if (idleQueues.isEmpty()) {
+      return;
+    }
+    TopicMetadata metadata = inspector.verifyTopic(listUnfinishedPositions());
+    List<Integer> partitions =
+        idleQueues.stream().map(queue -> queue.getFetchPosition().getPartition()).toList();
+    try {
+      inspector.listOffsets(metadata, partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+      idleQueues.forEach(PartitionQueue::clearFailure);
+    } catch (IOException exception) {
+      idleQueues.forEach(queue -> recordFailure(queue, exception.getMessage()));
+    }
+    idleQueues.forEach(
+        queue -> activityMillisByQueue.put(queue, MonotonicTime.INSTANCE.milliseconds()));
+  }
+
+  private JobHaltedException translateFailure(KafkaException failure) throws IOException {
+    if (failure instanceof OffsetOutOfRangeException outOfRange) {
+      TopicPartition partition = outOfRange.partitions().iterator().next();
+      KafkaPosition position =
+          Objects.requireNonNull(queuesByPartition.get(partition)).getFetchPosition().toPosition();
+      return failure instanceof LogTruncationException
+          ? InputFailures.createTruncated(location.name(), position.partition(), position.offset())
+          : inspector.diagnoseOutOfRange(position);
+    }
+    if (failure instanceof AuthenticationException cause) {
+      return BrokerClient.createAuthenticationFailure(location.getBootstrapServers(), cause);
+    }
+    if (failure instanceof TopicAuthorizationException) {
+      return InputFailures.createUnauthorized(location.name());
+    }
+    String cause =
+        failure.getCause() == null ? failure.getMessage() : failure.getCause().getMessage();
+    return new JobHaltedException(
+        "Cannot read %s: %s; repair the topic and resume the job".formatted(location, cause),
+        failure);
+  }
+
+  private void waitBeforeRetry() {
+    try {
+      inspector.waitBeforeRetry();
+    } catch (IOException _) {
+      // The fetcher is closing, or the next request reports the failure.
+    }
+  }
+
+  private static boolean isFetchable(PartitionQueue queue) {
+    return !queue.isFull() && !queue.getFetchPosition().isFinished();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.weir.connectors.kafka.source;
+
+import dev.weir.api.JobHaltedException;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The background thread that fills the queues of one reader. It retries through outages without
+ * limit, and ends when it is closed, when bounded input is fetched, or when the job must halt.
+ */
+abstract class Fetcher {
+  private static final long CLOSE_TIMEOUT_MILLIS = 100;
+  private static final int READER_FETCH_BYTES = 8 << 20;
+  private static final int MIN_PARTITION_FETCH_BYTES = 256 << 10;
+
+  /** Leaves room for the array header, so that an array does not take two 1 MiB heap regions. */
+  private static final int MAX_PARTITION_FETCH_BYTES = (1 << 20) - 64;
+
+  /** The most that one fetch returns for one partition, unless a single batch is larger. */
+  final int partitionFetchBytes;
+
+  final List<PartitionQueue> queues;
+
+  private final Runnable dataListener;
+  private final Thread thread;
+  private volatile boolean isClosed;
+  private volatile @Nullable Throwable failure;
+
+  Fetcher(List<KafkaPosition> positions, Runnable dataListener) {
+    this.dataListener = dataListener;
+    partitionFetchBytes =
+        Math.clamp(
+            READER_FETCH_BYTES / Math.max(1, positions.size()),
+            MIN_PARTITION_FETCH_BYTES,
+            MAX_PARTITION_FETCH_BYTES);
+    queues =
+        positions.stream().map(start -> new PartitionQueue(start, partitionFetchBytes)).toList();
+    thread = Thread.ofPlatform().daemon().name("weir-kafka-fetcher").unstarted(this::runLoop);
+  }
+
+  /** Does one round of requests and waiting. Any exception fails the reader. */
+  abstract void fetchOnce();
+
+  /** Ends the current wait, because a queue has stopped being full. Thread-safe. */
+  abstract void wakeUp();
+
+  /** Makes the current and all later blocking calls fail. Thread-safe. */
+  abstract void abortRequests();
+
+  abstract void closeClients();
+
+  final void startThread() {
+    thread.start();
+  }
+
+  /** Throws the failure that has ended the thread, if there is one. */
+  final void checkFailure() throws IOException {
+    Throwable cause = failure;
+    if (cause instanceof JobHaltedException halt) {
+      throw halt;
+    }
+    if (cause != null) {
+      throw new IOException("The Kafka fetcher failed: " + cause, cause);
+    }
+  }
+
+  /** Stops the thread. One that is blocked in a name look-up is left to end by itself. */
+  final void close() {
+    isClosed = true;
+    abortRequests();
+    try {
+      thread.join(CLOSE_TIMEOUT_MILLIS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  final void notifyListener() {
+    if (!isClosed) {
+      dataListener.run();
+    }
+  }
+
+  /** Records that {@code queue} cannot be filled at present, so its backlog is unknown. */
+  final void recordFailure(PartitionQueue queue, @Nullable String cause) {
+    queue.recordFailure(String.valueOf(cause));
+    if (queue.updateBacklog(true)) {
+      notifyListener();
+    }
+  }
+
+  /** Returns the fetch position of each partition that is not fetched to its end. */
+  final List<KafkaPosition> listUnfinishedPositions() {
+    return queues.stream()
+        .map(PartitionQueue::getFetchPosition)
+        .filter(position -> !position.isFinished())
+        .map(ReadPosition::toPosition)
+        .toList();
+  }
+
+  private void runLoop() {
+    try {
+      while (!isClosed && !isFinished()) {
+        fetchOnce();
+      }
+    } catch (Throwable throwable) { // Even an Error must reach the task, which would wait forever.
+      failure = throwable;
+      notifyListener();
+    } finally {
+      queues.forEach(PartitionQueue::clearFailure);
+      closeClients();
+    }
+  }
+
+  private boolean isFinished() {
+    for (PartitionQueue queue : queues) {
+      if (!queue.getFetchPosition().isFinished()) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

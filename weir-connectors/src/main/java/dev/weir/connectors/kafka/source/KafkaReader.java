@@ -1,0 +1,96 @@
+package dev.weir.connectors.kafka.source;
+
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.ReadStatus;
+import dev.weir.api.source.RecordConsumer;
+import dev.weir.api.source.SourceReader;
+import dev.weir.connectors.text.RecordDecoder;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The task thread's side of a reader. It decodes what a {@link Fetcher} has queued. */
+final class KafkaReader<T> implements SourceReader<T> {
+  private final Fetcher fetcher;
+  private final RecordDecoder<T> decoder;
+  private final @Nullable PartitionQueue[] queuesByPartition;
+
+  /**
+   * The partitions that the fetcher could refill, but was not woken for. It is woken when one of
+   * them is read again, so that one fetch serves all partitions that drained in the same round.
+   */
+  private final BitSet refillablePartitions = new BitSet();
+
+  KafkaReader(Fetcher fetcher, RecordDecoder<T> decoder) {
+    this.fetcher = fetcher;
+    this.decoder = decoder;
+    int maxPartition =
+        fetcher.queues.stream()
+            .mapToInt(queue -> queue.getReadPosition().getPartition())
+            .max()
+            .orElse(-1);
+    queuesByPartition = new PartitionQueue[maxPartition + 1];
+    for (PartitionQueue queue : fetcher.queues) {
+      queuesByPartition[queue.getReadPosition().getPartition()] = queue;
+    }
+  }
+
+  @Override
+  public ReadStatus readRecords(int partition, int maxRecordCount, RecordConsumer<T> consumer)
+      throws IOException {
+    fetcher.checkFailure();
+    PartitionQueue queue = getQueue(partition);
+    boolean wasRefillable = refillablePartitions.get(partition);
+    int remainingCount = maxRecordCount;
+    RecordChunk chunk;
+    while (remainingCount > 0 && (chunk = queue.peekChunk()) != null) {
+      int recordCount =
+          chunk.readRecords(queue.getReadPosition(), remainingCount, decoder, consumer);
+      if (recordCount == RecordChunk.REFUSED) {
+        break;
+      }
+      remainingCount -= recordCount;
+      if (chunk.isExhausted() && queue.removeChunk()) {
+        refillablePartitions.set(partition);
+      }
+    }
+    ReadStatus status = queue.getStatus();
+    if (wasRefillable || (status != ReadStatus.AVAILABLE && refillablePartitions.get(partition))) {
+      refillablePartitions.clear();
+      fetcher.wakeUp();
+    }
+    return status;
+  }
+
+  @Override
+  public PartitionPosition getPosition(int partition) {
+    ReadPosition position = getQueue(partition).getReadPosition();
+    return position.toPosition().encodePosition(position.isFinished());
+  }
+
+  @Override
+  public Optional<String> findOutage() {
+    for (PartitionQueue queue : fetcher.queues) {
+      Optional<String> outage = queue.findOutage();
+      if (outage.isPresent()) {
+        return outage;
+      }
+    }
+    return Optional.empty();
+  }
+
+  @Override
+  public void close() {
+    fetcher.close();
+  }
+
+  private PartitionQueue getQueue(int partition) {
+    PartitionQueue queue =
+        partition < queuesByPartition.length ? queuesByPartition[partition] : null;
+    if (queue == null) {
+      throw new IllegalArgumentException("partition=" + partition + " is not of this reader");
+    }
+    return queue;
+  }
+}

@@ -1,0 +1,190 @@
+package dev.weir.connectors.kafka.source;
+
+import static dev.weir.connectors.kafka.source.KafkaPosition.NO_END;
+import static dev.weir.connectors.kafka.source.KafkaPosition.NO_EPOCH;
+
+import dev.weir.api.JobArguments;
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
+import dev.weir.connectors.kafka.BrokerClient;
+import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.MonotonicTime;
+import dev.weir.connectors.text.JsonRecordDecoder;
+import dev.weir.connectors.text.RecordDecoder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/**
+ * The committed records of one Kafka topic. It never creates the topic and never resets an offset:
+ * if a replay could differ from the first read, it halts the job.
+ */
+public final class KafkaSource<T> implements Source<T> {
+  private static final String JSON_FORMAT = "json";
+  private static final String DIRECT_READER = "direct";
+
+  /**
+   * Reads through the stock {@code KafkaConsumer}, which also supports brokers before Kafka 3.1,
+   * record formats before 0.11 and fetching from followers. It is off by default because it takes
+   * several times the CPU; turn it on for one of those needs. See journal/kafka-reader.md.
+   */
+  private static final String CONSUMER_READER = "consumer";
+
+  /** How long the first start waits for every partition to have a leader. */
+  private static final long LEADER_TIMEOUT_MILLIS = 8_000;
+
+  private final KafkaLocation location;
+  private final KafkaClientConfig config;
+  private final InputFormat<T> format;
+  private final boolean isBounded;
+  private final String formatName;
+  private final String readerName;
+
+  public KafkaSource(
+      KafkaLocation location,
+      KafkaClientConfig config,
+      InputFormat<T> format,
+      JobArguments arguments) {
+    this.location = location;
+    this.config = config;
+    this.format = format;
+    List<String> formatNames =
+        Stream.concat(format.getBinaryFormatName().stream(), Stream.of(JSON_FORMAT)).toList();
+    isBounded = arguments.getBoolean("bounded");
+    formatName =
+        arguments.getParameter(
+            "input-format", formatNames.getFirst(), text -> checkChoice(text, formatNames));
+    readerName =
+        arguments.getSetting(
+            "kafka-reader",
+            DIRECT_READER,
+            text -> checkChoice(text, List.of(DIRECT_READER, CONSUMER_READER)));
+  }
+
+  @Override
+  public String describeLocation() {
+    return location.toString();
+  }
+
+  @Override
+  public boolean isBounded() {
+    return isBounded;
+  }
+
+  /**
+   * Saved offsets are checked by the readers and not here, because a running job may have read far
+   * past them.
+   */
+  @Override
+  public List<PartitionPosition> discoverPartitions(List<PartitionPosition> savedPositions)
+      throws IOException {
+    List<KafkaPosition> decodedPositions = decodePositions(savedPositions);
+    try (BrokerClient client = new BrokerClient(location, config)) {
+      TopicInspector inspector = new TopicInspector(client, location);
+      TopicMetadata metadata = inspector.describeTopic(decodedPositions);
+      if (savedPositions.isEmpty()) {
+        return waitForStartPositions(inspector, metadata);
+      }
+      inspector.checkCleanupPolicy();
+      List<PartitionPosition> positions = new ArrayList<>(savedPositions);
+      while (!isBounded && positions.size() < metadata.partitionCount()) {
+        // Offset 0 rather than the first offset, so that deleted records halt the job.
+        positions.add(
+            new KafkaPosition(metadata.identity(), positions.size(), 0, NO_EPOCH, NO_END, NO_EPOCH)
+                .encodePosition(false));
+      }
+      return positions;
+    }
+  }
+
+  @Override
+  public SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
+      throws IOException {
+    List<KafkaPosition> startPositions = decodePositions(positions);
+    RecordDecoder<T> decoder =
+        formatName.equals(JSON_FORMAT) ? new JsonRecordDecoder<>(format) : format::decodeBinary;
+    Fetcher fetcher =
+        readerName.equals(DIRECT_READER)
+            ? new DirectFetcher(location, config, startPositions, dataListener)
+            : new ConsumerFetcher(location, config, startPositions, dataListener);
+    fetcher.startThread();
+    return new KafkaReader<>(fetcher, decoder);
+  }
+
+  private List<KafkaPosition> decodePositions(List<PartitionPosition> positions) {
+    List<KafkaPosition> decodedPositions =
+        positions.stream().map(KafkaPosition::decodePosition).toList();
+    if (decodedPositions.stream().anyMatch(position -> position.isBounded() != isBounded)) {
+      throw new JobHaltedException(
+          "The job was started with --bounded=%s, which cannot change; resume it with that value"
+              .formatted(!isBounded));
+    }
+    return decodedPositions;
+  }
+
+  private List<PartitionPosition> waitForStartPositions(
+      TopicInspector inspector, TopicMetadata firstMetadata) throws IOException {
+    long deadlineMillis = MonotonicTime.INSTANCE.milliseconds() + LEADER_TIMEOUT_MILLIS;
+    for (TopicMetadata metadata = firstMetadata; ; metadata = inspector.describeTopic(List.of())) {
+      try {
+        inspector.checkCleanupPolicy();
+        return listStartPositions(inspector, metadata);
+      } catch (IOException exception) {
+        if (MonotonicTime.INSTANCE.milliseconds() >= deadlineMillis) {
+          throw new IOException(
+              "Cannot read the offsets of %s: %s".formatted(location, exception.getMessage()),
+              exception);
+        }
+        inspector.waitBeforeRetry();
+      }
+    }
+  }
+
+  private List<PartitionPosition> listStartPositions(
+      TopicInspector inspector, TopicMetadata metadata) throws IOException {
+    List<Integer> partitions = IntStream.range(0, metadata.partitionCount()).boxed().toList();
+    Map<Integer, Long> firstOffsets =
+        inspector.listOffsets(metadata, partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    Map<Integer, Long> endOffsets =
+        isBounded
+            ? inspector.listOffsets(metadata, partitions, ListOffsetsRequest.LATEST_TIMESTAMP)
+            : Map.of();
+    List<PartitionPosition> positions = new ArrayList<>();
+    for (int partition : partitions) {
+      KafkaPosition position =
+          new KafkaPosition(
+              metadata.identity(),
+              partition,
+              getOffset(firstOffsets, partition),
+              NO_EPOCH,
+              isBounded ? getOffset(endOffsets, partition) : NO_END,
+              isBounded ? inspector.getLeader(metadata, partition).epoch() : NO_EPOCH);
+      positions.add(position.encodePosition(false));
+    }
+    return positions;
+  }
+
+  private static long getOffset(Map<Integer, Long> offsetsByPartition, int partition)
+      throws IOException {
+    long offset = offsetsByPartition.getOrDefault(partition, -1L);
+    if (offset < 0) {
+      throw new IOException("Kafka returned no offset for partition=" + partition);
+    }
+    return offset;
+  }
+
+  private static String checkChoice(String text, List<String> choices) {
+    if (!choices.contains(text)) {
+      throw new IllegalArgumentException("expected " + String.join(" or ", choices));
+    }
+    return text;
+  }
+}

@@ -1,0 +1,288 @@
+package dev.weir.connectors.kafka.source;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.connectors.kafka.BrokerClient;
+import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.MonotonicTime;
+import dev.weir.connectors.kafka.source.TopicMetadata.Leader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocking look-ups and checks of the input topic. {@link IOException} means that a retry may
+ * succeed, and {@link JobHaltedException} that the topic is not the expected log.
+ */
+final class TopicInspector {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(8);
+
+  /** How long a broker's metadata may lag behind the creation of a topic or partition. */
+  private static final long PROPAGATION_TIMEOUT_MILLIS = 2_000;
+
+  private static final long RETRY_DELAY_MILLIS = 100;
+
+  private final BrokerClient client;
+  private final KafkaLocation location;
+  private final String topicName;
+  private final Map<Integer, Integer> verifiedEpochsByPartition = new HashMap<>();
+
+  TopicInspector(BrokerClient client, KafkaLocation location) {
+    this.client = client;
+    this.location = location;
+    this.topicName = location.name();
+  }
+
+  /** Returns the topic's metadata, after checking that {@code positions} belong to the topic. */
+  TopicMetadata describeTopic(List<KafkaPosition> positions) throws IOException {
+    long deadlineMillis = Long.MAX_VALUE;
+    while (true) {
+      MetadataResponse response = client.fetchMetadata(List.of(topicName), REQUEST_TIMEOUT);
+      TopicMetadata metadata = parseMetadata(response, positions);
+      String mismatch =
+          metadata == null ? describeMissingTopic(positions) : findMismatch(metadata, positions);
+      if (metadata != null && mismatch == null) {
+        return metadata;
+      }
+      long nowMillis = MonotonicTime.INSTANCE.milliseconds();
+      deadlineMillis = Math.min(deadlineMillis, nowMillis + PROPAGATION_TIMEOUT_MILLIS);
+      if (nowMillis >= deadlineMillis) {
+        throw new JobHaltedException(Objects.requireNonNull(mismatch));
+      }
+      client.selectRandomBroker();
+      waitBeforeRetry();
+    }
+  }
+
+  /**
+   * Returns {@link #describeTopic}, after also checking that no new leader has truncated the log
+   * below the end offset of a bounded position.
+   */
+  TopicMetadata verifyTopic(List<KafkaPosition> positions) throws IOException {
+    TopicMetadata metadata = describeTopic(positions);
+    for (KafkaPosition position : positions) {
+      Leader leader = metadata.leadersByPartition().get(position.partition());
+      int verifiedEpoch =
+          verifiedEpochsByPartition.getOrDefault(position.partition(), position.endLeaderEpoch());
+      if (position.isBounded() && leader != null && leader.epoch() > verifiedEpoch) {
+        if (fetchEpochEndOffset(leader, position) < position.endOffset()) {
+          throw InputFailures.createTruncated(
+              topicName, position.partition(), position.endOffset());
+        }
+        verifiedEpochsByPartition.put(position.partition(), leader.epoch());
+      }
+    }
+    return metadata;
+  }
+
+  /** Halts the job if the topic is compacted, because a replay could then differ. */
+  void checkCleanupPolicy() throws IOException {
+    DescribeConfigsResource resource =
+        new DescribeConfigsResource()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName(topicName)
+            .setConfigurationKeys(List.of(TopicConfig.CLEANUP_POLICY_CONFIG));
+    DescribeConfigsResponse response =
+        client.executeOnAnyBroker(
+            new DescribeConfigsRequest.Builder(
+                new DescribeConfigsRequestData().setResources(List.of(resource))),
+            DescribeConfigsResponse.class,
+            REQUEST_TIMEOUT);
+    DescribeConfigsResult result = response.data().results().getFirst();
+    checkErrorCode(result.errorCode());
+    for (DescribeConfigsResourceResult config : result.configs()) {
+      if (config.value() != null && config.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+        throw new JobHaltedException(
+            ("Kafka topic %s is compacted (cleanup.policy=%s), so a replay could miss records;"
+                    + " use a topic with cleanup.policy=delete")
+                .formatted(topicName, config.value()));
+      }
+    }
+  }
+
+  /**
+   * Returns an offset of each of {@code partitions}.
+   *
+   * @param timestamp {@link ListOffsetsRequest#EARLIEST_TIMESTAMP} for the first offset, or {@link
+   *     ListOffsetsRequest#LATEST_TIMESTAMP} for the last stable offset
+   */
+  Map<Integer, Long> listOffsets(
+      TopicMetadata metadata, Collection<Integer> partitions, long timestamp) throws IOException {
+    Map<Node, List<ListOffsetsPartition>> queriesByBroker = new HashMap<>();
+    for (int partition : partitions) {
+      Leader leader = getLeader(metadata, partition);
+      queriesByBroker
+          .computeIfAbsent(leader.broker(), _ -> new ArrayList<>())
+          .add(
+              new ListOffsetsPartition()
+                  .setPartitionIndex(partition)
+                  .setCurrentLeaderEpoch(leader.epoch())
+                  .setTimestamp(timestamp));
+    }
+    Map<Integer, Long> offsetsByPartition = new HashMap<>();
+    for (Map.Entry<Node, List<ListOffsetsPartition>> entry : queriesByBroker.entrySet()) {
+      ListOffsetsTopic query =
+          new ListOffsetsTopic().setName(topicName).setPartitions(entry.getValue());
+      ListOffsetsResponse response =
+          client.executeRequest(
+              entry.getKey(),
+              ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_COMMITTED)
+                  .setTargetTimes(List.of(query)),
+              ListOffsetsResponse.class,
+              REQUEST_TIMEOUT);
+      for (ListOffsetsPartitionResponse result : response.topics().getFirst().partitions()) {
+        checkErrorCode(result.errorCode());
+        offsetsByPartition.put(result.partitionIndex(), result.offset());
+      }
+    }
+    return offsetsByPartition;
+  }
+
+  /** Returns why the leader refused the offset of {@code position} as out of range. */
+  JobHaltedException diagnoseOutOfRange(KafkaPosition position) throws IOException {
+    int partition = position.partition();
+    TopicMetadata metadata = describeTopic(List.of(position));
+    long firstOffset =
+        listOffsets(metadata, List.of(partition), ListOffsetsRequest.EARLIEST_TIMESTAMP)
+            .getOrDefault(partition, 0L);
+    return position.offset() < firstOffset
+        ? InputFailures.createDeleted(topicName, partition, position.offset(), firstOffset)
+        : InputFailures.createTruncated(topicName, partition, position.offset());
+  }
+
+  Leader getLeader(TopicMetadata metadata, int partition) throws IOException {
+    Leader leader = metadata.leadersByPartition().get(partition);
+    if (leader == null) {
+      throw new IOException(
+          "Kafka topic %s partition=%d has no leader".formatted(topicName, partition));
+    }
+    return leader;
+  }
+
+  /** Waits for a short time, unless the client's requests are aborted. */
+  void waitBeforeRetry() throws IOException {
+    long deadlineMillis = MonotonicTime.INSTANCE.milliseconds() + RETRY_DELAY_MILLIS;
+    for (long remainingMillis = RETRY_DELAY_MILLIS;
+        remainingMillis > 0;
+        remainingMillis = deadlineMillis - MonotonicTime.INSTANCE.milliseconds()) {
+      client.pollNetwork(remainingMillis);
+    }
+  }
+
+  /** Returns null if the topic does not exist. */
+  private @Nullable TopicMetadata parseMetadata(
+      MetadataResponse response, List<KafkaPosition> positions) throws IOException {
+    String clusterId = Objects.requireNonNullElse(response.clusterId(), "");
+    for (KafkaPosition position : positions) {
+      TopicIdentity saved = position.topic();
+      if (!saved.clusterId().equals(clusterId) || !saved.topicName().equals(topicName)) {
+        throw new JobHaltedException(
+            ("The job has read topic %s of Kafka cluster %s, but %s is topic %s of cluster %s;"
+                    + " resume the job with its original --input")
+                .formatted(saved.topicName(), saved.clusterId(), location, topicName, clusterId));
+      }
+    }
+    MetadataResponseTopic topic = response.data().topics().find(topicName);
+    if (topic == null || topic.errorCode() == Errors.UNKNOWN_TOPIC_OR_PARTITION.code()) {
+      return null;
+    }
+    checkErrorCode(topic.errorCode());
+    Map<Integer, Leader> leadersByPartition = new HashMap<>();
+    Map<Integer, Node> brokersById = response.brokersById();
+    for (MetadataResponsePartition partition : topic.partitions()) {
+      Node broker = brokersById.get(partition.leaderId());
+      if (broker != null) {
+        leadersByPartition.put(
+            partition.partitionIndex(), new Leader(broker, partition.leaderEpoch()));
+      }
+    }
+    return new TopicMetadata(
+        new TopicIdentity(clusterId, topicName, topic.topicId()),
+        topic.partitions().size(),
+        leadersByPartition);
+  }
+
+  private String describeMissingTopic(List<KafkaPosition> positions) {
+    return positions.isEmpty()
+        ? "Kafka topic %s does not exist at %s; create it, or correct --input"
+            .formatted(topicName, location.getBootstrapServers())
+        : "Kafka topic %s does not exist any more: it was deleted; start a new job"
+            .formatted(topicName);
+  }
+
+  private @Nullable String findMismatch(TopicMetadata metadata, List<KafkaPosition> positions) {
+    for (KafkaPosition position : positions) {
+      if (!position.topic().topicId().equals(metadata.identity().topicId())) {
+        return "Kafka topic %s was recreated: its id is %s, but the job has read %s; start a new job"
+            .formatted(topicName, metadata.identity().topicId(), position.topic().topicId());
+      }
+      if (position.partition() >= metadata.partitionCount()) {
+        return "Kafka topic %s has %d partitions, but the job has read partition=%d; start a new job"
+            .formatted(topicName, metadata.partitionCount(), position.partition());
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the offset up to which the leader's log dates from {@code endLeaderEpoch} or before.
+   */
+  private long fetchEpochEndOffset(Leader leader, KafkaPosition position) throws IOException {
+    OffsetForLeaderPartition query =
+        new OffsetForLeaderPartition()
+            .setPartition(position.partition())
+            .setCurrentLeaderEpoch(leader.epoch())
+            .setLeaderEpoch(position.endLeaderEpoch());
+    OffsetForLeaderTopicCollection queries = new OffsetForLeaderTopicCollection();
+    queries.add(new OffsetForLeaderTopic().setTopic(topicName).setPartitions(List.of(query)));
+    OffsetsForLeaderEpochResponse response =
+        client.executeRequest(
+            leader.broker(),
+            OffsetsForLeaderEpochRequest.Builder.forConsumer(queries),
+            OffsetsForLeaderEpochResponse.class,
+            REQUEST_TIMEOUT);
+    EpochEndOffset result = response.data().topics().iterator().next().partitions().getFirst();
+    checkErrorCode(result.errorCode());
+    return result.endOffset();
+  }
+
+  private void checkErrorCode(short errorCode) throws IOException {
+    Errors error = Errors.forCode(errorCode);
+    if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
+      throw InputFailures.createUnauthorized(topicName);
+    }
+    if (error != Errors.NONE) {
+      throw new IOException("Kafka at %s answered %s".formatted(location, error));
+    }
+  }
+}

@@ -1,0 +1,378 @@
+package dev.weir.connectors.kafka.source;
+
+import static dev.weir.connectors.kafka.source.TestTopic.createSource;
+import static dev.weir.connectors.kafka.source.TestTopic.generateValues;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.ReadStatus;
+import dev.weir.api.source.Source;
+import dev.weir.servers.KafkaCluster;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** Both readers against one healthy broker. */
+final class KafkaSourceTest {
+  static final List<String> READER_NAMES = TestTopic.READER_NAMES;
+
+  private static KafkaCluster cluster;
+  private static Admin admin;
+
+  private final TestTopic topic = new TestTopic(cluster.getBootstrapServers(), admin);
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = KafkaCluster.start(directory);
+    admin = TestTopic.createAdmin(cluster.getBootstrapServers());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    admin.close();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void readsEveryCompressionTypeAndResumesInsideBatches(String readerName) throws Exception {
+    topic.createTopic(1);
+    List<String> expectedRecords = new ArrayList<>();
+    for (String compression : List.of("none", "gzip", "snappy", "lz4", "zstd")) {
+      try (KafkaProducer<String, String> producer =
+          topic.createProducer(Map.of("compression.type", compression, "batch.size", 200_000))) {
+        expectedRecords.addAll(topic.appendValues(producer, 0, generateValues(compression, 9_000)));
+      }
+    }
+    Source<String> source = topic.createBoundedSource(readerName);
+    List<PartitionPosition> positions = source.discoverPartitions(List.of());
+    List<String> records = new ArrayList<>();
+    while (records.size() < expectedRecords.size()) {
+      try (ReaderDriver driver = new ReaderDriver(source, source.discoverPartitions(positions))) {
+        records.addAll(
+            driver.readRecords(0, Math.min(7_777, expectedRecords.size() - records.size())));
+        positions = List.of(driver.reader.getPosition(0));
+        assertThat(positions.getFirst().offset()).isEqualTo(records.size());
+      }
+    }
+    assertThat(records).isEqualTo(expectedRecords);
+    assertThat(positions.getFirst().isFinished()).isTrue();
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void boundedInputKeepsTheEndOffsetsAndPartitionsOfItsFirstStart(String readerName)
+      throws Exception {
+    List<String> expectedRecords = topic.createTopic(2).appendValues(0, generateValues("old", 10));
+    Source<String> source = topic.createBoundedSource(readerName);
+    List<PartitionPosition> positions = source.discoverPartitions(List.of());
+    topic.appendValues(0, generateValues("new", 10));
+    topic.appendValues(1, generateValues("new", 10));
+    addPartitions(3);
+    assertThat(source.discoverPartitions(positions)).isEqualTo(positions);
+    try (ReaderDriver driver = new ReaderDriver(source, positions)) {
+      assertThat(driver.readToEnd(0)).isEqualTo(expectedRecords);
+      assertThat(driver.readToEnd(1)).isEmpty();
+      assertThat(driver.reader.getPosition(0).offset()).isEqualTo(10);
+      assertThat(driver.reader.getPosition(1).isFinished()).isTrue();
+    }
+    assertHalts(
+        () -> topic.createUnboundedSource(readerName).discoverPartitions(positions), "--bounded");
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void readsOnlyCommittedRecordsAndAdvancesToTheLastStableOffset(String readerName)
+      throws Exception {
+    topic.createTopic(1);
+    try (KafkaProducer<String, String> first = createTransactionalProducer("first");
+        KafkaProducer<String, String> second = createTransactionalProducer("second");
+        ReaderDriver driver = new ReaderDriver(topic.createUnboundedSource(readerName))) {
+      assertThat(driver.readToOffset(0, 0)).isEmpty();
+      topic.appendValues(0, List.of("plain"));
+      first.beginTransaction();
+      second.beginTransaction();
+      topic.appendValues(first, 0, List.of("committed-1"));
+      topic.appendValues(second, 0, List.of("aborted-1"));
+      topic.appendValues(first, 0, List.of("committed-2"));
+      assertThat(driver.readToOffset(0, 1)).containsExactly("0=plain");
+      Source<String> boundedSource = topic.createBoundedSource(readerName);
+      List<PartitionPosition> boundedPositions = boundedSource.discoverPartitions(List.of());
+
+      second.abortTransaction();
+      first.commitTransaction();
+      assertThat(driver.readToOffset(0, 6)).hasSize(3);
+      second.beginTransaction();
+      topic.appendValues(second, 0, List.of("committed-3"));
+      second.commitTransaction();
+      second.beginTransaction();
+      topic.appendValues(second, 0, List.of("aborted-2", "aborted-3"));
+      second.abortTransaction();
+      List<String> expectedRecords =
+          List.of("0=plain", "1=committed-1", "3=committed-2", "6=committed-3");
+      assertThat(driver.readToOffset(0, 11)).isEqualTo(expectedRecords);
+
+      try (ReaderDriver bounded = new ReaderDriver(boundedSource, boundedPositions)) {
+        assertThat(bounded.readToEnd(0)).containsExactly("0=plain");
+      }
+      PartitionPosition position;
+      try (ReaderDriver bounded = new ReaderDriver(boundedSource)) {
+        bounded.readRecords(0, 2);
+        position = bounded.reader.getPosition(0);
+      }
+      try (ReaderDriver resumed = new ReaderDriver(boundedSource, List.of(position))) {
+        assertThat(resumed.readToEnd(0)).isEqualTo(expectedRecords.subList(2, 4));
+        assertThat(resumed.reader.getPosition(0).offset()).isEqualTo(11);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void reportsNullAndUndecodableValuesAsInvalid(String readerName) throws Exception {
+    topic.createTopic(1).appendValues(0, Arrays.asList(null, "bad", "", "{\"text\":\"é\"}"));
+    try (ReaderDriver driver = new ReaderDriver(topic.createBoundedSource(readerName))) {
+      assertThat(driver.readToEnd(0))
+          .containsExactly(
+              "0!the record value is null", "1!the text is bad", "2=", "3={\"text\":\"é\"}");
+    }
+    Source<String> jsonSource =
+        createSource(topic.getLocation(), readerName, "bounded", "true", "input-format", "json");
+    try (ReaderDriver driver = new ReaderDriver(jsonSource)) {
+      assertThat(driver.readToEnd(0))
+          .map(record -> record.replaceAll("!.*", "!"))
+          .containsExactly("0!", "1!", "2!", "3=é");
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void unreadPartitionNeitherStarvesOthersNorIsBufferedWhole(String readerName) throws Exception {
+    topic.createTopic(32);
+    Random random = new Random(1);
+    List<List<String>> expectedRecords = new ArrayList<>();
+    try (KafkaProducer<String, String> producer = topic.createProducer(Map.of())) {
+      for (int valueBytes : new int[] {1_000, 700_000, 300_000}) { // Two exceed the fetch size.
+        List<String> values =
+            Stream.generate(() -> generateText(random, valueBytes))
+                .limit(6_000_000 / valueBytes)
+                .toList();
+        expectedRecords.add(topic.appendValues(producer, expectedRecords.size(), values));
+      }
+    }
+    try (ReaderDriver driver = new ReaderDriver(topic.createUnboundedSource(readerName))) {
+      for (int partition : new int[] {2, 1}) {
+        List<String> expected = expectedRecords.get(partition);
+        assertThat(driver.readToOffset(partition, expected.size())).isEqualTo(expected);
+      }
+      // If the reader had buffered all of partition 0, it would not miss these records.
+      deleteRecords(0, 5_000);
+      assertHalts(() -> driver.readToOffset(0, 6_000), "was deleted");
+      List<String> records = driver.getCollector(0).records;
+      assertThat(records).isEqualTo(expectedRecords.getFirst().subList(0, records.size()));
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void refusedRecordStaysAtThePosition(String readerName) throws Exception {
+    topic.createTopic(1).appendValues(0, List.of("a", "bad", "c"));
+    try (ReaderDriver driver = new ReaderDriver(topic.createBoundedSource(readerName))) {
+      driver.readRecords(0, 1);
+      RecordCollector refusingCollector = new RecordCollector();
+      refusingCollector.maxRecordCount = 0;
+      assertThat(driver.reader.readRecords(0, 10, refusingCollector))
+          .isIn(ReadStatus.AVAILABLE, ReadStatus.FETCHING);
+      assertThat(driver.reader.getPosition(0).offset()).isEqualTo(1);
+      assertThat(driver.readToEnd(0)).containsExactly("0=a", "1!the text is bad", "2=c");
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void readsNewPartitionFromOffsetZero(String readerName) throws Exception {
+    Source<String> source = topic.createTopic(1).createUnboundedSource(readerName);
+    List<PartitionPosition> savedPositions = source.discoverPartitions(List.of());
+    addPartitions(3);
+    List<String> expectedRecords = topic.appendValues(1, List.of("a", "b"));
+    topic.appendValues(2, List.of("a", "b"));
+    deleteRecords(2, 1);
+    List<PartitionPosition> positions = source.discoverPartitions(savedPositions);
+    assertThat(positions).hasSize(3).startsWith(savedPositions.getFirst());
+    try (ReaderDriver intact = new ReaderDriver(source, List.of(positions.get(1)));
+        ReaderDriver trimmed = new ReaderDriver(source, List.of(positions.get(2)))) {
+      assertThat(intact.readToOffset(1, 2)).isEqualTo(expectedRecords);
+      assertHalts(() -> trimmed.readUntilFailure(2), "offset=0 was deleted");
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void haltsOnlyIfAnUnreadOffsetWasDeleted(String readerName) throws Exception {
+    List<String> records = topic.createTopic(1).appendValues(0, generateValues("value", 10));
+    Source<String> source = topic.createBoundedSource(readerName);
+    List<PartitionPosition> positions;
+    try (ReaderDriver driver = new ReaderDriver(source)) {
+      driver.readRecords(0, 4);
+      positions = List.of(driver.reader.getPosition(0));
+    }
+    deleteRecords(0, 4);
+    try (ReaderDriver resumed = new ReaderDriver(source, positions);
+        ReaderDriver started = new ReaderDriver(source)) {
+      assertThat(resumed.readToEnd(0)).isEqualTo(records.subList(4, 10));
+      assertThat(started.readToEnd(0)).isEqualTo(records.subList(4, 10));
+    }
+    deleteRecords(0, 5);
+    try (ReaderDriver driver = new ReaderDriver(source, positions)) {
+      assertHalts(() -> driver.readUntilFailure(0), "partition=0: offset=4 was deleted");
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void haltsOnCorruptBatch(String readerName) throws Exception {
+    topic.createTopic(1).appendValues(0, List.of("intact"));
+    topic.appendValues(0, List.of("damaged"));
+    Path logFile =
+        cluster
+            .getBroker(0)
+            .getDataDirectory()
+            .resolve(topic.name + "-0/" + "0".repeat(20) + ".log");
+    try (FileChannel channel = FileChannel.open(logFile, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.wrap(new byte[] {'X'}), channel.size() - 3);
+    }
+    topic.appendValues(0, List.of("later"));
+    try (ReaderDriver driver = new ReaderDriver(topic.createBoundedSource(readerName))) {
+      assertHalts(() -> driver.readToEnd(0), "corrupt");
+      assertHalts(() -> driver.readToEnd(0), "corrupt");
+      assertThat(driver.getCollector(0).records).isSubsetOf("0=intact");
+      assertThat(driver.reader.getPosition(0).offset()).isLessThanOrEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void haltsOnRecreatedTopicWithoutReadingIt(String readerName) throws Exception {
+    List<String> records = topic.createTopic(1).appendValues(0, generateValues("old", 3));
+    Source<String> source = topic.createUnboundedSource(readerName);
+    try (ReaderDriver running = new ReaderDriver(source)) {
+      running.readToOffset(0, 3);
+      List<PartitionPosition> positions = List.of(running.reader.getPosition(0));
+      topic.deleteTopic();
+      topic.createTopic(1).appendValues(0, generateValues("new", 10));
+      try (ReaderDriver resumed = new ReaderDriver(source, positions)) {
+        assertHalts(() -> source.discoverPartitions(positions), "was recreated");
+        assertHalts(() -> resumed.readUntilFailure(0), "was recreated");
+        assertThat(resumed.getCollector(0).records).isEmpty();
+      }
+      assertThatThrownBy(() -> running.readUntilFailure(0))
+          .isInstanceOf(JobHaltedException.class)
+          .hasMessageMatching(".*(was recreated|was deleted).*");
+      assertThat(running.getCollector(0).records).isEqualTo(records);
+    }
+  }
+
+  @Test
+  void haltsOnMissingTopicAndNeverCreatesIt() throws Exception {
+    Source<String> source = topic.createTopic(1).createUnboundedSource("direct");
+    try (ReaderDriver direct = new ReaderDriver(source);
+        ReaderDriver consumer = new ReaderDriver(topic.createUnboundedSource("consumer"))) {
+      direct.readToOffset(0, 0);
+      consumer.readToOffset(0, 0);
+      topic.deleteTopic();
+      assertHalts(() -> direct.readUntilFailure(0), "was deleted");
+      assertHalts(() -> consumer.readUntilFailure(0), "was deleted");
+    }
+    assertHalts(() -> source.discoverPartitions(List.of()), topic.name + " does not exist");
+    assertThat(admin.listTopics().names().get()).doesNotContain(topic.name);
+  }
+
+  @Test
+  void haltsOnCompactedTopic() throws Exception {
+    topic.createTopic(1);
+    Source<String> source = topic.createUnboundedSource("direct");
+    List<PartitionPosition> positions = source.discoverPartitions(List.of());
+    AlterConfigOp change =
+        new AlterConfigOp(
+            new ConfigEntry("cleanup.policy", "delete,compact"), AlterConfigOp.OpType.SET);
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name);
+    admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+    addPartitions(2); // The broker applies metadata changes in order.
+    assertHalts(() -> source.discoverPartitions(positions), "is compacted");
+    assertHalts(() -> source.discoverPartitions(List.of()), "is compacted");
+  }
+
+  @Test
+  void haltsOnPositionsOfAnotherInput() throws Exception {
+    Source<String> source = topic.createTopic(1).createUnboundedSource("direct");
+    List<PartitionPosition> positions = source.discoverPartitions(List.of());
+    Source<String> otherSource =
+        new TestTopic(cluster.getBootstrapServers(), admin)
+            .createTopic(1)
+            .createUnboundedSource("direct");
+    assertHalts(() -> otherSource.discoverPartitions(positions), "has read topic " + topic.name);
+    assertHalts(
+        () -> source.discoverPartitions(List.of(new PartitionPosition(0, 0, false, "1 file"))),
+        "not a Kafka position");
+  }
+
+  static void assertHalts(ThrowingCallable action, String expectedText) {
+    assertThatThrownBy(action)
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining(expectedText)
+        .hasMessageNotContaining("\n");
+  }
+
+  private KafkaProducer<String, String> createTransactionalProducer(String suffix) {
+    KafkaProducer<String, String> producer =
+        topic.createProducer(
+            Map.of("transactional.id", topic.name + suffix, "compression.type", "lz4"));
+    producer.initTransactions();
+    return producer;
+  }
+
+  private void addPartitions(int partitionCount) throws Exception {
+    admin
+        .createPartitions(Map.of(topic.name, NewPartitions.increaseTo(partitionCount)))
+        .all()
+        .get();
+    topic.waitForDescription(description -> description.partitions().size() == partitionCount);
+  }
+
+  private void deleteRecords(int partition, long offset) throws Exception {
+    TopicPartition topicPartition = new TopicPartition(topic.name, partition);
+    admin.deleteRecords(Map.of(topicPartition, RecordsToDelete.beforeOffset(offset))).all().get();
+  }
+
+  private static String generateText(Random random, int length) {
+    byte[] bytes = new byte[length * 3 / 4];
+    random.nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+}
