@@ -29,6 +29,7 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -337,6 +338,18 @@ final class KafkaSourceTest {
             .createTopic(1)
             .createUnboundedSource("direct");
     assertHalts(() -> otherSource.discoverPartitions(positions), "has read topic " + topic.name);
+    Uuid topicId = KafkaPosition.decodePosition(positions.getFirst()).topic().topicId();
+    PartitionPosition otherClusterPosition =
+        new KafkaPosition(
+                new TopicIdentity("other id", topic.name, topicId),
+                0,
+                0,
+                -1,
+                KafkaPosition.NO_END,
+                -1)
+            .encodePosition(false);
+    assertHalts(
+        () -> source.discoverPartitions(List.of(otherClusterPosition)), "Kafka cluster other id");
     assertHalts(
         () -> source.discoverPartitions(List.of(new PartitionPosition(0, 0, false, "1 file"))),
         "not a Kafka position");
