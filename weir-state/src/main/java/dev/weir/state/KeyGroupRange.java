@@ -9,4 +9,13 @@ public record KeyGroupRange(int start, int end) {
   public boolean overlapsRange(KeyGroupRange other) {
     return start < other.end && other.start < end;
   }
+
+  /** Returns the groups of both ranges, which must overlap. */
+  public KeyGroupRange intersectRange(KeyGroupRange other) {
+    return new KeyGroupRange(Math.max(start, other.start), Math.min(end, other.end));
+  }
+
+  public int getGroupCount() {
+    return end - start;
+  }
 }

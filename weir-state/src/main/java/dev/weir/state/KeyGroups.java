@@ -34,6 +34,13 @@ public final class KeyGroups {
     return hash ^ (hash >>> 31);
   }
 
+  /** Returns the key for which {@link #hashLongKey} returns {@code hash}. */
+  public static long invertLongKeyHash(long hash) {
+    long key = (hash ^ (hash >>> 31) ^ (hash >>> 62)) * 0x319642B2D24D8EC3L;
+    key = (key ^ (key >>> 27) ^ (key >>> 54)) * 0x96DE1B173F119089L;
+    return (key ^ (key >>> 30) ^ (key >>> 60)) - 0x9E3779B97F4A7C15L;
+  }
+
   /** Returns the top bits of {@code hash}, so that unsigned hash order is key group order. */
   public static int getKeyGroup(long hash) {
     return (int) (hash >>> (Long.SIZE - BIT_COUNT));

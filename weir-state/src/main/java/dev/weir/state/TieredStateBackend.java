@@ -1,0 +1,58 @@
+package dev.weir.state;
+
+import dev.weir.state.memory.MemoryBudget;
+import dev.weir.state.snapshot.BackgroundQueue;
+import dev.weir.state.snapshot.SharedResources;
+import dev.weir.state.store.TieredStore;
+import dev.weir.state.table.DiskCache;
+import dev.weir.state.table.TableCache;
+import dev.weir.state.table.TableSizes;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+
+/**
+ * Keeps state in off-heap rows over immutable tables in the snapshot store; see docs/state.md. It
+ * has no thread, clock or randomness of its own, and no thread waits for a job of the executor.
+ */
+public final class TieredStateBackend implements StateBackend {
+  private static final int MAX_RUNNING_COMPACTIONS = 3;
+  private static final int MAX_RUNNING_DOWNLOADS = 1;
+
+  private final SharedResources resources;
+
+  /** Creates a backend that runs remote reads, compactions and downloads on the executor. */
+  public TieredStateBackend(StateSettings settings, Executor blockingExecutor) {
+    long budgetBytes = settings.memoryBudgetBytes();
+    long cacheBytes = budgetBytes / 8;
+    resources =
+        new SharedResources(
+            new MemoryBudget(budgetBytes - cacheBytes),
+            new TableCache(Math.min(cacheBytes, Runtime.getRuntime().maxMemory() / 4)),
+            new DiskCache(settings.cacheDirectory(), settings.diskBudgetBytes()),
+            TableSizes.deriveFromBudget(budgetBytes),
+            blockingExecutor,
+            new BackgroundQueue(blockingExecutor, MAX_RUNNING_COMPACTIONS),
+            new BackgroundQueue(blockingExecutor, MAX_RUNNING_DOWNLOADS));
+  }
+
+  @Override
+  public KeyedStore openStore(StoreSpec spec) throws IOException {
+    return TieredStore.openStore(spec, resources);
+  }
+
+  @Override
+  public void deleteLocalFiles(String jobId) {
+    resources.diskCache().getJobFiles(jobId).deleteAllFiles();
+  }
+
+  /** Returns the native memory that the open stores hold. */
+  public long getNativeByteCount() {
+    return resources.memoryBudget().getAllocatedBytes();
+  }
+
+  /** Closes the cache's file handles. Each store's owner closes that store. */
+  @Override
+  public void close() {
+    resources.diskCache().closeHandles();
+  }
+}

@@ -1,0 +1,169 @@
+package dev.weir.state.memory;
+
+import static dev.weir.state.memory.NativeMemory.HUGE_PAGE_BYTES;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * The native memory of all stores of a backend. Thread-safe. Allocation never fails or waits:
+ * stores keep the total within the limit by evicting rows and by requesting checkpoints.
+ *
+ * <p>Changed rows may fill a third of the limit. The other two thirds cover the rows of a snapshot
+ * that is being uploaded and their frozen copy.
+ */
+public final class MemoryBudget {
+  private final long limitBytes;
+  private final Set<Account> accounts = new LinkedHashSet<>();
+
+  /** Freed huge pages. Reuse avoids page faults while a snapshot is frozen. */
+  private final ArrayDeque<Long> pooledPages = new ArrayDeque<>();
+
+  private volatile long usedBytes;
+  private volatile long changedBytes;
+  private volatile long copyBytes;
+  private volatile int accountCount;
+
+  public MemoryBudget(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /**
+   * Opens the account of one store. The job's stores of earlier epochs are about to close, so they
+   * stop counting; otherwise their successors would evict rows for no reason.
+   */
+  public synchronized Account openAccount(String jobId, long epoch) {
+    accounts.stream()
+        .filter(account -> account.epoch < epoch && account.jobId.equals(jobId))
+        .toList()
+        .forEach(Account::closeAccount);
+    Account account = new Account(jobId, epoch);
+    accounts.add(account);
+    accountCount = accounts.size();
+    return account;
+  }
+
+  /** Returns the allocated bytes of open accounts and of the page pool. */
+  public synchronized long getAllocatedBytes() {
+    return usedBytes + (long) pooledPages.size() * HUGE_PAGE_BYTES;
+  }
+
+  private void trimPool() {
+    long poolLimit = Math.min(usedBytes, limitBytes - usedBytes);
+    while (!pooledPages.isEmpty() && (long) pooledPages.size() * HUGE_PAGE_BYTES > poolLimit) {
+      NativeMemory.freeBytes(pooledPages.pop(), HUGE_PAGE_BYTES);
+    }
+  }
+
+  /** One store's part of the budget. */
+  public final class Account {
+    private final String jobId;
+    private final long epoch;
+    private long ownUsedBytes;
+    private long ownChangedBytes;
+    private long ownCopyBytes;
+    private long reservedBytes;
+    private boolean isClosed;
+
+    private Account(String jobId, long epoch) {
+      this.jobId = jobId;
+      this.epoch = epoch;
+    }
+
+    long allocateBytes(long byteCount) {
+      synchronized (MemoryBudget.this) {
+        long coveredBytes = Math.min(byteCount, reservedBytes);
+        reservedBytes -= coveredBytes;
+        addUsedBytes(byteCount - coveredBytes);
+        if (byteCount == HUGE_PAGE_BYTES && !pooledPages.isEmpty()) return pooledPages.pop();
+        trimPool();
+      }
+      return NativeMemory.allocateBytes(byteCount);
+    }
+
+    void freeBytes(long address, long byteCount) {
+      if (byteCount != HUGE_PAGE_BYTES) NativeMemory.freeBytes(address, byteCount);
+      synchronized (MemoryBudget.this) {
+        addUsedBytes(-byteCount);
+        if (byteCount == HUGE_PAGE_BYTES) pooledPages.push(address);
+        trimPool();
+      }
+    }
+
+    private void addUsedBytes(long delta) {
+      synchronized (MemoryBudget.this) {
+        ownUsedBytes += delta;
+        if (!isClosed) usedBytes = usedBytes + delta;
+      }
+    }
+
+    /**
+     * Reserves {@code byteCount} for the next allocations, unless too little space would be left.
+     */
+    public boolean tryReserveBytes(long byteCount) {
+      synchronized (MemoryBudget.this) {
+        if (usedBytes + byteCount > limitBytes - limitBytes / 4) return false;
+        addUsedBytes(byteCount);
+        reservedBytes += byteCount;
+        return true;
+      }
+    }
+
+    /** Returns the reserved bytes that were not allocated. */
+    public void releaseReservation() {
+      synchronized (MemoryBudget.this) {
+        addUsedBytes(-reservedBytes);
+        reservedBytes = 0;
+      }
+    }
+
+    /** Reports the bytes that only a checkpoint can release. */
+    public void setChangedBytes(long byteCount) {
+      synchronized (MemoryBudget.this) {
+        if (!isClosed) changedBytes = changedBytes + byteCount - ownChangedBytes;
+        ownChangedBytes = byteCount;
+      }
+    }
+
+    /** Reports which part of the used bytes is a frozen snapshot. */
+    public void setCopyBytes(long byteCount) {
+      synchronized (MemoryBudget.this) {
+        if (!isClosed) copyBytes = copyBytes + byteCount - ownCopyBytes;
+        ownCopyBytes = byteCount;
+      }
+    }
+
+    /** Returns the smallest difference that is worth a call of {@link #setChangedBytes}. */
+    public long getReportThreshold() {
+      return limitBytes / 64 / Math.max(1, accountCount);
+    }
+
+    public boolean hasTooManyChanges() {
+      return changedBytes > limitBytes / 3;
+    }
+
+    /**
+     * Returns whether a store with {@code cachedBytes} of rows must evict: the total, with space
+     * for the next frozen copy, is over the limit, and the store is not one of the small ones.
+     */
+    public boolean shouldEvict(long cachedBytes) {
+      return usedBytes + Math.max(0, changedBytes - copyBytes) > limitBytes
+          && cachedBytes > limitBytes / 8 / Math.max(1, accountCount);
+    }
+
+    /** Stops counting this account. Its memory may be freed later. */
+    public void closeAccount() {
+      synchronized (MemoryBudget.this) {
+        if (isClosed) return;
+        isClosed = true;
+        usedBytes = usedBytes - ownUsedBytes;
+        changedBytes = changedBytes - ownChangedBytes;
+        copyBytes = copyBytes - ownCopyBytes;
+        accounts.remove(this);
+        accountCount = accounts.size();
+        trimPool();
+      }
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package dev.weir.state.memory;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Append-only pages of rows. A row is identified by a non-zero {@code int}: its page index and its
+ * offset. Pages grow with the arena, up to one huge page.
+ *
+ * <p>One thread changes an arena. Once it no longer changes, other threads may read it while they
+ * hold a reference; the last {@link #releaseReference} frees the pages.
+ */
+public final class RowArena {
+  private static final int OFFSET_BITS = 17;
+  private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
+  private static final int MAX_PAGE_COUNT = 1 << (Integer.SIZE - OFFSET_BITS);
+  private static final int MIN_PAGE_BYTES = 512;
+
+  /** Unused bytes at the end of each page, so that a prefetch may read past a row's end. */
+  static final int PADDING_BYTES = 128;
+
+  /** A page, with one bit for each possible row offset in each of its two sets. */
+  static final class Page {
+    final int index;
+    final int byteCount;
+    final BitSet dirtyRows = new BitSet(0);
+    final BitSet markedRows = new BitSet(0);
+    int usedBytes;
+    int liveBytes;
+
+    Page(int index, int byteCount) {
+      this.index = index;
+      this.byteCount = byteCount;
+    }
+
+    int getRow(int bitIndex) {
+      return (index << OFFSET_BITS) | bitIndex;
+    }
+  }
+
+  private final MemoryBudget.Account account;
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final ArrayDeque<Page> pagesByAge = new ArrayDeque<>(2);
+  private final BitSet usedPageIndexes = new BitSet();
+  private @Nullable Page[] pages = new Page[2];
+  private long[] pageAddresses = new long[2];
+  private @Nullable Page tailPage;
+  private long expectedBytes;
+  private long allocatedBytes;
+  private long usedBytes;
+  private long liveBytes;
+  private boolean hasGrown;
+
+  RowArena(MemoryBudget.Account account, long expectedBytes) {
+    this.account = account;
+    this.expectedBytes = expectedBytes;
+  }
+
+  public long getAddress(int row) {
+    return pageAddresses[row >>> OFFSET_BITS] + ((row & OFFSET_MASK) << Rows.ALIGNMENT_BITS);
+  }
+
+  static int getBitIndex(int row) {
+    return row & OFFSET_MASK;
+  }
+
+  Page getPage(int row) {
+    return Objects.requireNonNull(pages[row >>> OFFSET_BITS]);
+  }
+
+  @Nullable Page findPage(int pageIndex) {
+    return pages[pageIndex];
+  }
+
+  int getPageIndexLimit() {
+    return pages.length;
+  }
+
+  Iterable<Page> getPagesByAge() {
+    return pagesByAge;
+  }
+
+  public long getAllocatedBytes() {
+    return allocatedBytes;
+  }
+
+  long getLiveBytes() {
+    return liveBytes;
+  }
+
+  long getGarbageBytes() {
+    return usedBytes - liveBytes;
+  }
+
+  /** Returns whether a page was added since {@link #resetGrowth}. */
+  boolean hasGrown() {
+    return hasGrown;
+  }
+
+  void resetGrowth() {
+    hasGrown = false;
+  }
+
+  void setExpectedBytes(long byteCount) {
+    expectedBytes = byteCount;
+  }
+
+  /** Appends a row of which only the size is initialized. */
+  int allocateRow(int rowBytes) {
+    Page page = tailPage;
+    if (page == null || rowBytes > page.byteCount - PADDING_BYTES - page.usedBytes) {
+      page = addPage(rowBytes);
+    }
+    int row = page.getRow(page.usedBytes >>> Rows.ALIGNMENT_BITS);
+    page.usedBytes += rowBytes;
+    page.liveBytes += rowBytes;
+    usedBytes += rowBytes;
+    liveBytes += rowBytes;
+    Rows.setRowBytes(getAddress(row), rowBytes);
+    return row;
+  }
+
+  /** Appends a copy of the row at {@code sourceAddress}, with a size of {@code rowBytes}. */
+  int copyRow(long sourceAddress, int rowBytes) {
+    int row = allocateRow(rowBytes);
+    long address = getAddress(row);
+    NativeMemory.moveBytes(
+        sourceAddress, address, Math.min(rowBytes, Rows.getRowBytes(sourceAddress)));
+    Rows.setRowBytes(address, rowBytes);
+    return row;
+  }
+
+  void freeRow(int row) {
+    long address = getAddress(row);
+    int rowBytes = Rows.getRowBytes(address);
+    Rows.setFlags(address, Rows.DEAD);
+    getPage(row).liveBytes -= rowBytes;
+    liveBytes -= rowBytes;
+  }
+
+  private Page addPage(int rowBytes) {
+    int index = usedPageIndexes.nextClearBit(1);
+    if (index == MAX_PAGE_COUNT) {
+      throw new IllegalStateException(
+          "One task holds %d bytes of rows in memory, which is the limit. Raise the parallelism."
+              .formatted(allocatedBytes));
+    }
+    if (index == pages.length) {
+      pages = Arrays.copyOf(pages, index * 2);
+      pageAddresses = Arrays.copyOf(pageAddresses, index * 2);
+    }
+    int regularBytes =
+        Math.clamp(
+            Long.highestOneBit(Math.max(allocatedBytes, expectedBytes) / 4),
+            MIN_PAGE_BYTES,
+            NativeMemory.HUGE_PAGE_BYTES);
+    boolean isOversized = rowBytes > regularBytes / 2;
+    Page page = new Page(index, isOversized ? rowBytes + PADDING_BYTES : regularBytes);
+    pageAddresses[index] = account.allocateBytes(page.byteCount);
+    pages[index] = page;
+    usedPageIndexes.set(index);
+    pagesByAge.addLast(page);
+    allocatedBytes += page.byteCount;
+    hasGrown = true;
+    if (!isOversized) tailPage = page;
+    return page;
+  }
+
+  /** Passes each live row to {@code action}, which must move or remove it, and frees the page. */
+  void evacuatePage(Page page, IntConsumer action) {
+    if (tailPage != null && tailPage.index == page.index) tailPage = null;
+    if (page.liveBytes > 0) forEachRowOfPage(page, action);
+    account.freeBytes(pageAddresses[page.index], page.byteCount);
+    pagesByAge.remove(page);
+    pages[page.index] = null;
+    pageAddresses[page.index] = 0;
+    usedPageIndexes.clear(page.index);
+    allocatedBytes -= page.byteCount;
+    usedBytes -= page.usedBytes;
+  }
+
+  /** Visits the live rows in address order. {@code action} must not allocate rows here. */
+  public void forEachRow(IntConsumer action) {
+    for (Page page : pagesByAge) forEachRowOfPage(page, action);
+  }
+
+  private void forEachRowOfPage(Page page, IntConsumer action) {
+    long pageAddress = pageAddresses[page.index];
+    for (int offset = 0; offset < page.usedBytes; ) {
+      int row = page.getRow(offset >>> Rows.ALIGNMENT_BITS);
+      boolean isLive = !Rows.hasAnyFlag(pageAddress + offset, Rows.DEAD);
+      offset += Rows.getRowBytes(pageAddress + offset);
+      if (isLive) action.accept(row);
+    }
+  }
+
+  /** Adds a reference, or returns false if the pages were freed. */
+  public boolean tryAddReference() {
+    return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
+  public void releaseReference() {
+    if (referenceCount.decrementAndGet() > 0) return;
+    for (Page page : pagesByAge) account.freeBytes(pageAddresses[page.index], page.byteCount);
+    // An access after this point throws instead of reading freed memory.
+    pageAddresses = new long[0];
+    pages = new Page[0];
+    pagesByAge.clear();
+    tailPage = null;
+  }
+}

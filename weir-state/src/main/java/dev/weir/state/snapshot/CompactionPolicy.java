@@ -1,0 +1,78 @@
+package dev.weir.state.snapshot;
+
+import dev.weir.state.table.Run;
+import dev.weir.state.table.TableSizes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Chooses the runs of one tree to merge. All lists are newest first; empty means no merge. */
+final class CompactionPolicy {
+  private static final int MIN_MERGED_RUN_COUNT = 4;
+
+  /** Most runs of a tree that is all in memory are retired before there are this many. */
+  private static final int MIN_RESIDENT_RUN_COUNT = 8;
+
+  private static final int MAX_RUN_COUNT = 16;
+  private static final int PACKED_RUN_COUNT = 16;
+  private static final int MAX_RUNS_PER_DENSE_TIME = 8;
+
+  private CompactionPolicy() {}
+
+  /**
+   * Size-tiered merging: a run is rewritten once the newer ones have twice its size. So an entry is
+   * written about log3(tree size / snapshot size) times, and the runs take at most three times the
+   * space of the oldest. The result is always the newest runs, which keeps each key's entries in
+   * the order of their runs.
+   */
+  static List<Run> selectTieredRuns(List<Run> runs, Set<Run> busyRuns, boolean isResident) {
+    List<Run> candidates =
+        runs.stream()
+            .filter(run -> !run.isDense())
+            .takeWhile(run -> !busyRuns.contains(run))
+            .toList();
+    if (isResident && candidates.size() < MIN_RESIDENT_RUN_COUNT) return List.of();
+    int count = Math.max(0, candidates.size() - MAX_RUN_COUNT + MIN_MERGED_RUN_COUNT - 1);
+    long newerBytes = 0;
+    for (int i = 0; i < candidates.size(); i++) {
+      Run run = candidates.get(i);
+      long bytes = run.estimateOwnShare(run.getObjectBytes());
+      if (newerBytes >= 2 * bytes) count = Math.max(count, i + 1);
+      newerBytes += bytes;
+    }
+    return count < MIN_MERGED_RUN_COUNT ? List.of() : candidates.subList(0, count);
+  }
+
+  /**
+   * Packs 16 small dense runs of similar size into one, and merges the runs of a time that many
+   * snapshots rewrote. Large dense runs are otherwise uploaded once and dropped by retention.
+   */
+  static List<Run> selectDenseRuns(List<Run> runs, Set<Run> busyRuns, TableSizes sizes) {
+    List<Run> candidates =
+        runs.stream().filter(run -> run.isDense() && !busyRuns.contains(run)).toList();
+    if (candidates.size() < MAX_RUNS_PER_DENSE_TIME) return List.of();
+    Run newest = candidates.getFirst();
+    List<Run> overlappingRuns =
+        candidates.stream()
+            .filter(run -> run.getKeyGroups().containsGroup(newest.getKeyGroups().start()))
+            .filter(run -> run.hasDenseTime(newest.getMinTime()))
+            .toList();
+    if (overlappingRuns.size() >= MAX_RUNS_PER_DENSE_TIME) return overlappingRuns;
+    SortedMap<Integer, List<Run>> runsByTier = new TreeMap<>();
+    for (Run run : candidates.reversed()) {
+      int tier = 0;
+      for (long bytes = run.getObjectBytes();
+          bytes < sizes.getPackedRunBytes();
+          bytes *= PACKED_RUN_COUNT) {
+        tier++;
+      }
+      if (tier == 0) continue;
+      List<Run> tierRuns = runsByTier.computeIfAbsent(tier, _ -> new ArrayList<>());
+      tierRuns.addFirst(run);
+      if (tierRuns.size() == PACKED_RUN_COUNT) return tierRuns;
+    }
+    return List.of();
+  }
+}

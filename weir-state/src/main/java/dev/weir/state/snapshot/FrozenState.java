@@ -1,0 +1,37 @@
+package dev.weir.state.snapshot;
+
+import dev.weir.state.table.Run;
+import java.util.List;
+
+/**
+ * A store at a barrier, relative to its previous snapshot.
+ *
+ * @param isResident whether all rows of the key tree are in memory
+ * @param rowCount see {@link SnapshotRoot}
+ * @param rowBytes see {@link SnapshotRoot}
+ */
+public record FrozenState(
+    long checkpoint,
+    int sequence,
+    List<FrozenTree> trees,
+    List<StateDescriptor> states,
+    boolean isResident,
+    long rowCount,
+    long rowBytes) {
+  long getExpiredTime(int treeId) {
+    for (StateDescriptor state : states) {
+      if (state.getId() == treeId) return state.expiredTime();
+    }
+    return StateDescriptor.NOT_EXPIRED;
+  }
+
+  /** Returns whether retirement or retention has made {@code run} unnecessary. */
+  boolean isObsolete(Run run) {
+    for (FrozenTree tree : trees) {
+      if (tree.treeId() == run.getTreeId() && run.getMaxSequence() <= tree.retiredSequence()) {
+        return true;
+      }
+    }
+    return StateDescriptor.isExpired(run.getMaxTime(), getExpiredTime(run.getTreeId()));
+  }
+}

@@ -1,0 +1,97 @@
+package dev.weir.state.snapshot;
+
+import dev.weir.state.StoreSpec;
+import dev.weir.state.table.DiskCache;
+import dev.weir.state.table.Run;
+import dev.weir.state.table.Table;
+import dev.weir.state.table.TableReader;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one store's tables in the disk cache. Thread-safe. */
+final class LocalCopies {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalCopies.class);
+
+  private final DiskCache.JobFiles files;
+  private final TableReader reader;
+  private final BackgroundQueue downloadQueue;
+  private final Set<String> pinnedNames = new LinkedHashSet<>();
+  private final AtomicBoolean isDownloading = new AtomicBoolean();
+  private volatile boolean isClosed;
+
+  LocalCopies(StoreSpec spec, SharedResources resources) {
+    files = resources.diskCache().getJobFiles(spec.jobId());
+    reader = new TableReader(spec.objects(), files, resources.tableCache());
+    downloadQueue = resources.downloadQueue();
+  }
+
+  TableReader getReader() {
+    return reader;
+  }
+
+  void writeCopy(String name, byte[] bytes, int length) {
+    if (pinName(name)) files.writeFile(name, bytes, length);
+  }
+
+  private synchronized boolean pinName(String name) {
+    if (!isClosed && pinnedNames.add(name)) files.pinName(name);
+    return !isClosed;
+  }
+
+  /** Pins exactly {@code names}. */
+  synchronized void setPinnedNames(Collection<String> names) {
+    Set<String> unusedNames = new LinkedHashSet<>(pinnedNames);
+    for (String name : names) {
+      pinName(name);
+      unusedNames.remove(name);
+    }
+    pinnedNames.removeAll(unusedNames);
+    unusedNames.forEach(files::unpinName);
+  }
+
+  void deleteUnpinnedFiles() {
+    if (!isClosed) files.deleteUnpinnedFiles();
+  }
+
+  /** Starts to fetch missing tables within the disk budget; dense runs, rarely read, come last. */
+  void downloadRuns(List<Run> runs) {
+    List<Table> missingTables =
+        runs.stream()
+            .sorted(Comparator.comparing(Run::isDense))
+            .flatMap(run -> run.getTables().stream())
+            .filter(reader::canDownloadTable)
+            .toList();
+    if (!missingTables.isEmpty() && isDownloading.compareAndSet(false, true)) {
+      Iterator<Table> tables = missingTables.iterator();
+      downloadQueue.submitJob(() -> downloadNextTable(tables));
+    }
+  }
+
+  private void downloadNextTable(Iterator<Table> tables) {
+    Table table = tables.next();
+    boolean continues = true;
+    try {
+      if (!isClosed && reader.canDownloadTable(table)) continues = reader.downloadTable(table);
+    } catch (IOException e) {
+      LOG.debug("Cannot download {}; the next checkpoint tries again", table.getName(), e);
+    }
+    if (continues && !isClosed && tables.hasNext()) {
+      downloadQueue.submitJob(() -> downloadNextTable(tables)); // Stores take turns.
+    } else {
+      isDownloading.set(false);
+    }
+  }
+
+  synchronized void closeCopies() {
+    setPinnedNames(List.of());
+    isClosed = true;
+  }
+}

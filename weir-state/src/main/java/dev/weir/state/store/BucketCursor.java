@@ -1,0 +1,81 @@
+package dev.weir.state.store;
+
+import dev.weir.api.codec.ByteArrayInput;
+import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.codec.Codec;
+import dev.weir.state.KeyGroups;
+import java.util.Arrays;
+
+/** Reads a map bucket. An entry is key length, key, value length and value; lengths are varints. */
+final class BucketCursor {
+  private final byte[] bytes;
+  private final ByteArrayInput input;
+  private int entryStart;
+  private int keyStart;
+  private int keyEnd;
+  private int valueStart;
+  private int entryEnd;
+
+  BucketCursor(byte[] bytes) {
+    this.bytes = bytes;
+    input = new ByteArrayInput(bytes);
+  }
+
+  static int countEntries(byte[] bucket) {
+    int count = 0;
+    for (BucketCursor cursor = new BucketCursor(bucket); cursor.advanceEntry(); ) count++;
+    return count;
+  }
+
+  static void writeEntry(ByteArrayOutput key, ByteArrayOutput value, ByteArrayOutput target) {
+    target.writeVarLong(key.getLength());
+    target.writeBytes(key.getArray(), 0, key.getLength());
+    target.writeVarLong(value.getLength());
+    target.writeBytes(value.getArray(), 0, value.getLength());
+  }
+
+  boolean advanceEntry() {
+    entryStart = entryEnd;
+    if (entryStart == bytes.length) return false;
+    input.setPosition(entryStart);
+    int keyLength = (int) input.readVarLong();
+    keyStart = input.getPosition();
+    keyEnd = keyStart + keyLength;
+    input.setPosition(keyEnd);
+    int valueLength = (int) input.readVarLong();
+    valueStart = input.getPosition();
+    entryEnd = valueStart + valueLength;
+    return true;
+  }
+
+  /** Advances to the entry of {@code key}, or to the end of the bucket. */
+  boolean findEntry(ByteArrayOutput key) {
+    while (advanceEntry()) {
+      if (Arrays.equals(bytes, keyStart, keyEnd, key.getArray(), 0, key.getLength())) return true;
+    }
+    return false;
+  }
+
+  long hashKey() {
+    return KeyGroups.hashKey(bytes, keyStart, keyEnd - keyStart);
+  }
+
+  <K> K decodeKey(Codec<K> codec) {
+    input.setPosition(keyStart);
+    return codec.readValue(input);
+  }
+
+  <V> V decodeValue(Codec<V> codec) {
+    input.setPosition(valueStart);
+    return codec.readValue(input);
+  }
+
+  void copyEntry(ByteArrayOutput target) {
+    target.writeBytes(bytes, entryStart, entryEnd - entryStart);
+  }
+
+  void copyOtherEntries(ByteArrayOutput target) {
+    target.writeBytes(bytes, 0, entryStart);
+    target.writeBytes(bytes, entryEnd, bytes.length - entryEnd);
+  }
+}

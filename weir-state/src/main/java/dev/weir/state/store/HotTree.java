@@ -1,0 +1,185 @@
+package dev.weir.state.store;
+
+import static dev.weir.state.memory.RowTable.NO_ROW;
+
+import dev.weir.state.memory.MemoryBudget;
+import dev.weir.state.memory.RowArena;
+import dev.weir.state.memory.RowTable;
+import dev.weir.state.memory.Rows;
+import dev.weir.state.snapshot.FrozenTree;
+import dev.weir.state.table.BlockCursor;
+import dev.weir.state.table.EntryKey;
+import dev.weir.state.table.Run;
+import dev.weir.state.table.RunLookup;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A tree whose rows stay in memory across snapshots: the key tree or the timers.
+ *
+ * <p>Invariant: while the tree is <em>resident</em>, a key without a row has no entry. Otherwise
+ * its entry is in the runs. So a row is evicted only if it is unchanged since an uploaded snapshot,
+ * and residency ends only while no upload is pending, because a resident tree forgets tombstones.
+ */
+final class HotTree {
+  private static final int MAX_EVICTED_PAGE_COUNT = 8;
+
+  private final int treeId;
+  private final MemoryBudget.Account account;
+  private final ColdReader coldReader;
+  private final RowTable table;
+  private boolean isResident = true;
+  private int frozenSequence;
+  private long frozenBytes;
+
+  HotTree(int treeId, MemoryBudget.Account account, ColdReader coldReader) {
+    this.treeId = treeId;
+    this.account = account;
+    this.coldReader = coldReader;
+    table = new RowTable(account);
+  }
+
+  RowTable getTable() {
+    return table;
+  }
+
+  boolean isResident() {
+    return isResident;
+  }
+
+  /** Leaves the restored entries in the runs, from which they are read on demand. */
+  void restoreLazily() {
+    isResident = false;
+  }
+
+  /** Applies a restored entry. A key's entries arrive from the oldest to the newest. */
+  void restoreEntry(BlockCursor entry) {
+    int row = table.findRow(entry.getKey());
+    if (entry.getValueLength() == Rows.TOMBSTONE) {
+      if (row != NO_ROW) table.removeRow(row);
+    } else {
+      row =
+          table.writeRow(
+              row,
+              entry.getKey(),
+              entry.getBytes(),
+              entry.getValueOffset(),
+              entry.getValueLength());
+      Rows.setSequence(table.getAddress(row), entry.getSequence());
+      Rows.addFlag(table.getAddress(row), Rows.STORED);
+    }
+    if (table.hasGrown()) table.collectGarbage();
+  }
+
+  /**
+   * Returns the row of {@code key}, which may be a tombstone. Returns {@code NO_ROW} if the entry
+   * does not exist, or if {@code blocks} is false and a remote load was started for it.
+   */
+  int loadRow(EntryKey key, boolean blocks) {
+    int row = table.findRow(key);
+    if (isResident) return row;
+    if (row != NO_ROW) {
+      Rows.addFlag(table.getAddress(row), Rows.REFERENCED);
+      return row;
+    }
+    RunLookup entry = coldReader.findEntry(treeId, key, blocks);
+    if (entry == null) return NO_ROW;
+    row = table.writeRow(NO_ROW, key, entry.getValue(), 0, entry.getValueLength());
+    if (entry.getValueLength() != Rows.TOMBSTONE) Rows.addFlag(table.getAddress(row), Rows.STORED);
+    return row;
+  }
+
+  boolean hasValue(int row) {
+    return row != NO_ROW && Rows.getValueLength(table.getAddress(row)) != Rows.TOMBSTONE;
+  }
+
+  /** Deletes the entry of {@code row}, and returns its tombstone or {@code NO_ROW}. */
+  int deleteEntry(int row) {
+    if (isResident && !Rows.hasAnyFlag(table.getAddress(row), Rows.STORED | Rows.MARKED)) {
+      table.removeRow(row);
+      return NO_ROW;
+    }
+    int tombstone = table.resizeValue(row, Rows.TOMBSTONE);
+    table.setDirty(tombstone);
+    return tombstone;
+  }
+
+  /** Returns the bytes that only a checkpoint can make evictable. */
+  long getChangedBytes() {
+    return Math.max(table.getDirtyBytes(), table.getMarkedBytes());
+  }
+
+  /** Does a bounded amount of eviction and garbage collection, which moves rows. */
+  void reclaimMemory() {
+    int durableSequence = coldReader.getDurableSequence();
+    boolean isUploading = durableSequence < frozenSequence;
+    long pinnedBytes = getChangedBytes() + (isUploading ? frozenBytes : 0);
+    for (int i = 0; i < MAX_EVICTED_PAGE_COUNT && !(isResident && isUploading); i++) {
+      long liveBytes = table.getLiveBytes();
+      if (liveBytes - pinnedBytes <= liveBytes / 8 || !account.shouldEvict(liveBytes)) break;
+      isResident = false;
+      table.evictOldestPage(address -> isEvictable(address, durableSequence));
+    }
+    table.collectGarbage();
+  }
+
+  private static boolean isEvictable(long address, int durableSequence) {
+    boolean isInUse = Rows.hasAnyFlag(address, Rows.DIRTY | Rows.MARKED | Rows.REFERENCED);
+    Rows.removeFlag(address, Rows.REFERENCED);
+    return !isInUse && Rows.getSequence(address) <= durableSequence;
+  }
+
+  FrozenTree freezeChanges(int sequence) {
+    List<Run> runs = coldReader.getRuns(treeId);
+    int retiredSequence = isResident ? retireRuns(runs) : 0;
+    boolean keepsRuns = !runs.isEmpty() && runs.getFirst().getMaxSequence() > retiredSequence;
+    frozenSequence = sequence;
+    frozenBytes = table.getDirtyBytes();
+    RowArena rows = table.freezeDirtyRows(sequence, keepsRuns, isResident);
+    return new FrozenTree(treeId, rows, frozenBytes, retiredSequence);
+  }
+
+  /**
+   * Shortens the delta chain without a compaction: if few rows of the oldest runs are still
+   * current, it makes them dirty, so that those runs can be dropped. This adds at most a quarter to
+   * the snapshot. Returns the highest sequence number that is dropped.
+   */
+  private int retireRuns(List<Run> runs) {
+    long dirtyBytes = table.getDirtyBytes();
+    // The scans below cost time in proportion to the whole table.
+    if (runs.isEmpty() || dirtyBytes < table.getLiveBytes() / 8) return 0;
+    if (dirtyBytes == table.getLiveBytes()) return runs.getFirst().getMaxSequence();
+    int[] boundaries =
+        runs.reversed().stream()
+            .mapToInt(Run::getMaxSequence)
+            .distinct()
+            .filter(
+                end ->
+                    runs.stream()
+                        .noneMatch(
+                            run -> run.getMinSequence() <= end && end < run.getMaxSequence()))
+            .toArray();
+    long[] cleanBytes = new long[boundaries.length + 1];
+    RowArena arena = table.getArena();
+    arena.forEachRow(
+        row -> {
+          long address = arena.getAddress(row);
+          if (Rows.hasAnyFlag(address, Rows.DIRTY)) return;
+          int index = Arrays.binarySearch(boundaries, Rows.getSequence(address));
+          cleanBytes[index < 0 ? -index - 1 : index] += Rows.getRowBytes(address);
+        });
+    int count = 0;
+    long rewrittenBytes = 0;
+    while (count < boundaries.length && rewrittenBytes + cleanBytes[count] <= dirtyBytes / 4) {
+      rewrittenBytes += cleanBytes[count++];
+    }
+    int retiredSequence = count == 0 ? 0 : boundaries[count - 1];
+    if (rewrittenBytes > 0) {
+      arena.forEachRow(
+          row -> {
+            if (Rows.getSequence(arena.getAddress(row)) <= retiredSequence) table.setDirty(row);
+          });
+    }
+    return retiredSequence;
+  }
+}

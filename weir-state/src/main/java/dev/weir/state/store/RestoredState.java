@@ -1,0 +1,106 @@
+package dev.weir.state.store;
+
+import dev.weir.state.KeyGroupRange;
+import dev.weir.state.StateHandle;
+import dev.weir.state.StoreSpec;
+import dev.weir.state.snapshot.SnapshotRoot;
+import dev.weir.state.snapshot.StateDescriptor;
+import dev.weir.state.table.Run;
+import dev.weir.state.table.RunCursor;
+import dev.weir.state.table.Table;
+import dev.weir.state.table.TableReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the saved snapshots that belongs to one task's key groups.
+ *
+ * @param rowCount an estimate of the key tree's rows
+ * @param rowBytes an estimate of their size in memory, without the index
+ */
+record RestoredState(List<StateDescriptor> states, List<Run> runs, long rowCount, long rowBytes) {
+  private static final int ROW_OVERHEAD_BYTES = 24;
+  private static final int CHUNK_BYTES = 8 << 20;
+
+  static RestoredState loadRoots(StoreSpec spec, Executor executor) throws IOException {
+    List<StateHandle> handles =
+        spec.restoredHandles().stream()
+            .filter(h -> h.rootObject() != null && h.keyGroups().overlapsRange(spec.keyGroups()))
+            .sorted(Comparator.comparingInt(handle -> handle.keyGroups().start()))
+            .toList();
+    List<ReadAhead.Read<SnapshotRoot>> reads = new ArrayList<>();
+    for (StateHandle handle : handles) {
+      String name = Objects.requireNonNull(handle.rootObject());
+      reads.add(() -> SnapshotRoot.loadRoot(spec.objects(), name));
+    }
+    ReadAhead<SnapshotRoot> roots = new ReadAhead<>(reads, executor);
+    List<StateDescriptor> states = new ArrayList<>();
+    Map<String, List<Run>> runsByObject = new LinkedHashMap<>();
+    long rowCount = 0;
+    long rowBytes = 0;
+    for (StateHandle handle : handles) {
+      SnapshotRoot root = roots.takeResult();
+      states.addAll(root.states());
+      int sharedGroupCount = handle.keyGroups().intersectRange(spec.keyGroups()).getGroupCount();
+      rowCount += root.rowCount() * sharedGroupCount / handle.keyGroups().getGroupCount();
+      rowBytes += root.rowBytes() * sharedGroupCount / handle.keyGroups().getGroupCount();
+      for (Run savedRun : root.runs()) {
+        if (!savedRun.getKeyGroups().overlapsRange(spec.keyGroups())) continue;
+        Run run = savedRun.withKeyGroups(savedRun.getKeyGroups().intersectRange(spec.keyGroups()));
+        String objectName = run.getTables().getFirst().getName();
+        addRun(runsByObject.computeIfAbsent(objectName, _ -> new ArrayList<>()), run);
+        if (run.getTreeId() == Run.KEY_TREE && root.rowCount() == 0) {
+          long entryCount = run.estimateOwnShare(run.getEntryCount());
+          rowCount += entryCount;
+          rowBytes += run.estimateOwnShare(run.getEntryBytes()) + entryCount * ROW_OVERHEAD_BYTES;
+        }
+      }
+    }
+    List<Run> runs = runsByObject.values().stream().flatMap(List::stream).toList();
+    return new RestoredState(states, runs, rowCount, rowBytes);
+  }
+
+  /** Adds a part of a run, and joins it with the adjacent part that another task held. */
+  private static void addRun(List<Run> parts, Run run) {
+    if (!parts.isEmpty() && parts.getLast().getKeyGroups().end() == run.getKeyGroups().start()) {
+      int start = parts.removeLast().getKeyGroups().start();
+      parts.add(run.withKeyGroups(new KeyGroupRange(start, run.getKeyGroups().end())));
+    } else {
+      parts.add(run);
+    }
+  }
+
+  /** Loads all entries of {@code runs}, which are newest first, into their trees. */
+  static void loadTrees(
+      List<Run> runs, HotTree keyTree, HotTree timerTree, TableReader reader, Executor executor)
+      throws IOException {
+    record OpenTable(HotTree tree, @Nullable RunCursor cursor) {}
+    List<ReadAhead.Read<OpenTable>> reads = new ArrayList<>();
+    for (Run run : runs.reversed()) {
+      HotTree tree = run.getTreeId() == Run.KEY_TREE ? keyTree : timerTree;
+      for (Table table : run.getTables()) {
+        reads.add(
+            () -> {
+              RunCursor cursor = new RunCursor(reader, run, List.of(table), CHUNK_BYTES);
+              return new OpenTable(tree, cursor.advanceEntry() ? cursor : null);
+            });
+      }
+    }
+    ReadAhead<OpenTable> tables = new ReadAhead<>(reads, executor);
+    for (int i = 0; i < reads.size(); i++) {
+      OpenTable table = tables.takeResult();
+      RunCursor cursor = table.cursor();
+      if (cursor == null) continue;
+      do {
+        table.tree().restoreEntry(cursor.getEntry());
+      } while (cursor.advanceEntry());
+    }
+  }
+}

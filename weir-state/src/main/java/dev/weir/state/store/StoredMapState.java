@@ -1,0 +1,190 @@
+package dev.weir.state.store;
+
+import dev.weir.api.codec.ByteArrayInput;
+import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.codec.Codec;
+import dev.weir.api.state.MapState;
+import dev.weir.state.KeyGroups;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map state as a linear hash table, which grows and shrinks by one bucket at a time. Every
+ * operation is therefore a few point lookups, and a map may be larger than memory.
+ *
+ * <p>Bucket 0 is the slot {@code stateId + 1} of the key's row; the others are rows of their own.
+ * With more than one bucket, the slot {@code stateId} holds the {@link Header}.
+ */
+final class StoredMapState<K, V> implements MapState<K, V> {
+  /** The size up to which a map stays in the key's row. */
+  private static final int MAX_INLINE_BYTES = 512;
+
+  private static final int MEAN_BUCKET_BYTES = 192;
+
+  /** The totals of a map; stored as three varints. */
+  record Header(int bucketCount, long entryCount, long byteCount) {
+    static Header readHeader(ByteArrayInput input) {
+      return new Header((int) input.readVarLong(), input.readVarLong(), input.readVarLong());
+    }
+  }
+
+  private final KeySelection selection;
+  private final int stateId;
+  private final Codec<K> keyCodec;
+  private final Codec<V> valueCodec;
+  private final ByteArrayOutput encodedKey = new ByteArrayOutput(16);
+  private final ByteArrayOutput encodedValue = new ByteArrayOutput(16);
+  private final ByteArrayOutput output = new ByteArrayOutput(16);
+
+  StoredMapState(KeySelection selection, int stateId, Codec<K> keyCodec, Codec<V> valueCodec) {
+    this.selection = selection;
+    this.stateId = stateId;
+    this.keyCodec = keyCodec;
+    this.valueCodec = valueCodec;
+  }
+
+  @Override
+  public @Nullable V getValue(K key) {
+    BucketCursor cursor = new BucketCursor(readBucket(locateKey(key, readBucketCount())));
+    return cursor.findEntry(encodedKey) ? cursor.decodeValue(valueCodec) : null;
+  }
+
+  @Override
+  public void putValue(K key, V value) {
+    encodedValue.truncateTo(0);
+    valueCodec.writeValue(value, encodedValue);
+    replaceEntry(key, true);
+  }
+
+  @Override
+  public void removeValue(K key) {
+    replaceEntry(key, false);
+  }
+
+  @Override
+  public void forEachEntry(BiConsumer<? super K, ? super V> action) {
+    int bucketCount = readBucketCount();
+    for (int index = 0; index < bucketCount; index++) {
+      for (BucketCursor cursor = new BucketCursor(readBucket(index)); cursor.advanceEntry(); ) {
+        action.accept(cursor.decodeKey(keyCodec), cursor.decodeValue(valueCodec));
+      }
+    }
+  }
+
+  @Override
+  public void clearEntries() {
+    int bucketCount = readBucketCount();
+    output.truncateTo(0);
+    for (int index = 0; index < bucketCount; index++) writeBucket(index, output);
+    selection.removeSlot(stateId);
+  }
+
+  @Override
+  public void prefetchValue(K key) {
+    if (!selection.prefetchRow()) return;
+    int index = locateKey(key, readBucketCount());
+    if (index > 0) selection.loadBucketRow(stateId, index, false);
+  }
+
+  private @Nullable Header readHeader() {
+    ByteArrayInput input = selection.readSlot(stateId);
+    return input == null ? null : Header.readHeader(input);
+  }
+
+  private int readBucketCount() {
+    Header header = readHeader();
+    return header == null ? 1 : header.bucketCount();
+  }
+
+  /** Encodes {@code key}, and returns the index of its bucket. */
+  private int locateKey(K key, int bucketCount) {
+    encodedKey.truncateTo(0);
+    keyCodec.writeValue(key, encodedKey);
+    if (bucketCount == 1) return 0;
+    return getBucketIndex(
+        KeyGroups.hashKey(encodedKey.getArray(), 0, encodedKey.getLength()), bucketCount);
+  }
+
+  private static int getBucketIndex(long hash, int bucketCount) {
+    int index = (int) hash & (Integer.highestOneBit(bucketCount) * 2 - 1);
+    return index < bucketCount ? index : getParentIndex(index);
+  }
+
+  /** Returns the bucket from which bucket {@code index} is split. */
+  private static int getParentIndex(int index) {
+    return index - Integer.highestOneBit(index);
+  }
+
+  private byte[] readBucket(int index) {
+    return index == 0 ? selection.copySlot(stateId + 1) : selection.copyBucket(stateId, index);
+  }
+
+  private void writeBucket(int index, ByteArrayOutput bucket) {
+    if (index > 0) {
+      selection.writeBucket(stateId, index, bucket.getArray(), bucket.getLength());
+    } else if (bucket.getLength() > 0) {
+      selection.writeSlot(stateId + 1, bucket.getArray(), bucket.getLength());
+    } else {
+      selection.removeSlot(stateId + 1);
+    }
+  }
+
+  private void replaceEntry(K key, boolean hasValue) {
+    Header header = readHeader();
+    int index = locateKey(key, header == null ? 1 : header.bucketCount());
+    byte[] bucket = readBucket(index);
+    BucketCursor cursor = new BucketCursor(bucket);
+    boolean hadValue = cursor.findEntry(encodedKey);
+    if (!hadValue && !hasValue) return;
+    output.truncateTo(0);
+    cursor.copyOtherEntries(output);
+    if (hasValue) BucketCursor.writeEntry(encodedKey, encodedValue, output);
+    writeBucket(index, output);
+    int addedBytes = output.getLength() - bucket.length;
+    if (addedBytes == 0 || (header == null && output.getLength() <= MAX_INLINE_BYTES)) return;
+    if (header == null) header = new Header(1, BucketCursor.countEntries(bucket), bucket.length);
+    long entryCount = header.entryCount() + (hasValue ? 1 : 0) - (hadValue ? 1 : 0);
+    resizeTable(header.bucketCount(), entryCount, header.byteCount() + addedBytes);
+  }
+
+  private void resizeTable(int oldBucketCount, long entryCount, long byteCount) {
+    long targetCount = Math.clamp(Math.min(entryCount, byteCount / MEAN_BUCKET_BYTES), 1, 1 << 30);
+    int bucketCount = oldBucketCount;
+    while (bucketCount < targetCount) splitBucket(bucketCount++);
+    while (bucketCount >= 2 * targetCount) mergeBucket(--bucketCount);
+    if (bucketCount == 1) {
+      selection.removeSlot(stateId);
+      return;
+    }
+    output.truncateTo(0);
+    output.writeVarLong(bucketCount);
+    output.writeVarLong(entryCount);
+    output.writeVarLong(byteCount);
+    selection.writeSlot(stateId, output.getArray(), output.getLength());
+  }
+
+  private void splitBucket(int newIndex) {
+    int parentIndex = getParentIndex(newIndex);
+    byte[] parent = readBucket(parentIndex);
+    ByteArrayOutput movedEntries = new ByteArrayOutput(parent.length);
+    output.truncateTo(0);
+    for (BucketCursor cursor = new BucketCursor(parent); cursor.advanceEntry(); ) {
+      boolean moves = getBucketIndex(cursor.hashKey(), newIndex + 1) == newIndex;
+      cursor.copyEntry(moves ? movedEntries : output);
+    }
+    if (movedEntries.getLength() == 0) return;
+    writeBucket(parentIndex, output);
+    writeBucket(newIndex, movedEntries);
+  }
+
+  private void mergeBucket(int lastIndex) {
+    byte[] last = readBucket(lastIndex);
+    if (last.length == 0) return;
+    byte[] parent = readBucket(getParentIndex(lastIndex));
+    output.truncateTo(0);
+    writeBucket(lastIndex, output);
+    output.writeBytes(parent, 0, parent.length);
+    output.writeBytes(last, 0, last.length);
+    writeBucket(getParentIndex(lastIndex), output);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.weir.state.store;
+
+import static dev.weir.state.memory.RowTable.NO_ROW;
+
+import dev.weir.api.codec.ByteArrayInput;
+import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.codec.Codec;
+import dev.weir.api.state.TimeMapState;
+import dev.weir.state.memory.MemoryBudget;
+import dev.weir.state.memory.NativeMemory;
+import dev.weir.state.memory.RowTable;
+import dev.weir.state.memory.Rows;
+import dev.weir.state.snapshot.FrozenTree;
+import dev.weir.state.snapshot.StateDescriptor;
+import dev.weir.state.table.EntryKey;
+import dev.weir.state.table.RunLookup;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A time map: a tree of its own, ordered by time. Memory holds only what was written or prefetched
+ * since the last snapshot, which takes the whole table without a copy.
+ *
+ * <p>Invariant: the frozen table stays readable until the runs contain its entries.
+ */
+final class StoredTimeMapState<V> implements TimeMapState<V> {
+  private final KeySelection selection;
+  private final ColdReader coldReader;
+  private final MemoryBudget.Account account;
+  private final String name;
+  private final int treeId;
+  private final Codec<V> codec;
+  private final EntryKey entryKey = new EntryKey();
+  private final ByteArrayOutput buffer = new ByteArrayOutput(32);
+  private RowTable activeTable;
+  private @Nullable RowTable frozenTable;
+  private int frozenSequence;
+  private long expiredTime;
+
+  StoredTimeMapState(
+      KeySelection selection,
+      ColdReader coldReader,
+      MemoryBudget.Account account,
+      StateDescriptor descriptor,
+      Codec<V> codec) {
+    this.selection = selection;
+    this.coldReader = coldReader;
+    this.account = account;
+    this.codec = codec;
+    name = descriptor.name();
+    treeId = descriptor.getId();
+    expiredTime = descriptor.expiredTime();
+    activeTable = new RowTable(account);
+  }
+
+  @Override
+  public @Nullable V getValue(long time) {
+    if (StateDescriptor.isExpired(time, expiredTime)) return null;
+    long address = findRowAddress(time);
+    if (address == 0) {
+      RunLookup entry = coldReader.findEntry(treeId, entryKey, true);
+      if (entry == null || entry.getValueLength() == Rows.TOMBSTONE) return null;
+      return codec.readValue(new ByteArrayInput(entry.getValue()));
+    }
+    int length = Rows.getValueLength(address);
+    if (length == Rows.TOMBSTONE) return null;
+    buffer.truncateTo(0);
+    buffer.reserveBytes(length);
+    NativeMemory.readBytes(Rows.getValueAddress(address), buffer.getArray(), 0, length);
+    return codec.readValue(new ByteArrayInput(buffer.getArray()));
+  }
+
+  @Override
+  public void putValue(long time, V value) {
+    buffer.truncateTo(0);
+    codec.writeValue(value, buffer);
+    entryKey.setTimeKey(time, selection.getKey());
+    int row = activeTable.findRow(entryKey);
+    activeTable.setDirty(
+        activeTable.writeRow(row, entryKey, buffer.getArray(), 0, buffer.getLength()));
+    if (activeTable.hasGrown()) activeTable.collectGarbage();
+  }
+
+  @Override
+  public void prefetchValue(long time) {
+    if (StateDescriptor.isExpired(time, expiredTime) || findRowAddress(time) != 0) return;
+    RunLookup entry = coldReader.findEntry(treeId, entryKey, false);
+    if (entry != null && entry.hasReadBlock()) {
+      activeTable.writeRow(NO_ROW, entryKey, entry.getValue(), 0, entry.getValueLength());
+    }
+  }
+
+  /** Sets {@link #entryKey}, and returns the address of its row, or 0. */
+  private long findRowAddress(long time) {
+    entryKey.setTimeKey(time, selection.getKey());
+    int row = activeTable.findRow(entryKey);
+    if (row != NO_ROW) return activeTable.getAddress(row);
+    if (frozenTable == null) return 0;
+    row = frozenTable.findRow(entryKey);
+    return row == NO_ROW ? 0 : frozenTable.getAddress(row);
+  }
+
+  String getName() {
+    return name;
+  }
+
+  long getChangedBytes() {
+    return activeTable.getLiveBytes();
+  }
+
+  void releaseUploadedTable() {
+    if (frozenTable != null && coldReader.getDurableSequence() >= frozenSequence) {
+      frozenTable.closeTable();
+      frozenTable = null;
+    }
+  }
+
+  FrozenTree freezeChanges(int sequence, long newExpiredTime) {
+    releaseUploadedTable();
+    RowTable table = activeTable;
+    activeTable = new RowTable(account);
+    frozenTable = table;
+    frozenSequence = sequence;
+    expiredTime = newExpiredTime;
+    table.getArena().tryAddReference();
+    return new FrozenTree(treeId, table.getArena(), table.getDirtyBytes(), 0);
+  }
+
+  void closeTables() {
+    activeTable.closeTable();
+    if (frozenTable != null) frozenTable.closeTable();
+    frozenTable = null;
+  }
+}

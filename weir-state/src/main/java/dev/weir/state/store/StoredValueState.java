@@ -1,0 +1,39 @@
+package dev.weir.state.store;
+
+import dev.weir.api.codec.ByteArrayInput;
+import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.codec.Codec;
+import dev.weir.api.state.ValueState;
+import org.jspecify.annotations.Nullable;
+
+/** A value state: one slot of the key's row. */
+final class StoredValueState<V> implements ValueState<V> {
+  private final KeySelection selection;
+  private final int stateId;
+  private final Codec<V> codec;
+  private final ByteArrayOutput encodedValue = new ByteArrayOutput(32);
+
+  StoredValueState(KeySelection selection, int stateId, Codec<V> codec) {
+    this.selection = selection;
+    this.stateId = stateId;
+    this.codec = codec;
+  }
+
+  @Override
+  public @Nullable V getValue() {
+    ByteArrayInput input = selection.readSlot(stateId);
+    return input == null ? null : codec.readValue(input);
+  }
+
+  @Override
+  public void setValue(V value) {
+    encodedValue.truncateTo(0);
+    codec.writeValue(value, encodedValue);
+    selection.writeSlot(stateId, encodedValue.getArray(), encodedValue.getLength());
+  }
+
+  @Override
+  public void clearValue() {
+    selection.removeSlot(stateId);
+  }
+}

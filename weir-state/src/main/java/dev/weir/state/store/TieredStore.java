@@ -1,0 +1,268 @@
+package dev.weir.state.store;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.codec.Codec;
+import dev.weir.api.state.MapState;
+import dev.weir.api.state.TimeMapState;
+import dev.weir.api.state.ValueState;
+import dev.weir.state.KeyedStore;
+import dev.weir.state.PendingSnapshot;
+import dev.weir.state.StoreSpec;
+import dev.weir.state.memory.MemoryBudget;
+import dev.weir.state.memory.RowTable;
+import dev.weir.state.snapshot.FrozenState;
+import dev.weir.state.snapshot.FrozenTree;
+import dev.weir.state.snapshot.SharedResources;
+import dev.weir.state.snapshot.SnapshotWriter;
+import dev.weir.state.snapshot.StateDescriptor;
+import dev.weir.state.snapshot.StateDescriptor.Kind;
+import dev.weir.state.table.Run;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one task, as <em>trees</em> of sorted entries: one for value and map state, one for
+ * timers, and one for each time map. A tree is rows in memory over immutable runs.
+ *
+ * <p>Invariant: only the task's thread touches the row tables. Background work sees runs and frozen
+ * arenas, so {@link #close} can free the tables at once.
+ */
+public final class TieredStore implements KeyedStore {
+  /** The index's size for each row when it is a third full. */
+  private static final int INDEX_BYTES_PER_ROW = 24;
+
+  private static final Duration MAX_RETENTION = Duration.ofMillis(Long.MAX_VALUE);
+
+  private final MemoryBudget.Account account;
+  private final SnapshotWriter writer;
+  private final ColdReader coldReader;
+  private final StateCatalog catalog;
+  private final HotTree keyTree;
+  private final RowTable keyTable;
+  private final HotTree timerTree;
+  private final KeySelection selection;
+  private final TimerQueue timers;
+  private final List<StoredTimeMapState<?>> timeMaps = new ArrayList<>();
+  private int sequence;
+  private long watermark = Long.MIN_VALUE;
+  private long reportedChangedBytes;
+  private boolean isClosed;
+
+  private TieredStore(StoreSpec spec, SharedResources resources, RestoredState restored) {
+    account = resources.memoryBudget().openAccount(spec.jobId(), spec.epoch());
+    writer = new SnapshotWriter(spec, resources, account, restored.runs());
+    coldReader = new ColdReader(writer, resources.executor());
+    catalog = new StateCatalog(restored.states());
+    keyTree = new HotTree(Run.KEY_TREE, account, coldReader);
+    keyTable = keyTree.getTable();
+    timerTree = new HotTree(Run.TIMER_TREE, account, coldReader);
+    selection = new KeySelection(keyTree);
+    timers = new TimerQueue(timerTree, keyTable);
+    sequence = coldReader.getDurableSequence();
+  }
+
+  /** Restores the timers, and the key tree if it fits into memory. Time maps are read on demand. */
+  public static TieredStore openStore(StoreSpec spec, SharedResources resources)
+      throws IOException {
+    RestoredState restored = RestoredState.loadRoots(spec, resources.executor());
+    TieredStore store = new TieredStore(spec, resources, restored);
+    boolean isLoaded = false;
+    try {
+      store.loadHotTier(restored, resources.executor());
+      isLoaded = true;
+      return store;
+    } finally {
+      if (!isLoaded) store.close();
+    }
+  }
+
+  private void loadHotTier(RestoredState restored, Executor executor) throws IOException {
+    List<Run> runs = new ArrayList<>(coldReader.getRuns(Run.TIMER_TREE));
+    List<Run> keyRuns = coldReader.getRuns(Run.KEY_TREE);
+    long expectedBytes = restored.rowBytes() + restored.rowCount() * INDEX_BYTES_PER_ROW;
+    if (keyRuns.isEmpty() || account.tryReserveBytes(expectedBytes)) {
+      runs.addAll(keyRuns);
+      keyTable.reserveCapacity(restored.rowCount(), restored.rowBytes());
+    } else {
+      keyTree.restoreLazily();
+      writer.downloadTree(Run.KEY_TREE);
+    }
+    RestoredState.loadTrees(runs, keyTree, timerTree, writer.getReader(), executor);
+    account.releaseReservation();
+    timers.rebuildLists();
+  }
+
+  @Override
+  public <V> ValueState<V> declareValueState(String name, Codec<V> codec) {
+    int stateId = catalog.declareState(name, Kind.VALUE, "", codec, 0).getId();
+    return new StoredValueState<>(selection, stateId, codec);
+  }
+
+  @Override
+  public <K, V> MapState<K, V> declareMapState(
+      String name, Codec<K> keyCodec, Codec<V> valueCodec) {
+    int stateId = catalog.declareState(name, Kind.MAP, keyCodec.getSchema(), valueCodec, 0).getId();
+    return new StoredMapState<>(selection, stateId, keyCodec, valueCodec);
+  }
+
+  @Override
+  public <V> TimeMapState<V> declareTimeMapState(String name, Codec<V> codec, Duration retention) {
+    if (retention.isNegative()) {
+      throw new ConfigurationException(
+          "The state '%s' has the negative retention %s".formatted(name, retention));
+    }
+    long millis = retention.compareTo(MAX_RETENTION) < 0 ? retention.toMillis() : Long.MAX_VALUE;
+    StateDescriptor descriptor = catalog.declareState(name, Kind.TIME_MAP, "", codec, millis);
+    var timeMap = new StoredTimeMapState<>(selection, coldReader, account, descriptor, codec);
+    timeMaps.add(timeMap);
+    return timeMap;
+  }
+
+  @Override
+  public void prefetchKeys(byte[] bytes, int[] offsets, int[] lengths, int count) {
+    selection.prefetchKeys(bytes, offsets, lengths, count);
+  }
+
+  @Override
+  public void selectPrefetchedKey(int index) {
+    prepareSelection();
+    selection.selectPrefetchedKey(index);
+  }
+
+  @Override
+  public void selectKey(byte[] bytes, int offset, int length) {
+    prepareSelection();
+    selection.selectKey(bytes, offset, length);
+  }
+
+  private void prepareSelection() {
+    if (keyTable.hasGrown()) reclaimMemory();
+    var _ = coldReader.takePendingLoad();
+  }
+
+  private void reclaimMemory() {
+    timeMaps.forEach(StoredTimeMapState::releaseUploadedTable);
+    reportChangedBytes();
+    keyTree.reclaimMemory();
+    selection.forgetRow();
+  }
+
+  private long reportChangedBytes() {
+    long changedBytes = keyTree.getChangedBytes() + timerTree.getChangedBytes();
+    for (StoredTimeMapState<?> timeMap : timeMaps) changedBytes += timeMap.getChangedBytes();
+    if (Math.abs(changedBytes - reportedChangedBytes) > account.getReportThreshold()) {
+      account.setChangedBytes(changedBytes);
+      reportedChangedBytes = changedBytes;
+    }
+    return changedBytes;
+  }
+
+  @Override
+  public <K> K decodeSelectedKey(Codec<K> codec) {
+    return selection.decodeKey(codec);
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> takePendingLoad() {
+    selection.prefetchRow();
+    return coldReader.takePendingLoad();
+  }
+
+  @Override
+  public void registerTimer(long timestamp) {
+    timers.registerTimer(timestamp, selection.getKey());
+  }
+
+  @Override
+  public void deleteTimer(long timestamp) {
+    timers.deleteTimer(timestamp, selection.getKey());
+  }
+
+  @Override
+  public boolean selectDueTimer(long dueWatermark) {
+    if (!timers.removeDueTimer(dueWatermark, selection.getKey())) return false;
+    prepareSelection();
+    selection.forgetRow();
+    return true;
+  }
+
+  @Override
+  public long getSelectedTimer() {
+    return timers.getRemovedTimestamp();
+  }
+
+  @Override
+  public boolean markSelectedKey() {
+    return selection.markSelectedKey();
+  }
+
+  @Override
+  public boolean selectMarkedKey() {
+    prepareSelection();
+    return selection.selectMarkedKey();
+  }
+
+  @Override
+  public void advanceWatermark(long newWatermark) {
+    watermark = Math.max(watermark, newWatermark);
+  }
+
+  @Override
+  public boolean needsCheckpoint() {
+    reclaimMemory();
+    return reportChangedBytes() > 0 && account.hasTooManyChanges();
+  }
+
+  @Override
+  public PendingSnapshot freezeSnapshot(long checkpoint) {
+    if (isClosed || keyTable.getMarkedBytes() > 0 || coldReader.getDurableSequence() != sequence) {
+      throw new IllegalStateException(
+          "Cannot freeze checkpoint=%d: isClosed=%b, markedBytes=%d, sequence=%d, uploaded=%d"
+              .formatted(
+                  checkpoint,
+                  isClosed,
+                  keyTable.getMarkedBytes(),
+                  sequence,
+                  coldReader.getDurableSequence()));
+    }
+    reclaimMemory();
+    sequence = Math.incrementExact(sequence);
+    List<StateDescriptor> states = catalog.applyWatermark(watermark);
+    List<FrozenTree> trees = new ArrayList<>();
+    trees.add(keyTree.freezeChanges(sequence));
+    trees.add(timerTree.freezeChanges(sequence));
+    timerTree.getTable().collectGarbage();
+    for (StoredTimeMapState<?> timeMap : timeMaps) {
+      trees.add(timeMap.freezeChanges(sequence, catalog.getExpiredTime(timeMap.getName())));
+    }
+    reportedChangedBytes = 0;
+    account.setChangedBytes(0);
+    boolean isResident = keyTree.isResident();
+    return writer.createUpload(
+        new FrozenState(
+            checkpoint,
+            sequence,
+            trees,
+            states,
+            isResident,
+            isResident ? keyTable.getRowCount() : 0,
+            isResident ? keyTable.getLiveBytes() : 0));
+  }
+
+  @Override
+  public void close() {
+    if (isClosed) return;
+    isClosed = true;
+    selection.forgetRow();
+    writer.closeWriter();
+    keyTable.closeTable();
+    timerTree.getTable().closeTable();
+    timeMaps.forEach(StoredTimeMapState::closeTables);
+    account.closeAccount();
+  }
+}

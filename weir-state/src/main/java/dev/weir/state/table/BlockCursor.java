@@ -1,0 +1,92 @@
+package dev.weir.state.table;
+
+import dev.weir.api.codec.ByteArrayInput;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+
+/**
+ * Reads the entries of one verified block at a time. A block is LZ4-compressed if it is stored in
+ * fewer bytes than its uncompressed length. An entry is, with numbers as varints:
+ *
+ * <pre>
+ * length of the prefix shared with the previous key, length of the rest of the key,
+ * (value length + 1) * 2 + (1 if a sequence number follows), [sequence number],
+ * rest of the key, value
+ * </pre>
+ */
+public final class BlockCursor {
+  private static final LZ4SafeDecompressor DECOMPRESSOR =
+      LZ4Factory.fastestInstance().safeDecompressor();
+  private static final byte[] EMPTY = {};
+
+  private final EntryKey key = new EntryKey();
+  private final ByteArrayInput input = new ByteArrayInput(EMPTY);
+  private byte[] decompressed = EMPTY;
+  private byte[] bytes = EMPTY;
+  private int end;
+  private int sequence;
+  private int valueOffset;
+  private int valueLength;
+
+  /**
+   * Starts before the first entry of {@code block}, which is at {@code offset} of {@code stored}.
+   */
+  void openBlock(TableIndex index, int block, byte[] stored, int offset) {
+    int storedLength = index.getBlockEnd(block) - index.getBlockStart(block);
+    int length = index.getUncompressedLength(block);
+    int start = offset;
+    bytes = stored;
+    if (storedLength < length) {
+      if (decompressed.length < length) decompressed = new byte[length + length / 4];
+      DECOMPRESSOR.decompress(stored, offset, storedLength, decompressed, 0, length);
+      bytes = decompressed;
+      start = 0;
+    }
+    input.resetTo(bytes, start);
+    end = start + length;
+  }
+
+  boolean advanceEntry() {
+    if (input.getPosition() == end) return false;
+    int sharedLength = (int) input.readVarLong();
+    int restLength = (int) input.readVarLong();
+    long valueHeader = input.readVarLong();
+    if ((valueHeader & 1) != 0) sequence = (int) input.readVarLong();
+    input.readBytes(key.resizeTo(sharedLength + restLength), sharedLength, restLength);
+    valueLength = (int) (valueHeader >>> 1) - 1;
+    valueOffset = input.getPosition();
+    input.setPosition(valueOffset + Math.max(0, valueLength));
+    return true;
+  }
+
+  /** Advances to the entry of {@code target}, and returns false if the block has none. */
+  boolean findEntry(EntryKey target) {
+    while (advanceEntry()) {
+      int order = key.compareKey(target);
+      if (order >= 0) return order == 0;
+    }
+    return false;
+  }
+
+  public EntryKey getKey() {
+    return key;
+  }
+
+  public int getSequence() {
+    return sequence;
+  }
+
+  /** Returns the array that contains the value. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public int getValueOffset() {
+    return valueOffset;
+  }
+
+  /** Returns the value's length, or -1 for a tombstone. */
+  public int getValueLength() {
+    return valueLength;
+  }
+}

@@ -1,0 +1,250 @@
+package dev.weir.state.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Local copies of tables, one file for each, within a byte budget. Thread-safe.
+ *
+ * <p>Invariant: every file is also in the snapshot store, and readers verify what they read. So
+ * files are not synced, and a local failure only causes a remote read.
+ *
+ * <p>Open stores pin the names that they use. An unpinned file survives a recovery, and is deleted
+ * once the job has saved another checkpoint or the budget is full.
+ */
+public final class DiskCache {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
+  private static final String JOB_DIRECTORY_PREFIX = "job-";
+  private static final int MAX_OPEN_FILE_COUNT = 256;
+  private static final int WRITE_BYTES = 256 << 10;
+
+  private record FileKey(String jobDirectoryName, String fileName) {}
+
+  private final @Nullable Path directory;
+  private final long limitBytes;
+
+  /** In access order. */
+  private final SequencedMap<FileKey, CachedFile> files = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Map<FileKey, Integer> pinCounts = new HashMap<>();
+  private final SequencedSet<FileKey> unpinnedFiles = new LinkedHashSet<>();
+  private final Set<FileKey> filesBeingWritten = new LinkedHashSet<>();
+  private final SequencedSet<CachedFile> openFiles = new LinkedHashSet<>();
+  private long usedBytes;
+  private long unpinnedBytes;
+
+  /** Adopts the files that an earlier process left in {@code directory}; null disables caching. */
+  public DiskCache(@Nullable Path directory, long limitBytes) {
+    this.directory = directory;
+    this.limitBytes = limitBytes;
+    if (directory == null) return;
+    for (File jobDirectory : listDirectory(directory.toFile())) {
+      if (!jobDirectory.getName().startsWith(JOB_DIRECTORY_PREFIX)) continue;
+      for (File file : listDirectory(jobDirectory)) {
+        CachedFile cachedFile = new CachedFile(file.toPath(), file.length());
+        usedBytes += cachedFile.byteCount;
+        addFile(new FileKey(jobDirectory.getName(), file.getName()), cachedFile);
+      }
+    }
+    evictFiles().forEach(CachedFile::deleteFile);
+  }
+
+  private static List<File> listDirectory(File directory) {
+    File[] children = directory.listFiles();
+    return children == null ? List.of() : Arrays.stream(children).sorted().toList();
+  }
+
+  public JobFiles getJobFiles(String jobId) {
+    return new JobFiles(JOB_DIRECTORY_PREFIX + URLEncoder.encode(jobId, UTF_8));
+  }
+
+  public synchronized void closeHandles() {
+    openFiles.forEach(CachedFile::closeHandle);
+    openFiles.clear();
+  }
+
+  private void addFile(FileKey key, CachedFile file) {
+    files.put(key, file);
+    if (!pinCounts.containsKey(key) && unpinnedFiles.add(key)) unpinnedBytes += file.byteCount;
+  }
+
+  /** Removes the files from the cache, and returns them for deletion outside the monitor. */
+  private synchronized List<CachedFile> removeFiles(Collection<FileKey> keys) {
+    List<CachedFile> removedFiles = new ArrayList<>();
+    for (FileKey key : keys) {
+      CachedFile file = files.remove(key);
+      if (file == null) continue;
+      if (unpinnedFiles.remove(key)) unpinnedBytes -= file.byteCount;
+      usedBytes -= file.byteCount;
+      openFiles.remove(file);
+      removedFiles.add(file);
+    }
+    return removedFiles;
+  }
+
+  private synchronized List<CachedFile> evictFiles() {
+    List<CachedFile> evictedFiles = new ArrayList<>();
+    while (usedBytes > limitBytes && !files.isEmpty()) {
+      FileKey key =
+          unpinnedFiles.isEmpty() ? files.firstEntry().getKey() : unpinnedFiles.getFirst();
+      evictedFiles.addAll(removeFiles(List.of(key)));
+    }
+    return evictedFiles;
+  }
+
+  private synchronized void registerHandle(FileKey key, CachedFile file) {
+    if (file.equals(files.get(key))) {
+      openFiles.add(file);
+    } else {
+      file.closeHandle();
+    }
+    if (openFiles.size() > MAX_OPEN_FILE_COUNT) openFiles.removeFirst().closeHandle();
+  }
+
+  /** The files of one job. */
+  public final class JobFiles {
+    private final String directoryName;
+
+    private JobFiles(String directoryName) {
+      this.directoryName = directoryName;
+    }
+
+    private FileKey createKey(String objectName) {
+      return new FileKey(directoryName, objectName.replace('/', '_'));
+    }
+
+    boolean hasFile(String objectName) {
+      if (directory == null) return false;
+      FileKey key = createKey(objectName);
+      synchronized (DiskCache.this) {
+        return files.containsKey(key);
+      }
+    }
+
+    boolean hasSpaceFor(long byteCount) {
+      synchronized (DiskCache.this) {
+        return directory != null && usedBytes - unpinnedBytes + byteCount <= limitBytes;
+      }
+    }
+
+    /** Reads a range to the start of {@code target}, and returns false if it is unavailable. */
+    boolean readRange(String objectName, long offset, byte[] target, int length) {
+      if (directory == null) return false;
+      FileKey key = createKey(objectName);
+      CachedFile file;
+      synchronized (DiskCache.this) {
+        file = files.get(key);
+      }
+      if (file == null) return false;
+      try {
+        if (file.readRange(offset, target, length)) registerHandle(key, file);
+        return true;
+      } catch (IOException e) {
+        file.closeHandle();
+        discardFile(objectName, e);
+        return false;
+      }
+    }
+
+    void discardFile(String objectName, IOException cause) {
+      LOG.debug("Discarding the local copy of {}", objectName, cause);
+      removeFiles(List.of(createKey(objectName))).forEach(CachedFile::deleteFile);
+    }
+
+    /** Stores a copy of a pinned object if the disk permits, and evicts other files for it. */
+    public void writeFile(String objectName, byte[] bytes, int length) {
+      if (directory == null || length > limitBytes) return;
+      FileKey key = createKey(objectName);
+      removeFiles(List.of(key)).forEach(CachedFile::deleteFile);
+      synchronized (DiskCache.this) {
+        if (!pinCounts.containsKey(key) || files.containsKey(key) || !filesBeingWritten.add(key)) {
+          return;
+        }
+        usedBytes += length;
+      }
+      evictFiles().forEach(CachedFile::deleteFile);
+      Path jobDirectory = directory.resolve(directoryName);
+      CachedFile file = new CachedFile(jobDirectory.resolve(key.fileName()), length);
+      boolean isWritten = false;
+      try {
+        Files.createDirectories(jobDirectory);
+        try (OutputStream output = new FileOutputStream(file.path.toFile())) {
+          for (int offset = 0; offset < length; offset += WRITE_BYTES) {
+            output.write(bytes, offset, Math.min(WRITE_BYTES, length - offset));
+          }
+        }
+        isWritten = true;
+      } catch (IOException e) {
+        LOG.warn("Cannot write {}; reads will use the snapshot store: {}", file.path, e.toString());
+        file.deleteFile();
+      } finally {
+        synchronized (DiskCache.this) {
+          filesBeingWritten.remove(key);
+          if (isWritten) {
+            addFile(key, file);
+          } else {
+            usedBytes -= length;
+          }
+        }
+      }
+    }
+
+    public void pinName(String objectName) {
+      if (directory == null) return;
+      FileKey key = createKey(objectName);
+      synchronized (DiskCache.this) {
+        pinCounts.merge(key, 1, Integer::sum);
+        CachedFile file = files.get(key);
+        if (file != null && unpinnedFiles.remove(key)) unpinnedBytes -= file.byteCount;
+      }
+    }
+
+    public void unpinName(String objectName) {
+      if (directory == null) return;
+      FileKey key = createKey(objectName);
+      synchronized (DiskCache.this) {
+        pinCounts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
+        CachedFile file = files.get(key);
+        if (file != null) addFile(key, file);
+      }
+    }
+
+    public void deleteUnpinnedFiles() {
+      removeOwnFiles(unpinnedFiles).forEach(CachedFile::deleteFile);
+    }
+
+    public void deleteAllFiles() {
+      if (directory == null) return;
+      removeOwnFiles(files.keySet()).forEach(CachedFile::deleteFile);
+      new CachedFile(directory.resolve(directoryName), 0).deleteFile();
+    }
+
+    private List<CachedFile> removeOwnFiles(Set<FileKey> keys) {
+      synchronized (DiskCache.this) {
+        return removeFiles(
+            keys.stream().filter(key -> key.jobDirectoryName().equals(directoryName)).toList());
+      }
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.weir.state.table;
+
+import dev.weir.api.codec.BinaryInput;
+import dev.weir.api.codec.BinaryOutput;
+import dev.weir.state.KeyGroupRange;
+import dev.weir.state.KeyGroups;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tables with disjoint, ascending key ranges that belong to one tree. Immutable; compared by
+ * identity. Each entry has the sequence number of the snapshot that first stored it, and among the
+ * runs of a tree the highest number wins.
+ *
+ * <p>Invariant: entries outside {@link #getKeyGroups} do not exist. After a change of parallelism,
+ * several tasks share a run's objects, each with its own range.
+ */
+public final class Run {
+  /** The tree of value and map state. A time map's tree has the identifier of its state. */
+  public static final int KEY_TREE = 0;
+
+  public static final int TIMER_TREE = 1;
+
+  private final int treeId;
+  private final List<Table> tables;
+  private final KeyGroupRange keyGroups;
+  private final int writtenGroupCount;
+  private final int minSequence;
+  private final int maxSequence;
+  private final long[] denseTimes;
+
+  Run(
+      int treeId,
+      List<Table> tables,
+      KeyGroupRange keyGroups,
+      int writtenGroupCount,
+      int minSequence,
+      int maxSequence,
+      long[] denseTimes) {
+    this.treeId = treeId;
+    this.tables = List.copyOf(tables);
+    this.keyGroups = keyGroups;
+    this.writtenGroupCount = writtenGroupCount;
+    this.minSequence = minSequence;
+    this.maxSequence = maxSequence;
+    this.denseTimes = denseTimes;
+  }
+
+  public int getTreeId() {
+    return treeId;
+  }
+
+  public List<Table> getTables() {
+    return tables;
+  }
+
+  public KeyGroupRange getKeyGroups() {
+    return keyGroups;
+  }
+
+  public int getMinSequence() {
+    return minSequence;
+  }
+
+  public int getMaxSequence() {
+    return maxSequence;
+  }
+
+  /**
+   * Returns whether this is a time map's run with many entries for each of its times. It lists its
+   * times instead of having Bloom filters.
+   */
+  public boolean isDense() {
+    return denseTimes.length > 0;
+  }
+
+  public boolean hasDenseTime(long time) {
+    return isDense()
+        && time >= denseTimes[0]
+        && time <= denseTimes[denseTimes.length - 1]
+        && Arrays.binarySearch(denseTimes, time) >= 0;
+  }
+
+  /** Returns the earliest time of a time map's run. */
+  public long getMinTime() {
+    return tables.getFirst().firstKey.getTime();
+  }
+
+  /** Returns the latest time of a time map's run. */
+  public long getMaxTime() {
+    return tables.getLast().lastKey.getTime();
+  }
+
+  public Run withKeyGroups(KeyGroupRange range) {
+    return new Run(treeId, tables, range, writtenGroupCount, minSequence, maxSequence, denseTimes);
+  }
+
+  /** Returns the size of the objects, with the entries of other key groups. */
+  public long getObjectBytes() {
+    return sumTables(table -> table.byteCount);
+  }
+
+  /** Returns the uncompressed size of the keys and values, with those of other key groups. */
+  public long getEntryBytes() {
+    return sumTables(table -> table.entryBytes);
+  }
+
+  /** Returns the number of entries, with those of other key groups. */
+  public long getEntryCount() {
+    return sumTables(table -> table.entryCount);
+  }
+
+  /** Estimates the part of {@code total} that belongs to {@link #getKeyGroups}. */
+  public long estimateOwnShare(long total) {
+    return Math.ceilDiv(total * keyGroups.getGroupCount(), writtenGroupCount);
+  }
+
+  private long sumTables(ToLongFunction<Table> function) {
+    long sum = 0;
+    for (Table table : tables) sum += function.applyAsLong(table);
+    return sum;
+  }
+
+  boolean ownsKey(EntryKey key) {
+    long keyHash = key.getLong(treeId == KEY_TREE ? 0 : Long.BYTES);
+    return keyGroups.containsGroup(KeyGroups.getKeyGroup(keyHash));
+  }
+
+  /** Returns the only table that may have an entry for {@code key}, without I/O. */
+  @Nullable Table findTable(EntryKey key) {
+    if ((isDense() && !hasDenseTime(key.getTime())) || !ownsKey(key)) return null;
+    int low = 0;
+    int high = tables.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (tables.get(middle).lastKey.compareKey(key) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    boolean isInRange = low < tables.size() && tables.get(low).firstKey.compareKey(key) <= 0;
+    return isInRange ? tables.get(low) : null;
+  }
+
+  public void writeRun(BinaryOutput output) {
+    output.writeInt(treeId);
+    output.writeVarLong(tables.size());
+    for (Table table : tables) table.writeTable(output);
+    output.writeVarLong(denseTimes.length);
+    long previousTime = 0;
+    for (long time : denseTimes) {
+      output.writeVarLong(time - previousTime);
+      previousTime = time;
+    }
+    output.writeVarLong(keyGroups.start());
+    output.writeVarLong(keyGroups.end());
+    output.writeVarLong(writtenGroupCount);
+    output.writeVarLong(minSequence);
+    output.writeVarLong(maxSequence);
+  }
+
+  public static Run readRun(BinaryInput input) {
+    int treeId = input.readInt();
+    List<Table> tables = new ArrayList<>();
+    for (long i = input.readVarLong(); i > 0; i--) tables.add(Table.readTable(input));
+    long[] denseTimes = new long[(int) input.readVarLong()];
+    for (int i = 0; i < denseTimes.length; i++) {
+      denseTimes[i] = (i == 0 ? 0 : denseTimes[i - 1]) + input.readVarLong();
+    }
+    return new Run(
+        treeId,
+        tables,
+        new KeyGroupRange((int) input.readVarLong(), (int) input.readVarLong()),
+        (int) input.readVarLong(),
+        (int) input.readVarLong(),
+        (int) input.readVarLong(),
+        denseTimes);
+  }
+}

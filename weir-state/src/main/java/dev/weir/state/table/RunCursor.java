@@ -1,0 +1,97 @@
+package dev.weir.state.table;
+
+import dev.weir.state.KeyGroups;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scans the entries of a run's key groups in key order, with large reads. In the key tree it reads
+ * only the blocks of those groups.
+ */
+public final class RunCursor {
+  private final TableReader reader;
+  private final Run run;
+  private final Iterator<Table> remainingTables;
+  private final int chunkBytes;
+  private final BlockCursor entry = new BlockCursor();
+  private @Nullable Table table;
+  private @Nullable TableIndex index;
+  private byte[] chunk = {};
+  private int chunkStartBlock;
+  private int chunkEndBlock;
+  private int nextBlock;
+  private int endBlock;
+
+  /** Creates a cursor over {@code tables}, which belong to {@code run}, without I/O. */
+  public RunCursor(TableReader reader, Run run, List<Table> tables, int chunkBytes) {
+    this.reader = reader;
+    this.run = run;
+    this.chunkBytes = chunkBytes;
+    remainingTables = tables.iterator();
+  }
+
+  /** Returns the current entry, which the next {@link #advanceEntry} overwrites. */
+  public BlockCursor getEntry() {
+    return entry;
+  }
+
+  public boolean advanceEntry() throws IOException {
+    do {
+      while (entry.advanceEntry()) {
+        if (run.ownsKey(entry.getKey())) return true;
+      }
+    } while (openNextBlock());
+    return false;
+  }
+
+  private boolean openNextBlock() throws IOException {
+    while (table == null || index == null || nextBlock == endBlock) {
+      if (!remainingTables.hasNext()) return false;
+      openTable(remainingTables.next());
+    }
+    if (nextBlock >= chunkEndBlock) {
+      chunkStartBlock = nextBlock;
+      chunkEndBlock = nextBlock + 1;
+      int chunkStart = index.getBlockStart(nextBlock);
+      while (chunkEndBlock < endBlock
+          && index.getBlockEnd(chunkEndBlock) - chunkStart <= chunkBytes) {
+        chunkEndBlock++;
+      }
+      chunk = reader.readBlocks(table, index, chunkStartBlock, chunkEndBlock, chunk);
+    }
+    int offset = index.getBlockStart(nextBlock) - index.getBlockStart(chunkStartBlock);
+    entry.openBlock(index, nextBlock++, chunk, offset);
+    return true;
+  }
+
+  private void openTable(Table next) throws IOException {
+    boolean isHashOrdered = run.getTreeId() == Run.KEY_TREE;
+    int startGroup = run.getKeyGroups().start();
+    int endGroup = run.getKeyGroups().end();
+    if (isHashOrdered
+        && (getKeyGroup(next.lastKey) < startGroup || getKeyGroup(next.firstKey) >= endGroup)) {
+      return;
+    }
+    TableIndex nextIndex = reader.readIndex(next);
+    table = next;
+    index = nextIndex;
+    chunkEndBlock = 0;
+    nextBlock = isHashOrdered ? nextIndex.findBlock(createFirstKey(startGroup)) : 0;
+    endBlock =
+        isHashOrdered && endGroup < KeyGroups.COUNT
+            ? nextIndex.findBlock(createFirstKey(endGroup)) + 1
+            : nextIndex.getBlockCount();
+  }
+
+  private static int getKeyGroup(EntryKey key) {
+    return KeyGroups.getKeyGroup(key.getLong(0));
+  }
+
+  private static EntryKey createFirstKey(int keyGroup) {
+    EntryKey key = new EntryKey();
+    key.setLongKeyHash(keyGroup * (Long.divideUnsigned(-1, KeyGroups.COUNT) + 1));
+    return key;
+  }
+}

@@ -1,0 +1,71 @@
+package dev.weir.state.table;
+
+import dev.weir.api.codec.ByteArrayOutput;
+import java.io.IOException;
+import java.util.List;
+
+/** Finds the newest entry of a key in the runs of a tree. Reusable by one thread. */
+public final class RunLookup {
+  private final TableReader reader;
+  private final BlockCursor cursor = new BlockCursor();
+  private final ByteArrayOutput value = new ByteArrayOutput(0);
+  private byte[] blockBuffer = {};
+  private int valueLength;
+  private int sequence;
+  private boolean hasReadBlock;
+
+  public RunLookup(TableReader reader) {
+    this.reader = reader;
+  }
+
+  /**
+   * Looks up {@code key} in {@code runs}, which are in descending order of their highest sequence
+   * number. Returns false if that needs a remote read and {@code readsRemotely} is false.
+   */
+  public boolean findEntry(List<Run> runs, EntryKey key, boolean readsRemotely) throws IOException {
+    valueLength = -1;
+    sequence = 0;
+    hasReadBlock = false;
+    long filterHash = TableIndex.computeFilterHash(key);
+    for (Run run : runs) {
+      if (run.getMaxSequence() <= sequence) break;
+      Table table = run.findTable(key);
+      if (table == null) continue;
+      TableIndex index = reader.findCachedIndex(table, readsRemotely);
+      if (index == null) return false;
+      if (!index.mayContainHash(filterHash)) continue;
+      int block = index.findBlock(key);
+      byte[] stored = reader.readLocalBlocks(table, index, block, block + 1, blockBuffer);
+      if (stored != null) {
+        blockBuffer = stored;
+      } else {
+        stored = reader.findRemoteBlock(table, index, block, readsRemotely);
+        if (stored == null) return false;
+      }
+      hasReadBlock = true;
+      cursor.openBlock(index, block, stored, 0);
+      if (cursor.findEntry(key) && cursor.getSequence() > sequence) {
+        sequence = cursor.getSequence();
+        valueLength = cursor.getValueLength();
+        value.truncateTo(0);
+        value.writeBytes(cursor.getBytes(), cursor.getValueOffset(), Math.max(0, valueLength));
+      }
+    }
+    return true;
+  }
+
+  /** Returns an array that starts with the value. */
+  public byte[] getValue() {
+    return value.getArray();
+  }
+
+  /** Returns the value's length, or -1 if the key has none. */
+  public int getValueLength() {
+    return valueLength;
+  }
+
+  /** Returns whether the lookup read a block, so that its result is worth keeping. */
+  public boolean hasReadBlock() {
+    return hasReadBlock;
+  }
+}

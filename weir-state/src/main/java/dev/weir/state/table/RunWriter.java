@@ -1,0 +1,187 @@
+package dev.weir.state.table;
+
+import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.state.KeyGroupRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes entries in ascending key order as the tables of one run. The same entries always give the
+ * same bytes, so a failed upload can be repeated. {@link BlockCursor} describes a block.
+ */
+public final class RunWriter {
+  /** Stores a finished table. */
+  @FunctionalInterface
+  public interface TableSink {
+    void storeTable(String name, byte[] bytes, int length) throws IOException;
+  }
+
+  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
+
+  /** How many blocks are stored uncompressed after one that compression did not shrink enough. */
+  private static final int UNCOMPRESSED_BLOCK_COUNT = 15;
+
+  private final int treeId;
+  private final KeyGroupRange keyGroups;
+  private final boolean isDense;
+  private final int blockBytes;
+  private final int tableBytes;
+  private final IntFunction<String> tableNames;
+  private final TableSink sink;
+  private final List<Table> tables = new ArrayList<>();
+  private final LongStream.Builder denseTimes = LongStream.builder();
+  private final ByteArrayOutput block = new ByteArrayOutput(256);
+  private final ByteArrayOutput table;
+  private final EntryKey previousKey = new EntryKey();
+  private TableIndex.Builder index = new TableIndex.Builder();
+  private EntryKey firstKey = new EntryKey();
+  private int entryCount;
+  private long entryBytes;
+  private int previousSequence;
+  private int minSequence = Integer.MAX_VALUE;
+  private int maxSequence;
+  private int skippedCompressionCount;
+
+  /**
+   * Creates a writer.
+   *
+   * @param expectedBytes an estimate of the run's size
+   * @param tableNames returns the name for a table's index within the run
+   */
+  public RunWriter(
+      int treeId,
+      KeyGroupRange keyGroups,
+      boolean isDense,
+      TableSizes sizes,
+      long expectedBytes,
+      IntFunction<String> tableNames,
+      TableSink sink) {
+    this.treeId = treeId;
+    this.keyGroups = keyGroups;
+    this.isDense = isDense;
+    this.tableNames = tableNames;
+    this.sink = sink;
+    blockBytes = isDense ? 2 * sizes.blockBytes() : sizes.blockBytes();
+    tableBytes = sizes.tableBytes();
+    table = new ByteArrayOutput(Math.clamp(expectedBytes, 256, tableBytes + tableBytes / 8));
+  }
+
+  /**
+   * Adds an entry, and returns the offset in {@link #getBlockBytes} to which the caller copies the
+   * value. A {@code valueLength} of -1 is a tombstone.
+   */
+  public int addEntry(EntryKey key, int sequence, int valueLength) throws IOException {
+    if (block.getLength() >= blockBytes) {
+      finishBlock();
+      if (table.getLength() >= tableBytes) finishTable();
+    }
+    int keyLength = key.getLength();
+    int sharedLength = countSharedBytes(key);
+    if (isDense && sharedLength < Long.BYTES) denseTimes.add(key.getTime());
+    if (entryCount == 0) firstKey.copyFrom(key);
+    if (block.getLength() == 0) {
+      index.addSeparator(key, sharedLength + 1);
+      sharedLength = 0;
+      previousSequence = 0;
+    }
+    boolean hasSequence = sequence != previousSequence;
+    block.writeVarLong(sharedLength);
+    block.writeVarLong(keyLength - sharedLength);
+    block.writeVarLong(((valueLength + 1L) << 1) | (hasSequence ? 1 : 0));
+    if (hasSequence) {
+      block.writeVarLong(sequence);
+      previousSequence = sequence;
+      minSequence = Math.min(minSequence, sequence);
+      maxSequence = Math.max(maxSequence, sequence);
+    }
+    block.writeBytes(key.getBytes(), sharedLength, keyLength - sharedLength);
+    if (!isDense) index.addFilterKey(key);
+    previousKey.copyFrom(key);
+    entryCount++;
+    entryBytes += keyLength + Math.max(0, valueLength);
+    return block.reserveBytes(Math.max(0, valueLength));
+  }
+
+  public byte[] getBlockBytes() {
+    return block.getArray();
+  }
+
+  private int countSharedBytes(EntryKey key) {
+    byte[] bytes = key.getBytes();
+    byte[] previous = previousKey.getBytes();
+    int count = Arrays.mismatch(previous, 0, previousKey.getLength(), bytes, 0, key.getLength());
+    if (count < 0
+        || count == key.getLength()
+        || (count < previousKey.getLength()
+            && Byte.compareUnsigned(previous[count], bytes[count]) > 0)) {
+      throw new IllegalStateException("Keys of treeId=%d are not ascending".formatted(treeId));
+    }
+    return count;
+  }
+
+  private void finishBlock() {
+    int length = block.getLength();
+    int start = table.getLength();
+    if (!compressBlock()) table.writeBytes(block.getArray(), 0, length);
+    int end = table.getLength();
+    index.addBlock(end, length, Checksums.computeChecksum(table.getArray(), start, end - start));
+    block.truncateTo(0);
+  }
+
+  /** Appends the compressed block to the table if that saves more than an eighth. */
+  private boolean compressBlock() {
+    if (skippedCompressionCount > 0) {
+      skippedCompressionCount--;
+      return false;
+    }
+    int length = block.getLength();
+    int maxLength = COMPRESSOR.maxCompressedLength(length);
+    int start = table.reserveBytes(maxLength);
+    int compressedLength =
+        COMPRESSOR.compress(block.getArray(), 0, length, table.getArray(), start, maxLength);
+    boolean isSmaller = compressedLength < length - length / 8;
+    table.truncateTo(isSmaller ? start + compressedLength : start);
+    if (!isSmaller) skippedCompressionCount = UNCOMPRESSED_BLOCK_COUNT;
+    return isSmaller;
+  }
+
+  private void finishTable() throws IOException {
+    int indexOffset = table.getLength();
+    index.writeIndex(table);
+    int length = table.getLength();
+    int checksum = Checksums.computeChecksum(table.getArray(), indexOffset, length - indexOffset);
+    String name = tableNames.apply(tables.size());
+    sink.storeTable(name, table.getArray(), length);
+    EntryKey lastKey = new EntryKey();
+    lastKey.copyFrom(previousKey);
+    tables.add(
+        new Table(name, length, indexOffset, checksum, entryCount, entryBytes, firstKey, lastKey));
+    table.truncateTo(0);
+    index = new TableIndex.Builder();
+    firstKey = new EntryKey();
+    entryCount = 0;
+    entryBytes = 0;
+  }
+
+  /** Stores the last table and returns the run, or null if it has no entry. */
+  public @Nullable Run finishRun() throws IOException {
+    if (entryCount == 0) return null;
+    finishBlock();
+    finishTable();
+    return new Run(
+        treeId,
+        tables,
+        keyGroups,
+        keyGroups.getGroupCount(),
+        minSequence,
+        maxSequence,
+        denseTimes.build().toArray());
+  }
+}

@@ -1,0 +1,84 @@
+package dev.weir.state.table;
+
+import dev.weir.api.codec.BinaryInput;
+import dev.weir.api.codec.BinaryOutput;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes one immutable object of sorted entries: blocks, followed by a {@link TableIndex}.
+ *
+ * <p>Invariant: the snapshot root has the checksum of the index, and the index has the checksum of
+ * each block. So a local file with this name but other content is never trusted.
+ */
+public final class Table {
+  final String name;
+  final int byteCount;
+  final int indexOffset;
+  final int indexChecksum;
+  final int entryCount;
+
+  /** The sum of all key and value lengths. */
+  final long entryBytes;
+
+  final EntryKey firstKey;
+  final EntryKey lastKey;
+
+  /** Set and cleared by {@link TableCache}. */
+  volatile @Nullable TableIndex cachedIndex;
+
+  /** A hint for {@link TableCache}; races are harmless. */
+  boolean isIndexReferenced;
+
+  Table(
+      String name,
+      int byteCount,
+      int indexOffset,
+      int indexChecksum,
+      int entryCount,
+      long entryBytes,
+      EntryKey firstKey,
+      EntryKey lastKey) {
+    this.name = name;
+    this.byteCount = byteCount;
+    this.indexOffset = indexOffset;
+    this.indexChecksum = indexChecksum;
+    this.entryCount = entryCount;
+    this.entryBytes = entryBytes;
+    this.firstKey = firstKey;
+    this.lastKey = lastKey;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  void writeTable(BinaryOutput output) {
+    output.writeString(name);
+    output.writeVarLong(byteCount);
+    output.writeVarLong(indexOffset);
+    output.writeInt(indexChecksum);
+    output.writeVarLong(entryCount);
+    output.writeVarLong(entryBytes);
+    output.writeByteArray(firstKey.toByteArray());
+    output.writeByteArray(lastKey.toByteArray());
+  }
+
+  static Table readTable(BinaryInput input) {
+    return new Table(
+        input.readString(),
+        (int) input.readVarLong(),
+        (int) input.readVarLong(),
+        input.readInt(),
+        (int) input.readVarLong(),
+        input.readVarLong(),
+        readKey(input),
+        readKey(input));
+  }
+
+  private static EntryKey readKey(BinaryInput input) {
+    EntryKey key = new EntryKey();
+    int length = (int) input.readVarLong();
+    input.readBytes(key.resizeTo(length), 0, length);
+    return key;
+  }
+}

@@ -1,0 +1,130 @@
+package dev.weir.state.table;
+
+import dev.weir.state.storage.CorruptObjectException;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads verified parts of one job's tables, from the local disk if possible. Thread-safe. A local
+ * file that fails a checksum is deleted, and the read goes to the snapshot store.
+ */
+public final class TableReader {
+  private final ObjectStore objects;
+  private final DiskCache.JobFiles files;
+  private final TableCache cache;
+
+  public TableReader(ObjectStore objects, DiskCache.JobFiles files, TableCache cache) {
+    this.objects = objects;
+    this.files = files;
+    this.cache = cache;
+  }
+
+  /** Returns a reader that always reads the snapshot store. */
+  public static TableReader createUncachedReader(ObjectStore objects) {
+    return new TableReader(objects, new DiskCache(null, 0).getJobFiles(""), new TableCache(0));
+  }
+
+  /** Returns the index and caches it; returns null instead of a forbidden remote read. */
+  @Nullable TableIndex findCachedIndex(Table table, boolean readsRemotely) throws IOException {
+    TableIndex index = table.cachedIndex;
+    if (index != null) {
+      table.isIndexReferenced = true;
+      return index;
+    }
+    index = readsRemotely ? readIndex(table) : readLocalIndex(table);
+    if (index != null) cache.addIndex(table, index);
+    return index;
+  }
+
+  TableIndex readIndex(Table table) throws IOException {
+    TableIndex index = table.cachedIndex;
+    if (index == null) index = readLocalIndex(table);
+    if (index != null) return index;
+    int length = table.byteCount - table.indexOffset;
+    return parseIndex(table, objects.getRange(table.name, table.indexOffset, length));
+  }
+
+  private @Nullable TableIndex readLocalIndex(Table table) {
+    if (!files.hasFile(table.name)) return null;
+    byte[] bytes = new byte[table.byteCount - table.indexOffset];
+    try {
+      if (!files.readRange(table.name, table.indexOffset, bytes, bytes.length)) return null;
+      return parseIndex(table, bytes);
+    } catch (CorruptObjectException e) {
+      files.discardFile(table.name, e);
+      return null;
+    }
+  }
+
+  private static TableIndex parseIndex(Table table, byte[] bytes) throws CorruptObjectException {
+    Checksums.checkChecksum(table.name, bytes, 0, bytes.length, table.indexChecksum);
+    return new TableIndex(table.name, bytes);
+  }
+
+  /** Returns an array that starts with the stored blocks; it may be {@code buffer}. */
+  byte[] readBlocks(Table table, TableIndex index, int startBlock, int endBlock, byte[] buffer)
+      throws IOException {
+    byte[] bytes = readLocalBlocks(table, index, startBlock, endBlock, buffer);
+    return bytes != null ? bytes : readRemoteBlocks(table, index, startBlock, endBlock);
+  }
+
+  /** Like {@link #readBlocks}, but returns null if there is no intact local copy. */
+  byte @Nullable [] readLocalBlocks(
+      Table table, TableIndex index, int startBlock, int endBlock, byte[] buffer) {
+    int offset = index.getBlockStart(startBlock);
+    int length = index.getBlockEnd(endBlock - 1) - offset;
+    if (buffer.length < length && !files.hasFile(table.name)) return null;
+    byte[] bytes = buffer.length < length ? new byte[length + length / 8] : buffer;
+    try {
+      if (!files.readRange(table.name, offset, bytes, length)) return null;
+      verifyBlocks(table, index, startBlock, endBlock, bytes);
+      return bytes;
+    } catch (CorruptObjectException e) {
+      files.discardFile(table.name, e);
+      return null;
+    }
+  }
+
+  /** Returns a stored block and caches it; returns null instead of a forbidden remote read. */
+  byte @Nullable [] findRemoteBlock(Table table, TableIndex index, int block, boolean readsRemotely)
+      throws IOException {
+    byte[] bytes = cache.findBlock(table, block);
+    if (bytes == null && readsRemotely) {
+      bytes = readRemoteBlocks(table, index, block, block + 1);
+      cache.addBlock(table, block, bytes);
+    }
+    return bytes;
+  }
+
+  private byte[] readRemoteBlocks(Table table, TableIndex index, int startBlock, int endBlock)
+      throws IOException {
+    int offset = index.getBlockStart(startBlock);
+    byte[] bytes = objects.getRange(table.name, offset, index.getBlockEnd(endBlock - 1) - offset);
+    verifyBlocks(table, index, startBlock, endBlock, bytes);
+    return bytes;
+  }
+
+  private static void verifyBlocks(
+      Table table, TableIndex index, int startBlock, int endBlock, byte[] bytes)
+      throws CorruptObjectException {
+    int base = index.getBlockStart(startBlock);
+    for (int block = startBlock; block < endBlock; block++) {
+      int start = index.getBlockStart(block);
+      int length = index.getBlockEnd(block) - start;
+      Checksums.checkChecksum(table.name, bytes, start - base, length, index.getChecksum(block));
+    }
+  }
+
+  /** Returns whether {@code table} has no local copy and the disk budget has space for one. */
+  public boolean canDownloadTable(Table table) {
+    return !files.hasFile(table.name) && files.hasSpaceFor(table.byteCount);
+  }
+
+  /** Copies {@code table} to the local disk, and returns whether the copy exists. */
+  public boolean downloadTable(Table table) throws IOException {
+    byte[] bytes = objects.getObject(table.name);
+    files.writeFile(table.name, bytes, bytes.length);
+    return files.hasFile(table.name);
+  }
+}

@@ -1,0 +1,23 @@
+package dev.weir.state;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** {@code -Dweir.state.seeds=N} runs more seeds; {@code -Dweir.state.firstSeed=N} runs others. */
+class StoreModelTest {
+  static LongStream generateSeeds() {
+    long firstSeed = Long.getLong("weir.state.firstSeed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("weir.state.seeds", 100))
+        .map(KeyGroups::hashLongKey);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void matchesModelThroughFaults(long seed, @TempDir Path cacheDirectory) throws IOException {
+    new StoreSimulation(seed, cacheDirectory).runCheckpoints(60);
+  }
+}
