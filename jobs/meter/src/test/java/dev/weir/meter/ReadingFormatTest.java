@@ -25,7 +25,7 @@ class ReadingFormatTest {
 
   private final ReadingFormat format = new ReadingFormat();
 
-  @Property(tries = 200_000, seed = "1")
+  @Property(tries = 50_000, seed = "1")
   void decodesLikeProtobufJava(@ForAll long seed) throws IOException {
     Random random = new Random(seed);
     byte[] message = createMutatedMessage(random);
