@@ -39,13 +39,16 @@ final class CsvRecordDecoder<T> implements RecordDecoder<T> {
     return value != separator && RecordDecoder.super.isBlankByte(value);
   }
 
-  /** The fast path (journal/text-decoding.md): every cell is an unquoted integer. */
+  /** The fast path (journal/text-decoding.md): every cell is an integer, with no spaces. */
   private boolean scanIntegers(byte[] bytes, int start, int end) {
     int index = start;
     for (int column = 0; column < fieldIndexes.length; column++) {
       if (column > 0 && (index == end || bytes[index++] != separator)) return false;
+      boolean isQuoted = index < end && bytes[index] == '"';
+      if (isQuoted) index++;
       index = IntegerScanner.scanInteger(bytes, index, end, fields, fieldIndexes[column]);
       if (index == NO_MATCH) return false;
+      if (isQuoted && (index == end || bytes[index++] != '"')) return false;
     }
     return index == end;
   }

@@ -53,8 +53,15 @@ final class FlatJsonScanner {
 
   private boolean matchesName(byte[] bytes, int start, int end, int fieldIndex) {
     byte[] name = quotedNames[fieldIndex];
-    return name.length <= end - start
-        && Arrays.equals(bytes, start, start + name.length, name, 0, name.length);
+    if (name.length > end - start) return false;
+    if (name.length < Long.BYTES) {
+      return Arrays.equals(bytes, start, start + name.length, name, 0, name.length);
+    }
+    int lastOffset = name.length - Long.BYTES;
+    for (int offset = 0; offset < lastOffset; offset += Long.BYTES) {
+      if (Words.readWord(bytes, start + offset) != Words.readWord(name, offset)) return false;
+    }
+    return Words.readWord(bytes, start + lastOffset) == Words.readWord(name, lastOffset);
   }
 
   private static int skipSpace(byte[] bytes, int index, int end) {

@@ -7,6 +7,9 @@ final class IntegerScanner {
   static final int NO_MATCH = -1;
 
   private static final int MAX_DIGIT_COUNT = 18;
+  private static final long[] POWERS_OF_TEN = {
+    1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
+  };
 
   private IntegerScanner() {}
 
@@ -19,6 +22,15 @@ final class IntegerScanner {
     int firstDigit = isNegative ? start + 1 : start;
     int index = firstDigit;
     long magnitude = 0;
+    while (end - index >= Long.BYTES) {
+      long word = Words.readWord(bytes, index);
+      int wordDigitCount = Words.countLeadingDigits(word);
+      if (wordDigitCount == 0) break;
+      magnitude =
+          magnitude * POWERS_OF_TEN[wordDigitCount] + Words.parseDigits(word, wordDigitCount);
+      index += wordDigitCount;
+      if (wordDigitCount < Long.BYTES) break;
+    }
     for (; index < end; index++) {
       int digit = bytes[index] - '0';
       if (digit < 0 || digit > 9) break;

@@ -4,9 +4,6 @@ import static dev.weir.connectors.text.RecordDecoder.MAX_RECORD_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -22,10 +19,6 @@ public final class LineReader {
   }
 
   private static final int INITIAL_BUFFER_BYTES = 128 << 10;
-  private static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long LOW_BITS = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x8080808080808080L;
 
   private final ByteSource source;
   private final long size;
@@ -114,17 +107,11 @@ public final class LineReader {
   private int findLineEnd(int startIndex) {
     int index = startIndex;
     for (; index <= bufferLimit - Long.BYTES; index += Long.BYTES) {
-      long word = (long) LONG_VIEW.get(buffer, index);
-      long matches = markByte(word, '\n') | markByte(word, '\r');
+      long word = Words.readWord(buffer, index);
+      long matches = Words.markByte(word, '\n') | Words.markByte(word, '\r');
       if (matches != 0) return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
     }
     while (index < bufferLimit && buffer[index] != '\n' && buffer[index] != '\r') index++;
     return index;
-  }
-
-  /** Returns a word whose lowest set bit is in the first byte of {@code word} with this value. */
-  private static long markByte(long word, int value) {
-    long difference = word ^ (LOW_BITS * value);
-    return (difference - LOW_BITS) & ~difference & HIGH_BITS;
   }
 }

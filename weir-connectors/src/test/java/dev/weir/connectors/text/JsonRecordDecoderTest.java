@@ -90,19 +90,26 @@ class JsonRecordDecoderTest {
   @Property(tries = 5000, seed = "1")
   void fastPathOfUsedDecoderEqualsFullParser(@ForAll long seed) {
     Random random = new Random(seed);
-    StringBuilder json =
-        new StringBuilder(
+    String json =
+        editRandomly(
             "{\"id\":%d,\"amount\":%d}"
-                .formatted(random.nextLong() >> random.nextInt(64), random.nextInt(20) - 10));
-    String alphabet = "{}[]\":,-+.e 019\tid";
-    for (int editCount = random.nextInt(3); editCount > 0; editCount--) {
-      int index = random.nextInt(json.length());
-      if (random.nextBoolean()) json.deleteCharAt(index);
-      if (random.nextBoolean())
-        json.insert(index, alphabet.charAt(random.nextInt(alphabet.length())));
-    }
-    assertThat(decodeText(decoder, json.toString()))
+                .formatted(random.nextLong() >> random.nextInt(64), random.nextInt(20) - 10),
+            random);
+    assertThat(decodeText(decoder, json))
         .isEqualTo(decodeText(new JsonRecordDecoder<>(TestFormats.ID_AND_AMOUNT), " " + json));
+  }
+
+  /** Deletes, inserts or replaces up to two characters. */
+  static String editRandomly(String original, Random random) {
+    String alphabet = "{}[]\":,-+./e 019\tidÿ";
+    StringBuilder text = new StringBuilder(original);
+    for (int editCount = random.nextInt(3); editCount > 0; editCount--) {
+      int index = random.nextInt(text.length());
+      if (random.nextBoolean()) text.deleteCharAt(index);
+      if (random.nextBoolean())
+        text.insert(index, alphabet.charAt(random.nextInt(alphabet.length())));
+    }
+    return text.toString();
   }
 
   private static String nestArrays(int depth) {
@@ -110,7 +117,7 @@ class JsonRecordDecoderTest {
   }
 
   /** Surrounds the record with bytes that would change the result if they were read. */
-  private static String decodeText(RecordDecoder<String> recordDecoder, String json) {
+  static String decodeText(RecordDecoder<String> recordDecoder, String json) {
     byte[] bytes = ("{{" + json + "7}").getBytes(UTF_8);
     try {
       return recordDecoder.decodeRecord(bytes, 2, bytes.length - 4);
