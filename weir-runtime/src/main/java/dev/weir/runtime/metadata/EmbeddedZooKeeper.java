@@ -19,6 +19,7 @@ import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
+import org.apache.zookeeper.server.ServerCnxn;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
@@ -83,11 +84,16 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     System.setProperty(NIOServerCnxnFactory.ZOOKEEPER_NIO_NUM_SELECTOR_THREADS, "1");
     System.setProperty(NIOServerCnxnFactory.ZOOKEEPER_NIO_NUM_WORKER_THREADS, "1");
     log = CrashSafeLog.open(directory);
-    connections = new NIOServerCnxnFactory();
+    // The two overrides keep the platform MBean server from starting, which would delay every run.
+    connections =
+        new NIOServerCnxnFactory() {
+          @Override
+          public void registerConnection(ServerCnxn connection) {}
+        };
     ZooKeeperServer server =
         new ZooKeeperServer(log, TICK_MILLIS, "") {
           @Override
-          protected void registerJMX() {} // Starting the MBean server would delay every run.
+          protected void registerJMX() {}
         };
     try {
       server.startdata();

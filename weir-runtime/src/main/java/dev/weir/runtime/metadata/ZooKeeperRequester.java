@@ -54,6 +54,7 @@ final class ZooKeeperRequester implements AutoCloseable {
       throws IOException {
     long deadlineNanos = System.nanoTime() + totalTimeout.toNanos();
     Duration timeout = servers.size() == 1 ? totalTimeout : FAILOVER_TIMEOUT;
+    int timeoutCount = 0;
     while (true) {
       ZooKeeperSession session = getSession();
       try {
@@ -69,7 +70,7 @@ final class ZooKeeperRequester implements AutoCloseable {
                   .formatted(description, String.join(",", servers), describeCode(e.code())),
               e);
         }
-        if (e.code() == Code.OPERATIONTIMEOUT) {
+        if (e.code() == Code.OPERATIONTIMEOUT && ++timeoutCount % servers.size() == 0) {
           timeout = timeout.multipliedBy(2); // All servers may be slow rather than one hung.
         }
       }

@@ -11,12 +11,12 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
-import org.bouncycastle.util.encoders.DecoderException;
-import org.bouncycastle.util.io.pem.PemObject;
-import org.bouncycastle.util.io.pem.PemReader;
 
 /** The certificate that a process presents, and the one CA that it trusts. */
 public final class TlsIdentity {
@@ -38,7 +38,7 @@ public final class TlsIdentity {
       certificate.checkValidity();
       return new TlsIdentity(
           KeyFactory.getInstance("EC").generatePrivate(key), certificate, readCertificate(caFile));
-    } catch (GeneralSecurityException | DecoderException e) {
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException(
           "The files %s and %s are not a valid TLS identity: %s"
               .formatted(nodeFile, caFile, e.getMessage()),
@@ -87,14 +87,14 @@ public final class TlsIdentity {
             .generateCertificate(new ByteArrayInputStream(readPem(file, "CERTIFICATE")));
   }
 
+  /** Bouncy Castle could do this, but verifying its signed jar would delay every process. */
   private static byte[] readPem(Path file, String type) throws IOException {
-    try (PemReader reader = new PemReader(Files.newBufferedReader(file))) {
-      for (PemObject entry; (entry = reader.readPemObject()) != null; ) {
-        if (entry.getType().equals(type)) {
-          return entry.getContent();
-        }
-      }
+    Matcher entry =
+        Pattern.compile("-----BEGIN " + type + "-----([^-]+)-----END " + type + "-----")
+            .matcher(Files.readString(file));
+    if (!entry.find()) {
+      throw new IOException("The file " + file + " has no PEM entry of type " + type);
     }
-    throw new IOException("The file " + file + " has no PEM entry of type " + type);
+    return Base64.getMimeDecoder().decode(entry.group(1));
   }
 }
