@@ -48,13 +48,7 @@ final class Executables {
    */
   static List<String> buildJavaCommand(List<String> jvmOptions, String mainClass, Path configFile)
       throws IOException {
-    Path library =
-        findRepositoryRoot()
-            .map(root -> root.resolve(SERVER_LIBRARY))
-            .orElseThrow(
-                () ->
-                    new FileNotFoundException(
-                        SERVER_LIBRARY + " was not found. Run ./mvnw -Dquick package."));
+    Path library = findServerLibrary();
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
@@ -67,6 +61,20 @@ final class Executables {
     command.addAll(List.of("-cp", getCodeLocation() + File.pathSeparator + library.resolve("*")));
     command.addAll(List.of(mainClass, configFile.toString()));
     return command;
+  }
+
+  /** The release archive has server-lib beside lib, which holds this module's jar. */
+  private static Path findServerLibrary() throws FileNotFoundException {
+    Path releaseLibrary = getCodeLocation().resolve("../../server-lib").normalize();
+    if (Files.isDirectory(releaseLibrary)) {
+      return releaseLibrary;
+    }
+    return findRepositoryRoot()
+        .map(root -> root.resolve(SERVER_LIBRARY))
+        .orElseThrow(
+            () ->
+                new FileNotFoundException(
+                    SERVER_LIBRARY + " was not found. Run ./mvnw -Dquick package."));
   }
 
   private static Optional<Path> findRepositoryRoot() {
