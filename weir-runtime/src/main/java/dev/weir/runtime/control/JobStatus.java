@@ -43,7 +43,19 @@ public record JobStatus(
       double recordsPerSecond,
       double busyFraction,
       int busiestTask,
-      double backPressuredFraction) {}
+      double backPressuredFraction) {
+    /** Returns the status of the tasks of both. */
+    public StageStatus mergeWith(StageStatus other) {
+      return new StageStatus(
+          name,
+          inputStages,
+          recordCount + other.recordCount,
+          recordsPerSecond + other.recordsPerSecond,
+          Math.max(busyFraction, other.busyFraction),
+          other.busyFraction > busyFraction ? other.busiestTask : busiestTask,
+          Math.max(backPressuredFraction, other.backPressuredFraction));
+    }
+  }
 
   /**
    * The phases of one saved checkpoint. A phase of tasks gives the maximum over all tasks.
@@ -69,7 +81,24 @@ public record JobStatus(
       String slowestChannel,
       long stateByteCount,
       long uploadedByteCount,
-      long rowCount) {}
+      long rowCount) {
+    public CheckpointStatus withPublishMillis(long newPublishMillis) {
+      return new CheckpointStatus(
+          checkpoint,
+          triggerEpochMillis,
+          startDelayMillis,
+          alignmentMillis,
+          pauseMillis,
+          uploadMillis,
+          saveMillis,
+          triggerToSaveMillis,
+          newPublishMillis,
+          slowestChannel,
+          stateByteCount,
+          uploadedByteCount,
+          rowCount);
+    }
+  }
 
   /**
    * One restart of all tasks.

@@ -1,0 +1,88 @@
+package dev.weir.runtime.checkpoint;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checkpoints that a job still needs.
+ *
+ * @param nextCheckpoint the number of the next checkpoint; a running attempt uses at most this
+ *     number and its successor
+ * @param saved what every recovery starts from; null until the first submission is accepted
+ * @param unpublished saved checkpoints that the sink may not have yet, oldest first
+ * @param published the last checkpoint that the sink is known to have, or null
+ */
+public record CheckpointLog(
+    long nextCheckpoint,
+    @Nullable CheckpointRef saved,
+    List<CheckpointRef> unpublished,
+    @Nullable CheckpointRef published,
+    List<CheckpointRef> savepoints) {
+  public static final CheckpointLog EMPTY = new CheckpointLog(1, null, List.of(), null, List.of());
+
+  public long getPublishedNumber() {
+    return published == null ? 0 : published.checkpoint();
+  }
+
+  public Optional<CheckpointRef> findSavepoint(long checkpoint) {
+    return savepoints.stream()
+        .filter(savepoint -> savepoint.checkpoint() == checkpoint)
+        .findFirst();
+  }
+
+  public CheckpointLog withSaved(CheckpointRef checkpoint) {
+    if (checkpoint.checkpoint() != nextCheckpoint) {
+      throw new IllegalStateException(
+          "Saving checkpoint=%d, expected %d".formatted(checkpoint.checkpoint(), nextCheckpoint));
+    }
+    return new CheckpointLog(
+        nextCheckpoint + 1, checkpoint, appendRef(unpublished, checkpoint), published, savepoints);
+  }
+
+  /**
+   * Replaces the saved checkpoint's manifest by one that has the same state and describes a new
+   * submission or partition.
+   */
+  public CheckpointLog withRestorePoint(CheckpointRef checkpoint) {
+    return new CheckpointLog(
+        Math.max(nextCheckpoint, checkpoint.checkpoint() + 1),
+        checkpoint,
+        unpublished,
+        published,
+        savepoints);
+  }
+
+  public CheckpointLog withPublished(CheckpointRef checkpoint) {
+    List<CheckpointRef> remaining =
+        unpublished.stream().filter(other -> other.checkpoint() > checkpoint.checkpoint()).toList();
+    return new CheckpointLog(nextCheckpoint, saved, remaining, checkpoint, savepoints);
+  }
+
+  /** Keeps the saved checkpoint as a savepoint. */
+  public CheckpointLog withSavepoint() {
+    CheckpointRef latest = Objects.requireNonNull(saved);
+    return new CheckpointLog(
+        nextCheckpoint,
+        saved,
+        unpublished,
+        published,
+        appendRef(withoutSavepoint(latest.checkpoint()).savepoints, latest));
+  }
+
+  public CheckpointLog withoutSavepoint(long checkpoint) {
+    List<CheckpointRef> remaining =
+        savepoints.stream().filter(other -> other.checkpoint() != checkpoint).toList();
+    return new CheckpointLog(nextCheckpoint, saved, unpublished, published, remaining);
+  }
+
+  CheckpointLog withUsedNumbersSkipped() {
+    return new CheckpointLog(nextCheckpoint + 2, saved, unpublished, published, savepoints);
+  }
+
+  private static List<CheckpointRef> appendRef(List<CheckpointRef> refs, CheckpointRef last) {
+    return Stream.concat(refs.stream(), Stream.of(last)).toList();
+  }
+}

@@ -1,0 +1,58 @@
+package dev.weir.runtime.checkpoint;
+
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.state.StateHandle;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * One checkpoint: where each partition resumes, where each task's state is, and the output that it
+ * adds.
+ */
+public record CheckpointManifest(
+    String jobId,
+    long checkpoint,
+    JobShape shape,
+    List<SourceSnapshot> sources,
+    List<OperatorSnapshot> operators,
+    List<StagedPart> output) {
+  public static final DocumentFormat<CheckpointManifest> FORMAT =
+      new DocumentFormat<>("manifest", 1, CheckpointManifest.class);
+
+  public long computeWatermark() {
+    return sources.stream().mapToLong(SourceSnapshot::computeWatermark).min().orElseThrow();
+  }
+
+  public boolean isInputFinished() {
+    return streamPositions().allMatch(PartitionPosition::isFinished);
+  }
+
+  public Stream<PartitionPosition> streamPositions() {
+    return sources.stream().flatMap(source -> source.listPositions().stream());
+  }
+
+  public Stream<StateHandle> streamHandles() {
+    return operators.stream().flatMap(operator -> operator.handles().stream());
+  }
+
+  public CommitRecord createCommitRecord(long epoch) {
+    Map<String, Long> offsets = new LinkedHashMap<>();
+    for (int index = 0; index < sources.size(); index++) {
+      SourceSnapshot source = sources.get(index);
+      for (PartitionPosition position : source.listPositions()) {
+        offsets.put(
+            PartitionState.formatName(index, source.name(), position.partition()),
+            position.offset());
+      }
+    }
+    List<Integer> finished =
+        sources.getFirst().listPositions().stream()
+            .filter(PartitionPosition::isFinished)
+            .map(PartitionPosition::partition)
+            .toList();
+    return new CommitRecord(checkpoint, offsets, finished, jobId, epoch);
+  }
+}

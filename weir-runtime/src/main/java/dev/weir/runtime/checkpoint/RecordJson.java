@@ -1,0 +1,47 @@
+package dev.weir.runtime.checkpoint;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+
+/** Converts between Java records and JSON objects that have exactly their components. */
+public final class RecordJson {
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .visibility(PropertyAccessor.GETTER, Visibility.NONE)
+          .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+          .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+          .build();
+
+  private RecordJson() {}
+
+  /** Returns {@code header}, a line feed and {@code json}. */
+  public static byte[] prependHeader(String header, byte[] json) {
+    byte[] headerBytes = (header + "\n").getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.allocate(headerBytes.length + json.length).put(headerBytes).put(json).array();
+  }
+
+  /** Returns the first line of {@code bytes}, or at most 80 bytes of it. */
+  public static String readHeader(byte[] bytes) {
+    return new String(bytes, 0, Math.min(bytes.length, 80), StandardCharsets.US_ASCII)
+        .split("\n", 2)[0];
+  }
+
+  public static byte[] encodeRecord(Object record) {
+    try {
+      return MAPPER.writeValueAsBytes(record);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Decodes what follows {@code header} and its line feed. */
+  public static <T> T decodeRecord(byte[] bytes, String header, Class<T> type) throws IOException {
+    return MAPPER.readValue(bytes, header.length() + 1, bytes.length - header.length() - 1, type);
+  }
+}

@@ -1,0 +1,10 @@
+package dev.weir.runtime.checkpoint;
+
+import dev.weir.api.sink.Shard;
+
+/**
+ * Consecutive chunks of one shard within a stored object. Each chunk follows its 4-byte big-endian
+ * length.
+ */
+public record StagedPart(
+    Shard shard, String object, int offset, int length, int checksum, long rowCount) {}

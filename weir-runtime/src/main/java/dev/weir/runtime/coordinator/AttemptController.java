@@ -1,0 +1,327 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.api.Durations;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.OperatorSnapshot;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.platform.ProtocolStep;
+import dev.weir.runtime.protocol.AttemptId;
+import dev.weir.runtime.protocol.AttemptMetrics;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Failure;
+import dev.weir.runtime.protocol.MessageCodec;
+import dev.weir.runtime.protocol.Placement;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.Timeouts;
+import dev.weir.state.KeyGroupRange;
+import dev.weir.state.KeyGroups;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives one epoch of a job: it deploys the tasks, starts them, and triggers and saves checkpoints.
+ * Runs in the leader's event loop.
+ *
+ * <p>Invariants: one checkpoint is in flight at a time. It is saved only after all workers
+ * acknowledged it in this epoch and its manifest is durable. It is never aborted: the attempt ends
+ * instead.
+ */
+final class AttemptController {
+  private static final int MAX_UNPUBLISHED_COUNT = 2;
+  private static final int INPUT_CHECK_TICKS = Timeouts.countTicks(Duration.ofSeconds(5));
+  private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(10);
+
+  private final JobContext job;
+  private final AttemptId id;
+  private final Placement placement;
+  private final List<WorkerSession> workers;
+  private final AttemptListener listener;
+  private final EventLoop loop;
+  private final Retrier retrier;
+  private final CheckpointSchedule schedule;
+  private final PublicationController publication;
+  private final BitSet restoredWorkers = new BitSet();
+  private @Nullable CheckpointManifest savedManifest;
+  private @Nullable PendingCheckpoint pending;
+  private long nextCheckpoint;
+  private int tickCount;
+  private int pendingTickCount;
+
+  /**
+   * Creates the attempt of the epoch that the record holds. {@code workers} are those of {@code
+   * placement}.
+   */
+  AttemptController(
+      JobContext job, Placement placement, List<WorkerSession> workers, AttemptListener listener) {
+    this.job = job;
+    this.placement = placement;
+    this.workers = workers;
+    this.listener = listener;
+    id = new AttemptId(job.getRecord().id(), job.getRecord().epoch());
+    loop = job.leader().loop().createScope();
+    retrier = new Retrier(job.leader().platform().scheduler());
+    schedule =
+        new CheckpointSchedule(
+            Duration.ofMillis(job.getConfiguration().settings().checkpointIntervalMillis()),
+            workers.size());
+    publication = new PublicationController(job, id, placement, workers, loop, retrier, listener);
+    nextCheckpoint = job.getRecord().checkpoints().nextCheckpoint();
+  }
+
+  AttemptId getId() {
+    return id;
+  }
+
+  Placement getPlacement() {
+    return placement;
+  }
+
+  List<WorkerSession> getWorkers() {
+    return workers;
+  }
+
+  boolean isRunning() {
+    return restoredWorkers.cardinality() == workers.size();
+  }
+
+  /** Returns the first checkpoint that is not triggered yet. */
+  long getNextCheckpoint() {
+    return nextCheckpoint;
+  }
+
+  void deployTasks() {
+    job.manifests()
+        .loadManifest(
+            Objects.requireNonNull(job.getRecord().checkpoints().saved()),
+            loop,
+            retrier,
+            manifest -> {
+              savedManifest = manifest;
+              for (int index = 0; index < workers.size(); index++)
+                workers.get(index).sendCommand(createDeployment(manifest, index));
+            },
+            listener::handleFailure);
+  }
+
+  private Command.Deploy createDeployment(CheckpointManifest manifest, int workerIndex) {
+    List<KeyGroupRange> ranges =
+        placement.listTasks(workerIndex).stream()
+            .map(task -> KeyGroups.getRange(task, placement.getParallelism()))
+            .toList();
+    List<OperatorSnapshot> operators =
+        manifest.operators().stream()
+            .map(
+                operator ->
+                    new OperatorSnapshot(
+                        operator.name(),
+                        operator.watermark(),
+                        ranges.stream()
+                            .flatMap(range -> operator.findHandles(range).stream())
+                            .distinct()
+                            .toList()))
+            .toList();
+    Map<String, Integer> partitionCounts = new TreeMap<>();
+    List<SourceSnapshot> sources = new ArrayList<>();
+    for (SourceSnapshot source : manifest.sources()) {
+      int partitionCount = source.partitions().size();
+      partitionCounts.put(source.name(), partitionCount);
+      sources.add(
+          new SourceSnapshot(
+              source.name(),
+              source.partitions().stream()
+                  .filter(
+                      partition ->
+                          placement
+                                  .taskOwners()
+                                  .get(
+                                      placement.findTask(
+                                          partition.position().partition(), partitionCount))
+                              == workerIndex)
+                  .toList()));
+    }
+    return new Command.Deploy(
+        id,
+        job.getRecord().name(),
+        job.getConfiguration(),
+        placement,
+        workerIndex,
+        nextCheckpoint,
+        sources,
+        partitionCounts,
+        operators,
+        manifest.shape().shardCounts());
+  }
+
+  /** Handles a report that carries this attempt's epoch. */
+  void handleReport(WorkerSession worker, Report.AttemptReport report) {
+    int workerIndex = workers.indexOf(worker);
+    if (workerIndex < 0) return;
+    switch (report) {
+      case Report.Restored _ -> recordRestored(workerIndex);
+      case Report.IntakeChanged intake -> schedule.recordIntake(workerIndex, intake);
+      case Report.Acknowledged acknowledgement -> {
+        if (pending != null
+            && pending.addAcknowledgement(workerIndex, acknowledgement, job.leader().getNanos()))
+          storeManifest(pending);
+      }
+      case Report.Failed failed -> listener.handleFailure(failed.failure());
+      case Report.LinkFailed failed ->
+          listener.handleBrokenLink(worker, workers.get(failed.peerIndex()), failed.cause());
+      case Report.InputGrew _ -> listener.handleNewPartition();
+      case Report.PublicationReport step -> publication.handleReport(workerIndex, step);
+    }
+    loop.execute(this::advanceProtocol);
+  }
+
+  private void recordRestored(int workerIndex) {
+    restoredWorkers.set(workerIndex);
+    if (!isRunning()) return;
+    broadcastCommand(new Command.Start(id));
+    job.history().recordRunning();
+    loop.scheduleEvent(
+        schedule.recordStart(job.leader().getNanos(), id.epoch() > 1), this::advanceProtocol);
+  }
+
+  /** Triggers the next checkpoint as soon as possible. */
+  void requestCheckpoint() {
+    schedule.requestCheckpoint(nextCheckpoint);
+    advanceProtocol();
+  }
+
+  /** Starts the publication and the checkpoint that are due, if any. */
+  void advanceProtocol() {
+    if (!isRunning()) return;
+    publication.publishNext();
+    JobRecord record = job.getRecord();
+    if (pending != null
+        || !record.goal().state().isActive()
+        || record.checkpoints().unpublished().size() >= MAX_UNPUBLISHED_COUNT
+        || !schedule.isDue(nextCheckpoint, job.leader().getNanos())) {
+      return;
+    }
+    pending =
+        new PendingCheckpoint(nextCheckpoint, workers.size(), job.leader().platform().scheduler());
+    pendingTickCount = 0;
+    broadcastCommand(
+        new Command.Trigger(id, nextCheckpoint++, record.checkpoints().getPublishedNumber()));
+    loop.scheduleEvent(schedule.recordTrigger(job.leader().getNanos()), this::advanceProtocol);
+    job.leader().observeStep(ProtocolStep.CHECKPOINT_TRIGGERED);
+  }
+
+  private void storeManifest(PendingCheckpoint checkpoint) {
+    job.leader().observeStep(ProtocolStep.CHECKPOINT_ACKNOWLEDGED);
+    CheckpointManifest manifest =
+        checkpoint.buildManifest(Objects.requireNonNull(savedManifest), placement.getParallelism());
+    CheckpointRef ref = checkpoint.createRef(id.epoch());
+    loop.runBlocking(
+        () ->
+            retrier.putObject(
+                job.objects(),
+                ref.manifestObject(),
+                CheckpointManifest.FORMAT.encodeDocument(manifest)),
+        _ -> saveCheckpoint(checkpoint, ref, manifest),
+        thrown -> listener.handleFailure(Failure.classifyFailure("store a manifest", thrown)));
+  }
+
+  /**
+   * The change is queued while this attempt is the current one, so it precedes the next raise of
+   * the epoch.
+   */
+  private void saveCheckpoint(
+      PendingCheckpoint checkpoint, CheckpointRef ref, CheckpointManifest manifest) {
+    job.leader().observeStep(ProtocolStep.MANIFEST_STORED);
+    job.store()
+        .updateRecord(
+            record ->
+                listener.completeSave(
+                    record.withCheckpoints(record.checkpoints().withSaved(ref)),
+                    manifest,
+                    checkpoint.findHaltMessage()),
+            () -> {
+              job.leader().observeStep(ProtocolStep.CHECKPOINT_SAVED);
+              pending = null;
+              savedManifest = manifest;
+              job.manifests().addManifest(ref, manifest);
+              job.history().recordSave(checkpoint.describeSaved(manifest, job.leader().getNanos()));
+              listener.handleSaved(ref.checkpoint());
+            });
+  }
+
+  void handleTick() {
+    if (!isRunning()) return;
+    advanceProtocol();
+    if (++tickCount % INPUT_CHECK_TICKS == 0)
+      workers
+          .getFirst()
+          .sendCommand(new Command.CheckInput(id, Objects.requireNonNull(savedManifest).sources()));
+    if (pending != null && ++pendingTickCount > Timeouts.countTicks(CHECKPOINT_TIMEOUT)) {
+      listener.handleFailure(
+          new Failure(
+              "Checkpoint %d was not saved within %s"
+                  .formatted(nextCheckpoint - 1, Durations.formatDuration(CHECKPOINT_TIMEOUT)),
+              0));
+    }
+  }
+
+  /** Returns the latest metrics of each worker that has sent any. */
+  List<AttemptMetrics> listMetrics() {
+    return workers.stream()
+        .flatMap(worker -> worker.getHeartbeat().attempts().stream())
+        .filter(metrics -> metrics.attempt().equals(id))
+        .toList();
+  }
+
+  /** Returns which store, input or sink the attempt waits for. */
+  Optional<String> findOutage() {
+    return retrier
+        .findOutage()
+        .or(publication::findOutage)
+        .or(
+            () ->
+                listMetrics().stream()
+                    .flatMap(metrics -> Stream.ofNullable(metrics.outage()))
+                    .findFirst());
+  }
+
+  /**
+   * Describes the checkpoint in flight, if it has waited for a worker for longer than {@code
+   * thresholdMillis}.
+   */
+  Optional<String> findSlowCheckpoint(long thresholdMillis) {
+    if (pending == null
+        || job.leader().getMillisSince(pending.getTriggerNanos()) <= thresholdMillis)
+      return Optional.empty();
+    return pending.findMissingWorker().stream()
+        .mapToObj(
+            index ->
+                "Checkpoint %d waits for worker %s."
+                    .formatted(nextCheckpoint - 1, workers.get(index).getName()))
+        .findFirst();
+  }
+
+  /**
+   * Ends the attempt on the leader. Workers end it on {@link Command.Cancel} or when their
+   * connection closes.
+   */
+  void close() {
+    loop.close();
+    retrier.cancelCalls();
+  }
+
+  void broadcastCommand(Command command) {
+    byte[] frame = MessageCodec.COMMANDS.encodeMessage(command);
+    workers.forEach(worker -> worker.getConnection().sendFrame(frame));
+  }
+}

@@ -1,0 +1,64 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.runtime.protocol.Report;
+import java.time.Duration;
+import java.util.BitSet;
+
+/**
+ * Decides when one attempt's next checkpoint is due: after the interval, when replay has caught up,
+ * at the end of input, or on a worker's request.
+ */
+final class CheckpointSchedule {
+  /**
+   * After a recovery, output is already late, so the first checkpoint does not wait long for the
+   * replay.
+   */
+  private static final int RECOVERY_INTERVAL_DIVISOR = 5;
+
+  private final long intervalNanos;
+  private final int workerCount;
+  private final BitSet caughtUpWorkers = new BitSet();
+  private final BitSet finishedWorkers = new BitSet();
+  private long requestedCheckpoint;
+  private boolean hasTriggeredCaughtUp;
+  private long dueNanos;
+
+  CheckpointSchedule(Duration interval, int workerCount) {
+    intervalNanos = interval.toNanos();
+    this.workerCount = workerCount;
+  }
+
+  /** Starts the first interval, and returns its length. */
+  Duration recordStart(long nowNanos, boolean isRecovery) {
+    return startInterval(
+        nowNanos, isRecovery ? intervalNanos / RECOVERY_INTERVAL_DIVISOR : intervalNanos);
+  }
+
+  /** Starts the next interval, and returns its length. */
+  Duration recordTrigger(long nowNanos) {
+    hasTriggeredCaughtUp = caughtUpWorkers.cardinality() == workerCount;
+    return startInterval(nowNanos, intervalNanos);
+  }
+
+  void recordIntake(int workerIndex, Report.IntakeChanged intake) {
+    caughtUpWorkers.set(workerIndex, intake.isCaughtUp());
+    finishedWorkers.set(workerIndex, intake.isFinished());
+    requestCheckpoint(intake.requestedCheckpoint());
+  }
+
+  void requestCheckpoint(long checkpoint) {
+    requestedCheckpoint = Math.max(requestedCheckpoint, checkpoint);
+  }
+
+  boolean isDue(long checkpoint, long nowNanos) {
+    return nowNanos - dueNanos >= 0
+        || requestedCheckpoint >= checkpoint
+        || finishedWorkers.cardinality() == workerCount
+        || (!hasTriggeredCaughtUp && caughtUpWorkers.cardinality() == workerCount);
+  }
+
+  private Duration startInterval(long nowNanos, long lengthNanos) {
+    dueNanos = nowNanos + lengthNanos;
+    return Duration.ofNanos(lengthNanos);
+  }
+}

@@ -1,0 +1,264 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.control.CheckpointLocation;
+import dev.weir.runtime.control.ClusterControl;
+import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.platform.Connection;
+import dev.weir.runtime.platform.ConnectionListener;
+import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.LeaderConnection;
+import dev.weir.runtime.protocol.LeaderRecord;
+import dev.weir.runtime.protocol.MessageCodec;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.StaleWriteCounter;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A coordinator process: a standby until it wins the election, and then the leader until a later
+ * term begins. Thread-safe.
+ */
+public final class Coordinator implements ClusterControl, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+  private final Platform platform;
+  private final CoordinatorSettings settings;
+  private final EventLoop loop;
+  private final LeaderElection election;
+  private final LeaderConnection standbyConnection;
+  private final StaleWriteCounter staleWrites = new StaleWriteCounter();
+
+  @SuppressWarnings("UndefinedEquals") // Identity is the intended equality.
+  private final Set<CompletableFuture<?>> pendingRequests = new LinkedHashSet<>();
+
+  private @Nullable Leader leader;
+  private @Nullable LeaderRecord leaderRecord;
+  private long lastLedTerm;
+
+  public Coordinator(Platform platform, CoordinatorSettings settings) {
+    this.platform = platform;
+    this.settings = settings;
+    loop = new EventLoop(platform.scheduler(), platform.scheduler().getControlExecutor());
+    election = new LeaderElection(platform, settings, loop, this::handleLeaderRecord);
+    standbyConnection = new LeaderConnection(platform, loop, new StandbyListener());
+  }
+
+  public void start() {
+    platform.transport().acceptConnections(new ReportListener());
+    loop.execute(election::pollLeader);
+    loop.execute(standbyConnection::start);
+  }
+
+  /** Stops the coordinator in the background. */
+  @Override
+  public void close() {
+    loop.execute(
+        () -> {
+          endTerm();
+          standbyConnection.disconnect("the coordinator is stopping");
+          loop.close();
+        });
+  }
+
+  private void handleLeaderRecord(LeaderRecord record) {
+    leaderRecord = record;
+    if (leader != null && leader.getTerm() != record.term()) endTerm();
+    if (!election.isSelf(record) || record.term() <= lastLedTerm) return;
+    LOG.info("Coordinator {} is the leader of term {}", settings.name(), record.term());
+    lastLedTerm = record.term();
+    leader = new Leader(platform, settings, record.term(), loop, staleWrites, this::handleFenced);
+    leader.start();
+  }
+
+  private void handleFenced() {
+    staleWrites.countRefusal(StaleWriteCounter.Boundary.METADATA);
+    LOG.warn("The metadata store refused a write of term {}", lastLedTerm);
+    election.resignTerm(lastLedTerm);
+    endTerm();
+  }
+
+  private void endTerm() {
+    if (leader == null) return;
+    LOG.info("Coordinator {} is no longer the leader", settings.name());
+    leader.close();
+    leader = null;
+    List.copyOf(pendingRequests)
+        .forEach(request -> request.completeExceptionally(createNotLeaderException()));
+    pendingRequests.clear();
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (leader != null && leader.awaitJobsLoaded().isDone())
+            return leader.buildStatus(describeSelf(true), election.findOutage());
+          List<ClusterStatus.CoordinatorStatus> coordinators =
+              new ArrayList<>(List.of(describeSelf(false)));
+          if (leaderRecord != null && !election.isSelf(leaderRecord)) {
+            coordinators.addFirst(
+                new ClusterStatus.CoordinatorStatus(
+                    leaderRecord.name(),
+                    leaderRecord.pid(),
+                    leaderRecord.address(),
+                    leaderRecord.httpAddress(),
+                    true));
+          }
+          return new ClusterStatus(
+              false, coordinators, List.of(), List.of(), staleWrites.getCounts());
+        },
+        loop);
+  }
+
+  @Override
+  public CompletableFuture<Void> submitJob(JobSubmission submission) {
+    return runOnLeader(current -> current.submitJob(submission));
+  }
+
+  @Override
+  public CompletableFuture<JobSubmission> getSubmission(String jobName) {
+    return runOnLeader(current -> current.findJob(jobName).getSubmission());
+  }
+
+  @Override
+  public CompletableFuture<Long> createSavepoint(String jobName) {
+    return runOnLeader(current -> current.findJob(jobName).createSavepoint(false));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteSavepoint(String jobName, long checkpoint) {
+    return runOnLeader(current -> current.deleteSavepoint(jobName, checkpoint));
+  }
+
+  @Override
+  public CompletableFuture<Long> stopJob(String jobName) {
+    return runOnLeader(current -> current.findJob(jobName).createSavepoint(true));
+  }
+
+  @Override
+  public CompletableFuture<Void> cancelJob(String jobName) {
+    return runOnLeader(current -> current.findJob(jobName).cancelJob());
+  }
+
+  @Override
+  public CompletableFuture<Void> rescaleJob(String jobName, int parallelism) {
+    return runOnLeader(current -> current.findJob(jobName).rescaleJob(parallelism));
+  }
+
+  @Override
+  public CompletableFuture<Void> drainWorker(String workerName) {
+    return runOnLeader(current -> current.drainWorker(workerName));
+  }
+
+  @Override
+  public CompletableFuture<CheckpointLocation> locateLatestCheckpoint(String jobName) {
+    return runOnLeader(
+        current ->
+            CompletableFuture.completedFuture(current.findJob(jobName).locateLatestCheckpoint()));
+  }
+
+  @SuppressWarnings("UndefinedEquals")
+  private <T> CompletableFuture<T> runOnLeader(Function<Leader, CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          Leader current = leader;
+          if (current == null) {
+            result.completeExceptionally(createNotLeaderException());
+            return;
+          }
+          pendingRequests.add(result);
+          var _ =
+              current
+                  .awaitJobsLoaded()
+                  .thenCompose(_ -> operation.apply(current))
+                  .whenComplete(
+                      (value, failure) -> {
+                        pendingRequests.remove(result);
+                        if (failure == null) {
+                          result.complete(value);
+                        } else {
+                          Throwable cause =
+                              failure instanceof CompletionException
+                                  ? Objects.requireNonNull(failure.getCause())
+                                  : failure;
+                          result.completeExceptionally(
+                              cause instanceof ConfigurationException
+                                  ? new RequestException(
+                                      RequestException.Reason.REFUSED,
+                                      String.valueOf(cause.getMessage()))
+                                  : cause);
+                        }
+                      });
+        });
+    return result;
+  }
+
+  private ClusterStatus.CoordinatorStatus describeSelf(boolean isLeader) {
+    return new ClusterStatus.CoordinatorStatus(
+        settings.name(),
+        settings.pid(),
+        platform.transport().getAddress(),
+        settings.httpAddress(),
+        isLeader);
+  }
+
+  private RequestException createNotLeaderException() {
+    return new RequestException(
+        RequestException.Reason.NOT_LEADER,
+        "The coordinator " + settings.name() + " is not the leader");
+  }
+
+  private final class ReportListener implements ConnectionListener {
+    @Override
+    public void handleFrame(Connection connection, byte[] frame) {
+      Report report = MessageCodec.REPORTS.decodeMessage(frame);
+      loop.execute(
+          () -> {
+            if (leader == null) {
+              connection.close();
+            } else {
+              leader.handleReport(connection, report);
+            }
+          });
+    }
+
+    @Override
+    public void handleClose(Connection connection, String cause) {
+      loop.execute(
+          () -> {
+            if (leader != null) leader.handleClose(connection, cause);
+          });
+    }
+  }
+
+  private final class StandbyListener implements LeaderConnection.Listener {
+    @Override
+    public Optional<Report> createHello(LeaderRecord record) {
+      return record.name().equals(settings.name())
+          ? Optional.empty()
+          : Optional.of(new Report.StandbyHello(record.term(), describeSelf(false)));
+    }
+
+    @Override
+    public void handleCommand(Command command) {}
+
+    @Override
+    public void handleDisconnect() {}
+  }
+}

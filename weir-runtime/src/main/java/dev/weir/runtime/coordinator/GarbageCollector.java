@@ -1,0 +1,104 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.platform.ProtocolStep;
+import dev.weir.state.Snapshots;
+import dev.weir.state.StateHandle;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNames;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes a job's objects that no checkpoint can reference any more. It spends at most a tenth of
+ * the time on that.
+ *
+ * <p>Invariant: it deletes only objects that are named for a checkpoint up to the saved one of some
+ * durable record, and that this record does not reference. By {@link ObjectNames} that holds
+ * however old the record is.
+ */
+final class GarbageCollector {
+  private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
+  private static final int IDLE_FACTOR = 9;
+
+  private final JobContext job;
+  private CheckpointLog collectedLog = CheckpointLog.EMPTY;
+  private boolean isRunning;
+  private long nextStartNanos;
+
+  GarbageCollector(JobContext job) {
+    this.job = job;
+    nextStartNanos = job.leader().getNanos();
+  }
+
+  /**
+   * Starts a collection if a checkpoint was published or a savepoint deleted since the last one.
+   */
+  void collectIfDue() {
+    CheckpointLog log = job.getRecord().checkpoints();
+    boolean hasChanged =
+        log.getPublishedNumber() != collectedLog.getPublishedNumber()
+            || !log.savepoints().equals(collectedLog.savepoints());
+    long startNanos = job.leader().getNanos();
+    if (isRunning || !hasChanged || log.saved() == null || startNanos - nextStartNanos < 0) return;
+    isRunning = true;
+    job.leader()
+        .loop()
+        .runBlocking(
+            () -> deleteGarbage(log),
+            _ -> {
+              collectedLog = log;
+              finishCollection(startNanos);
+            },
+            failure -> {
+              LOG.debug("Garbage collection of job {} failed", job.getRecord().name(), failure);
+              finishCollection(startNanos);
+            });
+  }
+
+  private void finishCollection(long startNanos) {
+    long nowNanos = job.leader().getNanos();
+    isRunning = false;
+    nextStartNanos =
+        nowNanos + Math.min((nowNanos - startNanos) * IDLE_FACTOR, Duration.ofMinutes(1).toNanos());
+  }
+
+  private int deleteGarbage(CheckpointLog log) throws IOException {
+    CheckpointRef saved = Objects.requireNonNull(log.saved());
+    Set<String> referencedNames = new HashSet<>();
+    for (CheckpointRef ref :
+        Stream.concat(Stream.of(saved), log.savepoints().stream()).distinct().toList()) {
+      referencedNames.add(ref.manifestObject());
+      for (StateHandle handle : readManifest(ref).streamHandles().toList())
+        referencedNames.addAll(Snapshots.listReferencedObjects(job.objects(), handle));
+    }
+    for (CheckpointRef ref : log.unpublished()) {
+      referencedNames.add(ref.manifestObject());
+      readManifest(ref).output().forEach(part -> referencedNames.add(part.object()));
+    }
+    List<String> garbage =
+        job.objects().listObjects(ObjectNames.DATA_PREFIX).stream()
+            .map(ObjectInfo::name)
+            .filter(
+                name ->
+                    ObjectNames.parseCheckpoint(name).orElse(Long.MAX_VALUE) <= saved.checkpoint()
+                        && !referencedNames.contains(name))
+            .toList();
+    job.leader().observeStep(ProtocolStep.GARBAGE_LISTED);
+    if (!garbage.isEmpty()) job.objects().deleteObjects(garbage);
+    return garbage.size();
+  }
+
+  private CheckpointManifest readManifest(CheckpointRef ref) throws IOException {
+    return CheckpointManifest.FORMAT.readDocument(job.objects(), ref.manifestObject());
+  }
+}

@@ -1,0 +1,21 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.state.storage.ObjectStore;
+import java.util.Objects;
+
+/** What the parts that run one job share during one term. */
+record JobContext(
+    LeaderContext leader,
+    JobRecordStore store,
+    ObjectStore objects,
+    ManifestCache manifests,
+    JobHistory history) {
+  JobRecord getRecord() {
+    return store.getRecord();
+  }
+
+  JobRecord.Configuration getConfiguration() {
+    return Objects.requireNonNull(getRecord().configuration(), "No submission was accepted");
+  }
+}

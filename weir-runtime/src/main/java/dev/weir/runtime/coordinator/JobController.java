@@ -1,0 +1,376 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.JobRecord.Goal;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.coordinator.CheckpointRequests.Kind;
+import dev.weir.runtime.platform.ProtocolStep;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Failure;
+import dev.weir.runtime.protocol.Placement;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.Timeouts;
+import dev.weir.runtime.protocol.WorkerAddress;
+import dev.weir.state.storage.ObjectStore;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves one job toward the goal in its record, through one attempt after another. Runs in the
+ * leader's event loop.
+ *
+ * <p>Invariant: a job has at most one of a preparation and an attempt, and either starts only from
+ * a record with no pending change. An attempt's epoch is durable before any worker learns it.
+ */
+final class JobController implements AttemptListener {
+  private static final Logger LOG = LoggerFactory.getLogger(JobController.class);
+
+  /** How long a new leader waits for the previous attempt's workers before it uses fewer. */
+  private static final int REJOIN_TICKS = Timeouts.countTicks(Duration.ofSeconds(3));
+
+  private final JobContext job;
+  private final ToIntFunction<WorkerSession> taskCounter;
+  private final RestartPolicy restarts = new RestartPolicy();
+  private final CheckpointRequests requests = new CheckpointRequests();
+  private final GarbageCollector collector;
+  private @Nullable Preparation preparation;
+  private @Nullable AttemptController attempt;
+  private @Nullable Placement lastPlacement;
+  private boolean isSuspended;
+  private boolean isBackingOff;
+
+  /** Creates a controller. {@code taskCounter} gives a worker's task count over all jobs. */
+  JobController(
+      LeaderContext leader, JobRecordStore store, ToIntFunction<WorkerSession> taskCounter) {
+    ObjectStore objects =
+        leader.platform().objects().withPrefix(JobRecord.getPrefix(store.getRecord().id()));
+    job =
+        new JobContext(
+            leader,
+            store,
+            objects,
+            new ManifestCache(objects),
+            new JobHistory(store.getRecord().name(), leader));
+    this.taskCounter = taskCounter;
+    collector = new GarbageCollector(job);
+    isSuspended = !leader.settings().resumesJobs();
+    if (isActive())
+      job.history()
+          .recordRestart(
+              "Coordinator %s became the leader".formatted(leader.settings().name()), false);
+  }
+
+  JobContext getContext() {
+    return job;
+  }
+
+  Optional<AttemptController> getAttempt() {
+    return Optional.ofNullable(attempt);
+  }
+
+  Optional<Preparation> getPreparation() {
+    return Optional.ofNullable(preparation);
+  }
+
+  boolean isActive() {
+    return !isSuspended && job.getRecord().needsAttempt();
+  }
+
+  /** Starts whatever the job's record and the cluster allow. It may be called at any time. */
+  void reconcile() {
+    if (attempt != null) {
+      attempt.advanceProtocol();
+    } else if (!job.store().hasPendingChanges() && !isBackingOff) {
+      if (preparation != null) {
+        preparation.ensureSent(job);
+      } else if (isActive() && findWorkerShortage().isEmpty()) {
+        raiseEpoch();
+      }
+    }
+  }
+
+  void handleTick() {
+    reconcile();
+    collector.collectIfDue();
+    if (attempt == null) return;
+    List<WorkerSession> usableWorkers = listUsableWorkers();
+    if (attempt.isRunning() && !requests.hasRequest(Kind.RESTART)) {
+      if (attempt.getWorkers().stream()
+          .anyMatch(worker -> worker.isDraining() && !usableWorkers.contains(worker))) {
+        var _ = requestCheckpoint(Kind.RESTART, "A worker is drained");
+      } else if (TaskPlacer.needsRebalance(attempt.getPlacement(), usableWorkers)) {
+        var _ = requestCheckpoint(Kind.RESTART, "Tasks move to workers that have joined");
+      }
+    }
+    attempt.handleTick();
+  }
+
+  private List<WorkerSession> listUsableWorkers() {
+    return job.leader().workers().listUsable(job.getConfiguration().settings().minWorkerCount());
+  }
+
+  private Optional<String> findWorkerShortage() {
+    int count = listUsableWorkers().size();
+    int neededCount = job.getConfiguration().settings().minWorkerCount();
+    if (job.leader().settings().resumesJobs()
+        && job.leader().workers().getTickCount() < REJOIN_TICKS)
+      neededCount = Math.max(neededCount, job.getRecord().workerCount());
+    return count >= neededCount
+        ? Optional.empty()
+        : Optional.of(
+            "The job waits for workers: %d are available, and it needs %d."
+                .formatted(count, neededCount));
+  }
+
+  private void raiseEpoch() {
+    int parallelism = job.getConfiguration().settings().parallelism();
+    int workerCount = Math.min(parallelism, listUsableWorkers().size());
+    job.store()
+        .updateRecord(
+            record -> record.withNextEpoch(workerCount),
+            () -> {
+              job.leader().observeStep(ProtocolStep.EPOCH_RAISED);
+              if (job.store().hasPendingChanges()
+                  || preparation != null
+                  || findWorkerShortage().isPresent()) return;
+              Map<WorkerAddress, WorkerSession> sessions = new LinkedHashMap<>();
+              listUsableWorkers().stream()
+                  .sorted(Comparator.comparingInt(taskCounter))
+                  .forEach(worker -> sessions.put(worker.getAddress(), worker));
+              lastPlacement =
+                  TaskPlacer.placeTasks(parallelism, List.copyOf(sessions.keySet()), lastPlacement);
+              attempt =
+                  new AttemptController(
+                      job,
+                      lastPlacement,
+                      lastPlacement.workers().stream()
+                          .map(address -> Objects.requireNonNull(sessions.get(address)))
+                          .toList(),
+                      this);
+              attempt.deployTasks();
+              if (requests.awaitsCheckpoint()) attempt.requestCheckpoint();
+            });
+  }
+
+  /** Stops the attempt, if any, and has a worker check {@code next}. */
+  CompletableFuture<Void> startPreparation(Preparation next) {
+    endAttempt(false);
+    preparation = next;
+    reconcile();
+    return next.getResult();
+  }
+
+  void handlePrepared(Report.Prepared report) {
+    Preparation accepted = preparation;
+    if (accepted == null || !accepted.hasRequestId(report.requestId())) return;
+    preparation = null;
+    boolean keepsGoal = isActive() || job.getRecord().goal().state() == JobState.FINISHED;
+    job.store()
+        .updateRecord(
+            record ->
+                record
+                    .withConfiguration(accepted.getConfiguration())
+                    .withCheckpoints(record.checkpoints().withRestorePoint(report.restorePoint()))
+                    .withGoal(keepsGoal ? record.goal() : Goal.RUN),
+            () -> {
+              isSuspended = false;
+              restarts.recordProgress();
+              accepted.getResult().complete(null);
+              reconcile();
+            });
+  }
+
+  void handlePrepareFailed(Report.PrepareFailed report) {
+    if (preparation == null || !preparation.hasRequestId(report.requestId())) return;
+    failPreparation(report.failure().message());
+    if (isActive()) handleFailure(report.failure());
+  }
+
+  private void failPreparation(String message) {
+    if (preparation != null)
+      preparation
+          .getResult()
+          .completeExceptionally(new RequestException(RequestException.Reason.REFUSED, message));
+    preparation = null;
+  }
+
+  /**
+   * Triggers a checkpoint of an active job. The future gives its number once the request is served.
+   */
+  CompletableFuture<Long> requestCheckpoint(Kind kind, String reason) {
+    CompletableFuture<Long> result =
+        requests.addRequest(
+            kind,
+            reason,
+            attempt == null
+                ? job.getRecord().checkpoints().nextCheckpoint() + 1
+                : attempt.getNextCheckpoint());
+    if (attempt != null) attempt.requestCheckpoint();
+    return result;
+  }
+
+  /** Ends the job at once. Saved checkpoints that are not published yet wait for a resume. */
+  void endJob(JobState state, String message, Runnable completionHandler) {
+    endAttempt(state == JobState.CANCELLED);
+    failPreparation(message);
+    job.store()
+        .updateRecord(
+            record -> record.withGoal(new Goal(state, message, false)),
+            () -> {
+              finishJob();
+              completionHandler.run();
+            });
+  }
+
+  void handleWorkerLoss(WorkerSession worker, String cause) {
+    restarts.forgetWorker(worker);
+    if (preparation != null) preparation.handleWorkerLoss(worker);
+    if (attempt != null && attempt.getWorkers().contains(worker)) {
+      restartJob(cause, false);
+    } else if (job.history().findOpenRecovery().isPresent()
+        && lastPlacement != null
+        && lastPlacement.workers().contains(worker.getAddress())) {
+      job.history().recordRestart(cause, false);
+    }
+  }
+
+  @Override
+  public void handleBrokenLink(WorkerSession reporter, WorkerSession peer, String cause) {
+    restarts.recordBrokenLink(reporter, peer);
+    restartJob(
+        "The link from worker %s to worker %s failed: %s"
+            .formatted(reporter.getName(), peer.getName(), cause),
+        false);
+  }
+
+  @Override
+  public void handleFailure(Failure failure) {
+    restarts
+        .recordFailure(failure)
+        .ifPresentOrElse(
+            message -> endJob(JobState.HALTED, message, () -> {}),
+            () -> restartJob(failure.message(), false));
+  }
+
+  @Override
+  public void handleNewPartition() {
+    job.history().recordRestart("The input has a new partition", true);
+    var _ = startPreparation(new Preparation(job.getConfiguration(), false, null));
+  }
+
+  private void restartJob(String cause, boolean isPlanned) {
+    endAttempt(false);
+    job.history().recordRestart(cause, isPlanned);
+    isBackingOff = true;
+    job.leader()
+        .loop()
+        .scheduleEvent(
+            isPlanned ? Duration.ZERO : restarts.countRestart(),
+            () -> {
+              isBackingOff = false;
+              reconcile();
+            });
+  }
+
+  private void endAttempt(boolean deletesLocalFiles) {
+    if (attempt == null) return;
+    attempt.broadcastCommand(new Command.Cancel(attempt.getId(), deletesLocalFiles));
+    attempt.close();
+    attempt = null;
+  }
+
+  @Override
+  public JobRecord completeSave(
+      JobRecord saved, CheckpointManifest manifest, Optional<String> haltMessage) {
+    Set<Kind> kinds = requests.assignCheckpoint(manifest.checkpoint());
+    JobRecord record =
+        kinds.contains(Kind.SAVEPOINT) || kinds.contains(Kind.STOP)
+            ? saved.withCheckpoints(saved.checkpoints().withSavepoint())
+            : saved;
+    if (manifest.isInputFinished())
+      return record.withGoal(new Goal(JobState.FINISHED, "All input is published.", true));
+    if (kinds.contains(Kind.STOP)) return record.withGoal(createStoppedGoal(manifest.checkpoint()));
+    return haltMessage
+        .map(message -> record.withGoal(new Goal(JobState.HALTED, message, true)))
+        .orElse(record);
+  }
+
+  static Goal createStoppedGoal(long checkpoint) {
+    return new Goal(JobState.STOPPED, "Stopped with savepoint %d.".formatted(checkpoint), true);
+  }
+
+  @Override
+  public void handleSaved(long checkpoint) {
+    restarts.recordProgress();
+    requests.completeRequests(Kind.SAVEPOINT, checkpoint);
+    reconcile();
+  }
+
+  @Override
+  public void handlePublished(long checkpoint) {
+    job.manifests().evictUnneeded(job.getRecord().checkpoints());
+    if (!job.getRecord().needsAttempt()) {
+      endAttempt(job.getRecord().goal().state() == JobState.FINISHED);
+      requests.completeRequests(Kind.STOP, checkpoint);
+      finishJob();
+    } else {
+      requests
+          .completeRequests(Kind.RESTART, checkpoint)
+          .filter(_ -> attempt != null)
+          .ifPresent(reason -> restartJob(reason, true));
+    }
+    collector.collectIfDue();
+    reconcile();
+  }
+
+  private void finishJob() {
+    Goal goal = job.getRecord().goal();
+    String state = goal.state().name().toLowerCase(Locale.ROOT);
+    LOG.info("Job {} is {}: {}", job.getRecord().name(), state, goal.message());
+    job.history().closeRecovery();
+    requests.failRequests("The job is %s: %s".formatted(state, goal.message()));
+  }
+
+  /** Returns the status of a job that has a configuration. */
+  JobStatus buildStatus(Optional<String> metadataOutage) {
+    JobStatusBuilder builder = new JobStatusBuilder(job, attempt);
+    if (preparation != null)
+      return builder.buildStatus(
+          JobState.WAITING, Optional.of("A worker is checking the job's state, input and output."));
+    if (!isActive()) {
+      return job.getRecord().needsAttempt()
+          ? builder.buildStatus(
+              JobState.CANCELLED,
+              Optional.of("The job was interrupted; submit it again to continue."))
+          : builder.buildStatus(job.getRecord().goal().state(), Optional.empty());
+    }
+    if (attempt != null)
+      return builder.buildStatus(
+          attempt.isRunning() ? JobState.RUNNING : JobState.RESTORING, metadataOutage);
+    Optional<String> waitingReason = metadataOutage.or(this::findWorkerShortage);
+    return builder.buildStatus(
+        waitingReason.isPresent() ? JobState.WAITING : JobState.RESTORING,
+        waitingReason
+            .or(
+                () ->
+                    job.history()
+                        .findOpenRecovery()
+                        .map(recovery -> "The job restarts. " + recovery.cause()))
+            .or(() -> Optional.of("The job is starting.")));
+  }
+}

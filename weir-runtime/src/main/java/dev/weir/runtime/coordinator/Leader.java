@@ -1,0 +1,269 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.runtime.platform.Connection;
+import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.StaleWriteCounter;
+import dev.weir.runtime.protocol.Timeouts;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One term of leadership: the connected workers and all jobs. Runs in the coordinator's event loop.
+ */
+final class Leader {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
+  /** An earlier leader may create a job after this one has listed them. */
+  private static final Duration JOB_LISTING_PERIOD = Duration.ofSeconds(5);
+
+  private final LeaderContext context;
+  private final Retrier retrier;
+  private final SortedMap<String, JobController> jobsByName = new TreeMap<>();
+  private final Map<String, CompletableFuture<JobController>> claimsByName = new HashMap<>();
+  private final CompletableFuture<Void> jobsLoaded = new CompletableFuture<>();
+
+  Leader(
+      Platform platform,
+      CoordinatorSettings settings,
+      long term,
+      EventLoop loop,
+      StaleWriteCounter staleWrites,
+      Runnable fenceHandler) {
+    WorkerRegistry workers =
+        new WorkerRegistry(
+            staleWrites,
+            (worker, cause) ->
+                jobsByName.values().forEach(job -> job.handleWorkerLoss(worker, cause)));
+    context =
+        new LeaderContext(
+            platform, settings, term, loop.createScope(), workers, staleWrites, fenceHandler);
+    retrier = new Retrier(platform.scheduler());
+  }
+
+  long getTerm() {
+    return context.term();
+  }
+
+  /** Completes once every job that existed at the start of the term is claimed. */
+  CompletableFuture<Void> awaitJobsLoaded() {
+    return jobsLoaded;
+  }
+
+  void start() {
+    loadJobs();
+    context
+        .loop()
+        .repeatEvent(
+            Timeouts.TICK,
+            () -> {
+              context.workers().handleTick();
+              jobsByName.values().forEach(JobController::handleTick);
+            });
+  }
+
+  void close() {
+    context.loop().close();
+    retrier.cancelCalls();
+    jobsByName.values().forEach(job -> job.getAttempt().ifPresent(AttemptController::close));
+    context.workers().closeConnections();
+  }
+
+  private void loadJobs() {
+    context
+        .loop()
+        .runBlocking(
+            () -> context.platform().metadata().listChildren(JobRecord.PARENT_KEY),
+            names -> {
+              var _ =
+                  CompletableFuture.allOf(
+                          names.stream().map(this::claimJob).toArray(CompletableFuture<?>[]::new))
+                      .whenComplete((_, _) -> jobsLoaded.complete(null));
+              context.loop().scheduleEvent(JOB_LISTING_PERIOD, this::loadJobs);
+            },
+            _ -> context.loop().scheduleEvent(Timeouts.TICK, this::loadJobs));
+  }
+
+  private CompletableFuture<JobController> claimJob(String name) {
+    return claimsByName.computeIfAbsent(
+        name,
+        _ -> {
+          CompletableFuture<JobController> claim = new CompletableFuture<>();
+          context
+              .loop()
+              .runBlocking(
+                  () ->
+                      retrier.callUntilSuccess(
+                          "use the metadata store",
+                          () -> JobRecordStore.claimJob(context, retrier, name)),
+                  store -> {
+                    if (store.isEmpty()) {
+                      context.fenceHandler().run();
+                      return;
+                    }
+                    JobController job = new JobController(context, store.get(), this::countTasks);
+                    jobsByName.put(name, job);
+                    job.reconcile();
+                    claim.complete(job);
+                  },
+                  failure -> {
+                    LOG.error("Cannot load the job {}: {}", name, failure.getMessage());
+                    claim.completeExceptionally(
+                        new RequestException(
+                            RequestException.Reason.REFUSED, String.valueOf(failure.getMessage())));
+                  });
+          return claim;
+        });
+  }
+
+  void handleReport(Connection connection, Report report) {
+    WorkerSession worker = context.workers().findSession(connection);
+    switch (report) {
+      case Report.WorkerHello hello when worker == null && hello.term() == getTerm() ->
+          context.workers().addWorker(connection, hello);
+      case Report.StandbyHello hello when worker == null && hello.term() == getTerm() ->
+          context.workers().addStandby(connection, hello.coordinator());
+      case Report.Heartbeat heartbeat when worker != null -> {
+        boolean wasResponsive = worker.isResponsive();
+        context.workers().recordHeartbeat(worker, heartbeat);
+        if (!wasResponsive) jobsByName.values().forEach(JobController::reconcile);
+      }
+      case Report.Prepared prepared when worker != null ->
+          jobsByName.values().forEach(job -> job.handlePrepared(prepared));
+      case Report.PrepareFailed failed when worker != null ->
+          jobsByName.values().forEach(job -> job.handlePrepareFailed(failed));
+      case Report.AttemptReport attemptReport when worker != null ->
+          handleAttemptReport(worker, attemptReport);
+      default -> handleClose(connection, "it broke the protocol");
+    }
+  }
+
+  private void handleAttemptReport(WorkerSession worker, Report.AttemptReport report) {
+    Optional<AttemptController> attempt =
+        streamAttempts()
+            .filter(candidate -> candidate.getId().equals(report.attempt()))
+            .findFirst();
+    if (attempt.isPresent()) {
+      attempt.get().handleReport(worker, report);
+    } else if (report instanceof Report.Acknowledged) {
+      context.staleWrites().countRefusal(StaleWriteCounter.Boundary.ACKNOWLEDGEMENT);
+    }
+  }
+
+  void handleClose(Connection connection, String cause) {
+    context.workers().removeConnection(connection, cause);
+  }
+
+  CompletableFuture<Void> submitJob(JobSubmission submission) {
+    SavepointOrigin requested = submission.origin();
+    Command.Origin origin =
+        requested == null
+            ? null
+            : new Command.Origin(
+                findJob(requested.jobName()).controller().getContext().getRecord().id(),
+                findJob(requested.jobName()).findSavepoint(requested.checkpoint()),
+                requested.isInputReplaced());
+    return claimJob(submission.name())
+        .thenCompose(job -> new JobOperations(job).submitJob(submission, origin));
+  }
+
+  CompletableFuture<Void> deleteSavepoint(String jobName, long checkpoint) {
+    JobOperations job = findJob(jobName);
+    String jobId = job.controller().getContext().getRecord().id();
+    if (jobsByName.values().stream()
+        .flatMap(other -> other.getPreparation().stream())
+        .anyMatch(preparation -> preparation.copiesSavepoint(jobId, checkpoint))) {
+      throw new RequestException(
+          RequestException.Reason.REFUSED, "A new job is copying savepoint " + checkpoint);
+    }
+    return job.deleteSavepoint(checkpoint);
+  }
+
+  JobOperations findJob(String name) {
+    JobController job = jobsByName.get(name);
+    if (job == null || job.getContext().getRecord().configuration() == null)
+      throw new RequestException(RequestException.Reason.NOT_FOUND, "There is no job " + name);
+    return new JobOperations(job);
+  }
+
+  CompletableFuture<Void> drainWorker(String name) {
+    List<WorkerSession> workers = context.workers().listResponsive();
+    WorkerSession worker =
+        workers.stream()
+            .filter(candidate -> candidate.getName().equals(name))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new RequestException(
+                        RequestException.Reason.NOT_FOUND, "There is no worker " + name));
+    long remainingCount =
+        workers.stream().filter(other -> other.isPreferred() && !other.equals(worker)).count();
+    for (JobController job : jobsByName.values()) {
+      if (job.isActive()
+          && remainingCount < job.getContext().getConfiguration().settings().minWorkerCount()) {
+        throw new RequestException(
+            RequestException.Reason.REFUSED,
+            "Only %d workers would remain, too few for the job %s"
+                .formatted(remainingCount, job.getContext().getRecord().name()));
+      }
+    }
+    worker.markDraining();
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    completeWhenDrained(worker, result);
+    return result;
+  }
+
+  private void completeWhenDrained(WorkerSession worker, CompletableFuture<Void> result) {
+    if (countTasks(worker) == 0) {
+      result.complete(null);
+    } else {
+      context.loop().scheduleEvent(Timeouts.TICK, () -> completeWhenDrained(worker, result));
+    }
+  }
+
+  ClusterStatus buildStatus(ClusterStatus.CoordinatorStatus self, Optional<String> electionOutage) {
+    Optional<String> metadataOutage = retrier.findOutage().or(() -> electionOutage);
+    return new ClusterStatus(
+        true,
+        Stream.concat(Stream.of(self), context.workers().getStandbys().stream()).toList(),
+        context.workers().listResponsive().stream()
+            .map(worker -> worker.describeStatus(countTasks(worker)))
+            .toList(),
+        jobsByName.values().stream()
+            .filter(job -> job.getContext().getRecord().configuration() != null)
+            .map(job -> job.buildStatus(metadataOutage))
+            .toList(),
+        context.staleWrites().getCounts());
+  }
+
+  private int countTasks(WorkerSession worker) {
+    return streamAttempts()
+        .mapToInt(
+            attempt ->
+                Collections.frequency(
+                    attempt.getPlacement().taskOwners(), attempt.getWorkers().indexOf(worker)))
+        .sum();
+  }
+
+  private Stream<AttemptController> streamAttempts() {
+    return jobsByName.values().stream().flatMap(job -> job.getAttempt().stream());
+  }
+}

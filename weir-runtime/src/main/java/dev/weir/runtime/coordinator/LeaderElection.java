@@ -1,0 +1,118 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.platform.MetadataStore;
+import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.protocol.LeaderRecord;
+import dev.weir.runtime.protocol.Timeouts;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Elects a leader through compare-and-swap on one record. The leader rewrites it twice a second; a
+ * standby that reads the same version for 3 s replaces it. Two coordinators may briefly both
+ * believe that they lead: the term in each job record, not this class, keeps that safe.
+ */
+final class LeaderElection {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderElection.class);
+  private static final int TAKEOVER_READ_COUNT = Timeouts.SUSPICION_TICKS / Timeouts.PING_TICKS;
+
+  private final Platform platform;
+  private final CoordinatorSettings settings;
+  private final String instanceId;
+  private final EventLoop loop;
+  private final Consumer<LeaderRecord> leaderHandler;
+  private @Nullable String outage;
+  private volatile long resignedTerm;
+
+  // Used by one poll at a time, on the blocking executor.
+  private long lastVersion = MetadataStore.ABSENT;
+  private int unchangedReadCount;
+  private boolean hasLed;
+
+  /**
+   * Creates an election that passes the current leader, possibly this process, to {@code
+   * leaderHandler} after each poll.
+   */
+  LeaderElection(
+      Platform platform,
+      CoordinatorSettings settings,
+      EventLoop loop,
+      Consumer<LeaderRecord> leaderHandler) {
+    this.platform = platform;
+    this.settings = settings;
+    this.loop = loop;
+    this.leaderHandler = leaderHandler;
+    instanceId = platform.scheduler().createUniqueId();
+  }
+
+  boolean isSelf(LeaderRecord leader) {
+    return leader.instanceId().equals(instanceId);
+  }
+
+  Optional<String> findOutage() {
+    return Optional.ofNullable(outage);
+  }
+
+  /**
+   * Gives up {@code term}. If the record still names this process, the next poll begins a new one.
+   */
+  void resignTerm(long term) {
+    resignedTerm = term;
+  }
+
+  void pollLeader() {
+    Duration period = Timeouts.TICK.multipliedBy(Timeouts.PING_TICKS);
+    loop.runBlocking(
+        this::readOrClaim,
+        leader -> {
+          outage = null;
+          leader.ifPresent(leaderHandler);
+          loop.scheduleEvent(period, this::pollLeader);
+        },
+        failure -> {
+          if (outage == null) LOG.warn("Cannot use the metadata store: {}", failure.getMessage());
+          outage = "Cannot use the metadata store: " + failure.getMessage();
+          loop.scheduleEvent(period, this::pollLeader);
+        });
+  }
+
+  /** Returns the leader, or nothing if another coordinator has just won a race. */
+  private Optional<LeaderRecord> readOrClaim() throws IOException {
+    int previousUnchangedCount = unchangedReadCount;
+    unchangedReadCount = 0;
+    Optional<MetadataStore.Entry> entry = platform.metadata().readEntry(LeaderRecord.KEY);
+    if (entry.isEmpty()) return writeRecord(1, MetadataStore.ABSENT);
+    LeaderRecord leader = LeaderRecord.FORMAT.decodeDocument(LeaderRecord.KEY, entry.get().value());
+    long version = entry.get().version();
+    if (isSelf(leader)) return writeRecord(Math.max(leader.term(), resignedTerm + 1), version);
+    if (version == lastVersion) unchangedReadCount = previousUnchangedCount + 1;
+    lastVersion = version;
+    boolean isOwnPredecessor = !hasLed && leader.name().equals(settings.name());
+    return isOwnPredecessor || unchangedReadCount >= TAKEOVER_READ_COUNT
+        ? writeRecord(leader.term() + 1, version)
+        : Optional.of(leader);
+  }
+
+  private Optional<LeaderRecord> writeRecord(long term, long expectedVersion) throws IOException {
+    LeaderRecord self =
+        new LeaderRecord(
+            term,
+            settings.name(),
+            instanceId,
+            settings.pid(),
+            platform.transport().getAddress(),
+            settings.httpAddress());
+    if (!platform
+        .metadata()
+        .compareAndSet(LeaderRecord.KEY, expectedVersion, LeaderRecord.FORMAT.encodeDocument(self)))
+      return Optional.empty();
+    hasLed = true;
+    return Optional.of(self);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.protocol.Command;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One submission, or one change of the input's partitions, from the request until a worker has
+ * accepted or refused it.
+ */
+final class Preparation {
+  private final JobRecord.Configuration configuration;
+  private final boolean allowsNewParameters;
+  private final Command.@Nullable Origin origin;
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private @Nullable WorkerSession worker;
+  private String requestId = "";
+
+  Preparation(
+      JobRecord.Configuration configuration,
+      boolean allowsNewParameters,
+      Command.@Nullable Origin origin) {
+    this.configuration = configuration;
+    this.allowsNewParameters = allowsNewParameters;
+    this.origin = origin;
+  }
+
+  JobRecord.Configuration getConfiguration() {
+    return configuration;
+  }
+
+  CompletableFuture<Void> getResult() {
+    return result;
+  }
+
+  boolean copiesSavepoint(String jobId, long checkpoint) {
+    return origin != null
+        && origin.jobId().equals(jobId)
+        && origin.savepoint().checkpoint() == checkpoint;
+  }
+
+  /** Sends the request, unless a responsive worker has it already. */
+  void ensureSent(JobContext job) {
+    List<WorkerSession> candidates = job.leader().workers().listUsable(1);
+    if (worker != null || candidates.isEmpty()) return;
+    worker = candidates.getFirst();
+    requestId = job.leader().platform().scheduler().createUniqueId();
+    worker.sendCommand(
+        new Command.Prepare(
+            requestId, job.getRecord(), configuration, allowsNewParameters, origin));
+  }
+
+  boolean hasRequestId(String id) {
+    return requestId.equals(id);
+  }
+
+  void handleWorkerLoss(WorkerSession lostWorker) {
+    if (!lostWorker.equals(worker)) return;
+    worker = null;
+    requestId = "";
+  }
+}

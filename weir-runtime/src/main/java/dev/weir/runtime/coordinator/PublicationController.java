@@ -1,0 +1,193 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.api.sink.Shard;
+import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.runtime.concurrent.Backoff;
+import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.platform.ProtocolStep;
+import dev.weir.runtime.protocol.AttemptId;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Failure;
+import dev.weir.runtime.protocol.Placement;
+import dev.weir.runtime.protocol.Report;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes a job's saved checkpoints, one at a time and in order, through the workers of one
+ * attempt.
+ *
+ * <p>Invariant: only a checkpoint that the durable record lists as unpublished is begun, and it is
+ * committed only after every writer of the same try has succeeded.
+ */
+final class PublicationController {
+  private static final Logger LOG = LoggerFactory.getLogger(PublicationController.class);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
+
+  private enum Phase {
+    IDLE,
+    WAITING,
+    BEGINNING,
+    WRITING,
+    COMMITTING
+  }
+
+  private final JobContext job;
+  private final AttemptId attempt;
+  private final Placement placement;
+  private final List<WorkerSession> workers;
+  private final EventLoop loop;
+  private final Retrier retrier;
+  private final AttemptListener listener;
+  private final BitSet busyWriters = new BitSet();
+  private Phase phase = Phase.IDLE;
+  private long tryNumber;
+  private int failureCount;
+  private @Nullable CheckpointManifest manifest;
+  private @Nullable String outage;
+
+  PublicationController(
+      JobContext job,
+      AttemptId attempt,
+      Placement placement,
+      List<WorkerSession> workers,
+      EventLoop loop,
+      Retrier retrier,
+      AttemptListener listener) {
+    this.job = job;
+    this.attempt = attempt;
+    this.placement = placement;
+    this.workers = workers;
+    this.loop = loop;
+    this.retrier = retrier;
+    this.listener = listener;
+  }
+
+  Optional<String> findOutage() {
+    return Optional.ofNullable(outage);
+  }
+
+  /** Begins the oldest unpublished checkpoint, unless one is in progress. */
+  void publishNext() {
+    CheckpointLog log = job.getRecord().checkpoints();
+    if (phase != Phase.IDLE || log.unpublished().isEmpty()) return;
+    phase = Phase.WAITING;
+    job.manifests()
+        .loadManifest(
+            log.unpublished().getFirst(),
+            loop,
+            retrier,
+            loaded -> {
+              manifest = loaded;
+              phase = Phase.BEGINNING;
+              List<Shard> shards =
+                  loaded.output().stream().map(StagedPart::shard).distinct().toList();
+              workers
+                  .getFirst()
+                  .sendCommand(
+                      new Command.BeginPublication(
+                          attempt,
+                          ++tryNumber,
+                          loaded.createCommitRecord(attempt.epoch()),
+                          log.getPublishedNumber(),
+                          shards));
+            },
+            listener::handleFailure);
+  }
+
+  void handleReport(int workerIndex, Report.PublicationReport report) {
+    if (report.tryNumber() != tryNumber || phase == Phase.IDLE || phase == Phase.WAITING) return;
+    switch (report) {
+      case Report.PublicationBegun begun -> assignShards(begun.sharedHandle());
+      case Report.ShardsWritten _ -> {
+        busyWriters.clear(workerIndex);
+        commitIfWritten();
+      }
+      case Report.Published _ -> recordPublished();
+      case Report.PublicationFailed failed -> scheduleRetry(failed.failure());
+    }
+  }
+
+  /**
+   * Gives each shard to the worker whose tasks staged most of it, since shards and tasks divide the
+   * key hashes in the same way.
+   */
+  private void assignShards(byte @Nullable [] sharedHandle) {
+    CheckpointManifest current = Objects.requireNonNull(manifest);
+    SortedMap<Integer, List<StagedPart>> partsByWorker = new TreeMap<>();
+    for (StagedPart part : current.output()) {
+      int shardCount =
+          Objects.requireNonNull(current.shape().shardCounts().get(part.shard().stream()));
+      int middleTask = placement.findTask(2 * part.shard().index() + 1, 2 * shardCount);
+      partsByWorker
+          .computeIfAbsent(
+              sharedHandle == null ? 0 : placement.taskOwners().get(middleTask),
+              _ -> new ArrayList<>())
+          .add(part);
+    }
+    phase = Phase.WRITING;
+    busyWriters.clear();
+    partsByWorker.forEach(
+        (workerIndex, parts) -> {
+          busyWriters.set(workerIndex);
+          workers
+              .get(workerIndex)
+              .sendCommand(
+                  new Command.WriteShards(
+                      attempt, tryNumber, workerIndex == 0 ? null : sharedHandle, parts));
+        });
+    commitIfWritten();
+  }
+
+  private void commitIfWritten() {
+    if (!busyWriters.isEmpty()) return;
+    phase = Phase.COMMITTING;
+    workers.getFirst().sendCommand(new Command.CommitPublication(attempt, tryNumber));
+  }
+
+  private void recordPublished() {
+    job.leader().observeStep(ProtocolStep.PUBLICATION_REPORTED);
+    phase = Phase.WAITING;
+    failureCount = 0;
+    outage = null;
+    CheckpointRef published = job.getRecord().checkpoints().unpublished().getFirst();
+    job.history().recordPublication(published.checkpoint());
+    job.store()
+        .updateRecord(
+            record -> record.withCheckpoints(record.checkpoints().withPublished(published)),
+            () -> {
+              phase = Phase.IDLE;
+              listener.handlePublished(published.checkpoint());
+            });
+  }
+
+  private void scheduleRetry(Failure failure) {
+    if (failure.haltCount() > 0) {
+      listener.handleFailure(failure);
+      return;
+    }
+    if (failureCount++ % 30 == 0)
+      LOG.warn("Job {}: {}; retrying", job.getRecord().name(), failure.message());
+    outage = failure.message();
+    phase = Phase.WAITING;
+    loop.scheduleEvent(
+        Backoff.computeDelay(failureCount, MAX_RETRY_DELAY),
+        () -> {
+          phase = Phase.IDLE;
+          publishNext();
+        });
+  }
+}

@@ -1,0 +1,86 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.api.Durations;
+import dev.weir.runtime.concurrent.Backoff;
+import dev.weir.runtime.protocol.Failure;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides, from the failures since the last saved checkpoint, when a job restarts, when it halts,
+ * and which worker is to blame for broken links.
+ */
+final class RestartPolicy {
+  private static final Logger LOG = LoggerFactory.getLogger(RestartPolicy.class);
+  private static final Duration MAX_DELAY = Duration.ofSeconds(10);
+  private static final Duration QUARANTINE = Duration.ofMinutes(5);
+  private static final int MAX_HISTORY_SIZE = 100;
+
+  private record BrokenLink(WorkerSession reporter, WorkerSession peer) {
+    boolean involvesWorker(WorkerSession worker) {
+      return reporter.equals(worker) || peer.equals(worker);
+    }
+  }
+
+  private final Deque<String> failureMessages = new ArrayDeque<>();
+  private final List<BrokenLink> brokenLinks = new ArrayList<>();
+  private int restartCount;
+
+  /** Records a failure, and returns the message with which the job must halt, if it must. */
+  Optional<String> recordFailure(Failure failure) {
+    if (failure.isFatal()) return Optional.of(failure.message());
+    if (failure.haltCount() == 0) return Optional.empty();
+    if (failureMessages.size() == MAX_HISTORY_SIZE) failureMessages.removeFirst();
+    failureMessages.addLast(failure.message());
+    // A message that differs each time, such as one with an object's address, fills the history.
+    boolean isRecurring =
+        Collections.frequency(failureMessages, failure.message()) >= failure.haltCount()
+            || failureMessages.size() == MAX_HISTORY_SIZE;
+    return isRecurring
+        ? Optional.of("Job halted after a fault that recurs. " + failure.message())
+        : Optional.empty();
+  }
+
+  /**
+   * Excludes a worker that has been part of two broken links, which ends the restarts that a cut
+   * between live workers causes.
+   */
+  void recordBrokenLink(WorkerSession reporter, WorkerSession peer) {
+    brokenLinks.add(new BrokenLink(reporter, peer));
+    WorkerSession suspect = countBrokenLinks(reporter) > countBrokenLinks(peer) ? reporter : peer;
+    if (countBrokenLinks(suspect) < 2) return;
+    LOG.warn(
+        "Worker {} gets no tasks for {}, because its links keep failing",
+        suspect.getName(),
+        Durations.formatDuration(QUARANTINE));
+    suspect.startQuarantine(QUARANTINE);
+    forgetWorker(suspect);
+  }
+
+  /** Forgets the broken links that the loss of {@code worker} explains. */
+  void forgetWorker(WorkerSession worker) {
+    brokenLinks.removeIf(link -> link.involvesWorker(worker));
+  }
+
+  /** Counts a restart and returns its delay. */
+  Duration countRestart() {
+    return Backoff.computeDelay(++restartCount, MAX_DELAY);
+  }
+
+  void recordProgress() {
+    failureMessages.clear();
+    brokenLinks.clear();
+    restartCount = 0;
+  }
+
+  private long countBrokenLinks(WorkerSession worker) {
+    return brokenLinks.stream().filter(link -> link.involvesWorker(worker)).count();
+  }
+}

@@ -1,0 +1,76 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.runtime.protocol.Placement;
+import dev.weir.runtime.protocol.Timeouts;
+import dev.weir.runtime.protocol.WorkerAddress;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads a job's tasks evenly over workers. A task stays where it was if it can, because its state
+ * is cached there.
+ */
+final class TaskPlacer {
+  /** A new worker must stay for this long before a running job restarts to use it. */
+  private static final int SETTLING_TICKS = Timeouts.countTicks(Duration.ofSeconds(10));
+
+  private TaskPlacer() {}
+
+  /**
+   * Places tasks on {@code workers}, which are in order of preference. Workers that get no task are
+   * left out.
+   */
+  static Placement placeTasks(
+      int parallelism, List<WorkerAddress> workers, @Nullable Placement previous) {
+    Map<String, List<Integer>> previousTasks = new HashMap<>();
+    if (previous != null && previous.getParallelism() == parallelism) {
+      for (int index = 0; index < previous.workers().size(); index++)
+        previousTasks.put(previous.workers().get(index).name(), previous.listTasks(index));
+    }
+    Function<WorkerAddress, List<Integer>> findPreviousTasks =
+        worker -> previousTasks.getOrDefault(worker.name(), List.of());
+    List<WorkerAddress> chosen =
+        workers.stream()
+            .sorted(Comparator.comparingInt(worker -> -findPreviousTasks.apply(worker).size()))
+            .limit(parallelism)
+            .toList();
+
+    int[] owners = new int[parallelism];
+    Arrays.fill(owners, -1);
+    int[] freeSlotCounts = new int[chosen.size()];
+    for (int index = 0; index < chosen.size(); index++) {
+      freeSlotCounts[index] =
+          parallelism / chosen.size() + (index < parallelism % chosen.size() ? 1 : 0);
+      for (int task : findPreviousTasks.apply(chosen.get(index))) {
+        if (freeSlotCounts[index] == 0) break;
+        owners[task] = index;
+        freeSlotCounts[index]--;
+      }
+    }
+    int index = 0;
+    for (int task = 0; task < parallelism; task++) {
+      if (owners[task] >= 0) continue;
+      while (freeSlotCounts[index] == 0) index++;
+      owners[task] = index;
+      freeSlotCounts[index]--;
+    }
+    return new Placement(chosen, Arrays.stream(owners).boxed().toList());
+  }
+
+  /**
+   * Returns whether the workers that have joined would lower the highest task count of a worker.
+   */
+  static boolean needsRebalance(Placement placement, List<WorkerSession> usableWorkers) {
+    int highestTaskCount = Math.ceilDiv(placement.getParallelism(), placement.workers().size());
+    return !usableWorkers.isEmpty()
+        && Math.ceilDiv(placement.getParallelism(), usableWorkers.size()) < highestTaskCount
+        && usableWorkers.stream()
+            .allMatch(worker -> worker.getResponsiveTickCount() >= SETTLING_TICKS);
+  }
+}

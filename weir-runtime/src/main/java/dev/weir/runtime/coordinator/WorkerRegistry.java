@@ -1,0 +1,133 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.platform.Connection;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.MessageCodec;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.StaleWriteCounter;
+import dev.weir.runtime.protocol.Timeouts;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The workers and standbys that are connected to the leader, and failure detection. A silent worker
+ * keeps its connection for a while, so that it can return.
+ */
+final class WorkerRegistry {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerRegistry.class);
+  private static final int REMOVAL_TICKS = Timeouts.countTicks(Duration.ofMinutes(1));
+  private static final byte[] PING = MessageCodec.COMMANDS.encodeMessage(new Command.Ping());
+
+  private final StaleWriteCounter staleWrites;
+  private final BiConsumer<WorkerSession, String> lossHandler;
+  private final SortedMap<String, WorkerSession> sessionsByName = new TreeMap<>();
+  private final Map<Connection, WorkerSession> sessionsByConnection = new HashMap<>();
+  private final Map<Connection, ClusterStatus.CoordinatorStatus> standbys = new LinkedHashMap<>();
+  private int tickCount;
+
+  WorkerRegistry(StaleWriteCounter staleWrites, BiConsumer<WorkerSession, String> lossHandler) {
+    this.staleWrites = staleWrites;
+    this.lossHandler = lossHandler;
+  }
+
+  @Nullable WorkerSession findSession(Connection connection) {
+    return sessionsByConnection.get(connection);
+  }
+
+  /** Returns the responsive workers by name. */
+  List<WorkerSession> listResponsive() {
+    return sessionsByName.values().stream().filter(WorkerSession::isResponsive).toList();
+  }
+
+  /** Returns the workers that a job should use: the preferred ones, unless they are too few. */
+  List<WorkerSession> listUsable(int minWorkerCount) {
+    List<WorkerSession> preferred =
+        sessionsByName.values().stream().filter(WorkerSession::isPreferred).toList();
+    return preferred.size() >= minWorkerCount ? preferred : listResponsive();
+  }
+
+  Collection<ClusterStatus.CoordinatorStatus> getStandbys() {
+    return standbys.values();
+  }
+
+  /** Returns the age of this term. */
+  int getTickCount() {
+    return tickCount;
+  }
+
+  void addWorker(Connection connection, Report.WorkerHello hello) {
+    WorkerSession previous = sessionsByName.get(hello.worker().name());
+    if (previous != null
+        && previous.isResponsive()
+        && !previous.getAddress().instanceId().equals(hello.worker().instanceId())) {
+      LOG.warn(
+          "Refused a worker at {}: the worker at {} has the name {} too",
+          hello.worker().address(),
+          previous.getAddress().address(),
+          previous.getName());
+      connection.close();
+      return;
+    }
+    if (previous != null) removeConnection(previous.getConnection(), "it reconnected");
+    WorkerSession session = new WorkerSession(connection, hello);
+    sessionsByName.put(session.getName(), session);
+    sessionsByConnection.put(connection, session);
+    connection.sendFrame(PING);
+  }
+
+  void addStandby(Connection connection, ClusterStatus.CoordinatorStatus standby) {
+    standbys.values().removeIf(other -> other.name().equals(standby.name()));
+    standbys.put(connection, standby);
+  }
+
+  void recordHeartbeat(WorkerSession session, Report.Heartbeat heartbeat) {
+    if (!session.isResponsive()) LOG.info("Worker {} is available", session.getName());
+    staleWrites.addIncrease(
+        session.getHeartbeat().staleWriteCounts(), heartbeat.staleWriteCounts());
+    session.recordHeartbeat(heartbeat);
+  }
+
+  void removeConnection(Connection connection, String cause) {
+    connection.close();
+    standbys.remove(connection);
+    WorkerSession session = sessionsByConnection.remove(connection);
+    if (session == null) return;
+    sessionsByName.remove(session.getName());
+    reportLoss(session, cause);
+  }
+
+  void handleTick() {
+    boolean isPingDue = ++tickCount % Timeouts.PING_TICKS == 0;
+    if (isPingDue) standbys.keySet().forEach(connection -> connection.sendFrame(PING));
+    for (WorkerSession session : List.copyOf(sessionsByName.values())) {
+      if (isPingDue) session.getConnection().sendFrame(PING);
+      int silentTickCount = session.countTick();
+      if (silentTickCount > Timeouts.SUSPICION_TICKS) reportLoss(session, "it is silent");
+      if (silentTickCount > REMOVAL_TICKS)
+        removeConnection(session.getConnection(), "it is silent");
+    }
+  }
+
+  void closeConnections() {
+    sessionsByName.values().forEach(session -> session.getConnection().close());
+    standbys.keySet().forEach(Connection::close);
+  }
+
+  private void reportLoss(WorkerSession session, String cause) {
+    if (!session.isResponsive()) return;
+    session.markUnresponsive();
+    LOG.warn("Worker {} was lost: {}", session.getName(), cause);
+    lossHandler.accept(session, "Worker %s was lost: %s".formatted(session.getName(), cause));
+  }
+}

@@ -1,0 +1,99 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.platform.Connection;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.MessageCodec;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.Timeouts;
+import dev.weir.runtime.protocol.WorkerAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** The leader's view of one connected worker. */
+final class WorkerSession {
+  private final Connection connection;
+  private final Report.WorkerHello hello;
+  private boolean isResponsive;
+  private boolean isDraining;
+  private int silentTickCount;
+  private int responsiveTickCount;
+  private int quarantineTickCount;
+  private Report.Heartbeat heartbeat = new Report.Heartbeat(List.of(), Map.of());
+
+  WorkerSession(Connection connection, Report.WorkerHello hello) {
+    this.connection = connection;
+    this.hello = hello;
+  }
+
+  Connection getConnection() {
+    return connection;
+  }
+
+  WorkerAddress getAddress() {
+    return hello.worker();
+  }
+
+  String getName() {
+    return hello.worker().name();
+  }
+
+  boolean isResponsive() {
+    return isResponsive;
+  }
+
+  /**
+   * Returns whether the worker should get tasks. Another responsive one gets them only if too few
+   * remain.
+   */
+  boolean isPreferred() {
+    return isResponsive && !isDraining && quarantineTickCount == 0;
+  }
+
+  boolean isDraining() {
+    return isDraining;
+  }
+
+  int getResponsiveTickCount() {
+    return responsiveTickCount;
+  }
+
+  Report.Heartbeat getHeartbeat() {
+    return heartbeat;
+  }
+
+  void sendCommand(Command command) {
+    connection.sendFrame(MessageCodec.COMMANDS.encodeMessage(command));
+  }
+
+  void recordHeartbeat(Report.Heartbeat newHeartbeat) {
+    heartbeat = newHeartbeat;
+    silentTickCount = 0;
+    isResponsive = true;
+  }
+
+  /** Counts one tick, and returns the number of ticks since the last heartbeat. */
+  int countTick() {
+    responsiveTickCount = isResponsive ? responsiveTickCount + 1 : 0;
+    quarantineTickCount = Math.max(0, quarantineTickCount - 1);
+    return ++silentTickCount;
+  }
+
+  void markUnresponsive() {
+    isResponsive = false;
+  }
+
+  void markDraining() {
+    isDraining = true;
+  }
+
+  void startQuarantine(Duration duration) {
+    quarantineTickCount = Timeouts.countTicks(duration);
+  }
+
+  ClusterStatus.WorkerStatus describeStatus(int taskCount) {
+    return new ClusterStatus.WorkerStatus(
+        getName(), hello.pid(), getAddress().address(), hello.coreCount(), taskCount, isDraining);
+  }
+}

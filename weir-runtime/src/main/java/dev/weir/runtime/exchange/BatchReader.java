@@ -1,0 +1,92 @@
+package dev.weir.runtime.exchange;
+
+import dev.weir.api.codec.ByteArrayInput;
+import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.LittleEndian;
+import dev.weir.state.KeyedStore;
+import java.nio.ByteBuffer;
+
+/** Reads batches in groups of records, so that the keys of a group can be prefetched together. */
+public final class BatchReader {
+  private static final int GROUP_SIZE = KeyedStore.MAX_PREFETCH_COUNT;
+  private static final byte[] NO_BYTES = {};
+
+  private final int[] keyOffsets = new int[GROUP_SIZE];
+  private final int[] keyLengths = new int[GROUP_SIZE];
+  private final int[] valueEnds = new int[GROUP_SIZE];
+  private final int[] partitions = new int[GROUP_SIZE];
+  private final long[] offsets = new long[GROUP_SIZE];
+  private final long[] watermarks = new long[GROUP_SIZE];
+  private final ByteArrayInput input = new ByteArrayInput(NO_BYTES);
+  private final RecordPosition previous = new RecordPosition();
+  private byte[] bytes = NO_BYTES;
+  private int nextOffset;
+  private int endOffset;
+
+  public void openBatch(ExchangeMessage.Batch batch) {
+    bytes = batch.bytes();
+    nextOffset = batch.offset();
+    endOffset = batch.offset() + batch.length();
+    input.resetTo(bytes, nextOffset);
+  }
+
+  public boolean hasRecords() {
+    return nextOffset < endOffset;
+  }
+
+  /** Reads the headers of the next group, prefetches its keys, and returns its record count. */
+  public int readGroup(KeyedStore store) {
+    int count = 0;
+    int cursor = nextOffset;
+    int partition = previous.partition;
+    long offset = previous.offset;
+    long watermark = previous.watermark;
+    while (count < GROUP_SIZE && cursor < endOffset) {
+      long header = LittleEndian.getLong(bytes, cursor);
+      cursor += Long.BYTES;
+      if (header == BatchFormat.BASE_MARKER) {
+        input.setPosition(cursor);
+        partition = input.readInt();
+        offset = input.readLong();
+        watermark = input.readLong();
+        cursor = input.getPosition();
+        continue;
+      }
+      offset += BatchFormat.extractField(header, BatchFormat.OFFSET_SHIFT, BatchFormat.OFFSET_BITS);
+      watermark +=
+          BatchFormat.extractField(header, BatchFormat.WATERMARK_SHIFT, BatchFormat.WATERMARK_BITS);
+      int keyLength =
+          BatchFormat.extractField(
+              header, BatchFormat.KEY_LENGTH_SHIFT, BatchFormat.KEY_LENGTH_BITS);
+      keyOffsets[count] = cursor;
+      keyLengths[count] = keyLength;
+      cursor += keyLength + BatchFormat.extractField(header, 0, BatchFormat.VALUE_LENGTH_BITS);
+      valueEnds[count] = cursor;
+      partitions[count] = partition;
+      offsets[count] = offset;
+      watermarks[count] = watermark;
+      count++;
+    }
+    nextOffset = cursor;
+    previous.moveTo(partition, offset, watermark);
+    store.prefetchKeys(bytes, keyOffsets, keyLengths, count);
+    return count;
+  }
+
+  /** Decodes record {@code index} of the group, and moves {@code position} to it. */
+  public <T> T readRecord(int index, Codec<T> codec, RecordPosition position) {
+    position.moveTo(partitions[index], offsets[index], watermarks[index]);
+    input.setPosition(keyOffsets[index] + keyLengths[index]);
+    T record = codec.readValue(input);
+    if (input.getPosition() != valueEnds[index]) {
+      throw new IllegalStateException(
+          "The codec " + codec.getSchema() + " did not read exactly the bytes that it wrote");
+    }
+    return record;
+  }
+
+  /** Returns a view of the encoded key of record {@code index}. */
+  public ByteBuffer getKey(int index) {
+    return ByteBuffer.wrap(bytes, keyOffsets[index], keyLengths[index]);
+  }
+}

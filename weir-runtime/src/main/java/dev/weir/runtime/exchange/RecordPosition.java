@@ -1,0 +1,20 @@
+package dev.weir.runtime.exchange;
+
+/**
+ * Where the record that a task is processing came from. One mutable instance serves all operators
+ * of the task.
+ */
+public final class RecordPosition {
+  /** The partition and offset of a record that derives from no single input record. */
+  public static final int NONE = -1;
+
+  public int partition = NONE;
+  public long offset = NONE;
+  public long watermark = Long.MIN_VALUE;
+
+  public void moveTo(int newPartition, long newOffset, long newWatermark) {
+    partition = newPartition;
+    offset = newOffset;
+    watermark = newWatermark;
+  }
+}

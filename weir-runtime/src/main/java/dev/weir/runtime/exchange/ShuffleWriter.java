@@ -1,0 +1,151 @@
+package dev.weir.runtime.exchange;
+
+import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.codec.Codec;
+import dev.weir.api.graph.Partitioning;
+import dev.weir.state.KeyGroups;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one task's records to the tasks of one keyed stage. A record is always accepted; the task
+ * stops while {@link #isBlocked}.
+ */
+public final class ShuffleWriter<K, T> {
+  /** Room for the record that takes a batch past its size. */
+  private static final int CAPACITY_MARGIN_BYTES = 128;
+
+  private final Exchange exchange;
+  private final int senderStage;
+  private final int senderTask;
+  private final int receiverStage;
+  private final Function<? super T, ? extends K> keySelector;
+  private final Codec<K> keyCodec;
+  private final Codec<T> recordCodec;
+  private final RecordPosition position;
+  private final ByteArrayOutput key = new ByteArrayOutput(16);
+  private final @Nullable OutputChannel[] channels;
+  private final BitSet blockedTasks = new BitSet();
+  private long checkpoint;
+
+  private static final class OutputChannel {
+    final Channel channel;
+    final CreditWindow window;
+    @Nullable BatchWriter batch;
+    int batchBytes;
+    int previousLength;
+
+    OutputChannel(Channel channel, CreditWindow window) {
+      this.channel = channel;
+      this.window = window;
+    }
+  }
+
+  public ShuffleWriter(
+      Exchange exchange,
+      int senderStage,
+      int senderTask,
+      int receiverStage,
+      Partitioning<K, T> partitioning,
+      RecordPosition position,
+      long firstCheckpoint) {
+    this.exchange = exchange;
+    this.senderStage = senderStage;
+    this.senderTask = senderTask;
+    this.receiverStage = receiverStage;
+    this.position = position;
+    keySelector = partitioning.keySelector();
+    keyCodec = partitioning.keyCodec();
+    recordCodec = partitioning.recordCodec();
+    channels = new OutputChannel[exchange.getParallelism()];
+    checkpoint = firstCheckpoint;
+  }
+
+  public void writeRecord(T record) {
+    key.truncateTo(0);
+    keyCodec.writeValue(keySelector.apply(record), key);
+    int receiverTask =
+        KeyGroups.getOwnerIndex(
+            KeyGroups.hashKey(key.getArray(), 0, key.getLength()), channels.length);
+    OutputChannel channel = channels[receiverTask];
+    if (channel == null) channel = openChannel(receiverTask);
+    BatchWriter batch = channel.batch;
+    if (batch == null) batch = startBatch(channel);
+    batch.appendRecord(position, key, record, recordCodec);
+    if (batch.getOutput().getLength() >= channel.batchBytes) sendBatch(channel);
+  }
+
+  /**
+   * Sends all buffered records, with or without credit, and then the watermarks and an optional
+   * barrier.
+   */
+  public void sendProgress(long barrier, long watermark, long paceWatermark, boolean isUrgent) {
+    for (OutputChannel channel : channels) {
+      if (channel != null) sendBatch(channel);
+    }
+    if (barrier != ExchangeMessage.Progress.NO_BARRIER) checkpoint = barrier + 1;
+    exchange.sendProgress(
+        senderStage,
+        senderTask,
+        new ExchangeMessage.Progress(receiverStage, barrier, watermark, paceWatermark, 0),
+        isUrgent);
+  }
+
+  public void handleCredit(ExchangeMessage.Credit credit) {
+    int receiverTask = credit.channel().receiverTask();
+    CreditWindow window = Objects.requireNonNull(channels[receiverTask]).window;
+    window.recordCredit(credit, exchange.getNanos());
+    blockedTasks.set(receiverTask, window.isExhausted());
+  }
+
+  public int getReceiverStage() {
+    return receiverStage;
+  }
+
+  public boolean isBlocked() {
+    return !blockedTasks.isEmpty();
+  }
+
+  /** Returns a channel that is out of credit, provided that {@link #isBlocked}. */
+  public Channel getBlockedChannel() {
+    return Objects.requireNonNull(channels[blockedTasks.nextSetBit(0)]).channel;
+  }
+
+  private OutputChannel openChannel(int receiverTask) {
+    OutputChannel channel =
+        new OutputChannel(
+            new Channel(senderStage, senderTask, receiverStage, receiverTask),
+            new CreditWindow(exchange.getMaxWindowBytes(receiverTask)));
+    channels[receiverTask] = channel;
+    return channel;
+  }
+
+  private static BatchWriter startBatch(OutputChannel channel) {
+    channel.batchBytes = channel.window.getBatchBytes();
+    BatchWriter batch =
+        new BatchWriter(
+            Math.min(channel.batchBytes, 4 * channel.previousLength) + CAPACITY_MARGIN_BYTES);
+    channel.batch = batch;
+    return batch;
+  }
+
+  private void sendBatch(OutputChannel channel) {
+    if (channel.batch == null) return;
+    ByteArrayOutput output = channel.batch.getOutput();
+    channel.batch = null;
+    channel.previousLength = output.getLength();
+    boolean requestsCredit = channel.window.recordBatch(output.getLength(), exchange.getNanos());
+    blockedTasks.set(channel.channel.receiverTask(), channel.window.isExhausted());
+    exchange.sendBatch(
+        new ExchangeMessage.Batch(
+            channel.channel,
+            checkpoint,
+            channel.window.getSentByteCount(),
+            requestsCredit,
+            output.getArray(),
+            0,
+            output.getLength()));
+  }
+}

@@ -1,0 +1,116 @@
+package dev.weir.runtime.platform;
+
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The scheduler of a real process. All of its threads are daemons. */
+public final class ThreadScheduler implements Scheduler, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadScheduler.class);
+  private static final int INTERNAL_ERROR_EXIT_CODE = 70;
+
+  private final ExecutorService controlThreads =
+      Executors.newFixedThreadPool(2, createThreadFactory("weir-control-"));
+  private final ExecutorService blockingThreads =
+      Executors.newCachedThreadPool(createThreadFactory("weir-io-"));
+  private final ScheduledExecutorService timerThread =
+      Executors.newSingleThreadScheduledExecutor(createThreadFactory("weir-timer-"));
+  private final ExecutorService taskThreads;
+  private volatile boolean isClosed;
+
+  public ThreadScheduler(int taskThreadCount) {
+    // One shared FIFO queue: a busy task that resubmits itself cannot starve the others.
+    taskThreads = Executors.newFixedThreadPool(taskThreadCount, createThreadFactory("weir-task-"));
+  }
+
+  @Override
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public String createUniqueId() {
+    return UUID.randomUUID().toString();
+  }
+
+  @Override
+  public Executor getControlExecutor() {
+    return action -> submitAction(controlThreads, () -> runOrHalt(action));
+  }
+
+  @Override
+  public Executor getTaskExecutor() {
+    return action -> submitAction(taskThreads, action);
+  }
+
+  @Override
+  public Executor getBlockingExecutor() {
+    return action -> submitAction(blockingThreads, action);
+  }
+
+  @Override
+  public void scheduleAction(Duration delay, Runnable action) {
+    submitAction(
+        scheduled -> {
+          var _ = timerThread.schedule(scheduled, delay.toNanos(), TimeUnit.NANOSECONDS);
+        },
+        () -> runOrHalt(action));
+  }
+
+  @Override
+  public void sleepFor(Duration delay) throws InterruptedIOException {
+    try {
+      Thread.sleep(delay);
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while waiting for " + delay);
+    }
+  }
+
+  /** Lets running actions finish and discards those that are submitted later. */
+  @Override
+  public void close() {
+    isClosed = true;
+    timerThread.shutdownNow();
+    List.of(controlThreads, taskThreads, blockingThreads).forEach(ExecutorService::shutdown);
+  }
+
+  private void submitAction(Executor executor, Runnable action) {
+    try {
+      executor.execute(action);
+    } catch (RejectedExecutionException exception) {
+      if (!isClosed) throw exception;
+    }
+  }
+
+  /**
+   * A state machine that threw is in an unknown state. The protocol tolerates a crash, so the
+   * process ends.
+   */
+  private static void runOrHalt(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException | Error error) {
+      LOG.error("Exiting after an internal error", error);
+      Runtime.getRuntime().halt(INTERNAL_ERROR_EXIT_CODE);
+    }
+  }
+
+  private static java.util.concurrent.ThreadFactory createThreadFactory(String prefix) {
+    return Thread.ofPlatform().name(prefix, 0).daemon().factory();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.weir.runtime.protocol;
+
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.Shard;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.OperatorSnapshot;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.checkpoint.StagedPart;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A message from the leader to a worker. */
+public sealed interface Command {
+  /** Asks for a {@link Report.Heartbeat}, so that liveness covers both directions. */
+  record Ping() implements Command {}
+
+  /**
+   * Checks a definition against the saved checkpoint, the input and the output, and stores the
+   * manifest to start from.
+   *
+   * @param origin another job's savepoint to copy, or null
+   */
+  record Prepare(
+      String requestId,
+      JobRecord job,
+      JobRecord.Configuration configuration,
+      boolean allowsNewParameters,
+      @Nullable Origin origin)
+      implements Command {}
+
+  /** A resolved {@link dev.weir.runtime.control.SavepointOrigin}. */
+  record Origin(String jobId, CheckpointRef savepoint, boolean isInputReplaced) {}
+
+  /**
+   * Restores the worker's tasks. {@code sources} and {@code operators} hold only what those tasks
+   * need.
+   *
+   * @param partitionCounts by source
+   */
+  record Deploy(
+      AttemptId attempt,
+      String jobName,
+      JobRecord.Configuration configuration,
+      Placement placement,
+      int workerIndex,
+      long firstCheckpoint,
+      List<SourceSnapshot> sources,
+      Map<String, Integer> partitionCounts,
+      List<OperatorSnapshot> operators,
+      Map<String, Integer> shardCounts)
+      implements Command {}
+
+  /** Ends an attempt. */
+  record Cancel(AttemptId attempt, boolean deletesLocalFiles) implements Command {}
+
+  /** A command that only the attempt with exactly this epoch obeys. */
+  sealed interface AttemptCommand extends Command {
+    AttemptId attempt();
+  }
+
+  /** Starts the sources. Every worker has restored, so every batch has a receiver. */
+  record Start(AttemptId attempt) implements AttemptCommand {}
+
+  /** Starts a checkpoint. Staged output up to {@code publishedCheckpoint} is no longer needed. */
+  record Trigger(AttemptId attempt, long checkpoint, long publishedCheckpoint)
+      implements AttemptCommand {}
+
+  /** Checks that the input is still that of {@code sources}, and looks for new partitions. */
+  record CheckInput(AttemptId attempt, List<SourceSnapshot> sources) implements AttemptCommand {}
+
+  /**
+   * Begins the sink transaction of a saved checkpoint. {@code tryNumber} increases with each such
+   * command.
+   */
+  record BeginPublication(
+      AttemptId attempt,
+      long tryNumber,
+      CommitRecord commit,
+      long previousCheckpoint,
+      List<Shard> shards)
+      implements AttemptCommand {}
+
+  /** Writes whole shards. Without {@code sharedHandle} the receiver is the primary. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record WriteShards(
+      AttemptId attempt, long tryNumber, byte @Nullable [] sharedHandle, List<StagedPart> parts)
+      implements AttemptCommand {}
+
+  /** Commits the transaction, after all of its shards were written. */
+  record CommitPublication(AttemptId attempt, long tryNumber) implements AttemptCommand {}
+}

@@ -1,0 +1,76 @@
+package dev.weir.runtime.protocol;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobHaltedException;
+import dev.weir.state.storage.CorruptObjectException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Why an action failed.
+ *
+ * @param haltCount the job halts when the same message occurs this often with no checkpoint saved
+ *     in between; 0 means never
+ */
+public record Failure(String message, int haltCount) {
+  private static final int MAX_MESSAGE_LENGTH = 2000;
+  private static final int CODE_HALT_COUNT = 3;
+  private static final int RECORD_IO_HALT_COUNT = 12;
+
+  public Failure {
+    message =
+        message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)).replaceAll("\\R", " ");
+  }
+
+  /**
+   * Classifies a failure outside the processing of a record. {@code action} completes the sentence
+   * "Cannot ...".
+   */
+  public static Failure classifyFailure(String action, Throwable thrown) {
+    return findFatalFailure(thrown)
+        .orElseGet(
+            () -> {
+              Throwable cause =
+                  thrown instanceof UncheckedIOException unchecked
+                      ? Objects.requireNonNull(unchecked.getCause())
+                      : thrown;
+              return cause instanceof IOException
+                  ? new Failure("Cannot %s: %s".formatted(action, cause.getMessage()), 0)
+                  : new Failure("Cannot %s: %s".formatted(action, cause), CODE_HALT_COUNT);
+            });
+  }
+
+  /**
+   * Classifies a failure of an operator at {@code location}. An I/O failure is tolerated for
+   * longer, since a store may be down.
+   */
+  public static Failure classifyOperatorFailure(String location, Throwable thrown) {
+    return findFatalFailure(thrown)
+        .orElseGet(
+            () ->
+                new Failure(
+                    "%s: %s".formatted(location, thrown),
+                    thrown instanceof UncheckedIOException
+                        ? RECORD_IO_HALT_COUNT
+                        : CODE_HALT_COUNT));
+  }
+
+  public boolean isFatal() {
+    return haltCount == 1;
+  }
+
+  private static Optional<Failure> findFatalFailure(Throwable thrown) {
+    return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
+        .limit(10)
+        .filter(
+            cause ->
+                cause instanceof JobHaltedException
+                    || cause instanceof ConfigurationException
+                    || cause instanceof CorruptObjectException)
+        .findFirst()
+        .map(cause -> new Failure(String.valueOf(cause.getMessage()), 1));
+  }
+}

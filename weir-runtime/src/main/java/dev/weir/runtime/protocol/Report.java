@@ -1,0 +1,91 @@
+package dev.weir.runtime.protocol;
+
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.OperatorSnapshot;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.runtime.control.ClusterStatus;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A message to the leader. */
+public sealed interface Report {
+  /** A worker's first message, to the leader of {@code term}. */
+  record WorkerHello(long term, WorkerAddress worker, long pid, int coreCount) implements Report {}
+
+  /** A standby's first message. It serves only the status. */
+  record StandbyHello(long term, ClusterStatus.CoordinatorStatus coordinator) implements Report {}
+
+  /** Answers a ping. */
+  record Heartbeat(List<AttemptMetrics> attempts, Map<String, Long> staleWriteCounts)
+      implements Report {}
+
+  /** Accepts a {@link Command.Prepare}. */
+  record Prepared(String requestId, CheckpointRef restorePoint) implements Report {}
+
+  /** Refuses a {@link Command.Prepare}. */
+  record PrepareFailed(String requestId, Failure failure) implements Report {}
+
+  /** A report that counts only while its epoch is the job's current one. */
+  sealed interface AttemptReport extends Report {
+    AttemptId attempt();
+  }
+
+  /** The worker's tasks are restored and its links are up. */
+  record Restored(AttemptId attempt) implements AttemptReport {}
+
+  /**
+   * The progress of the worker's sources.
+   *
+   * @param requestedCheckpoint a checkpoint that should be triggered without waiting for the
+   *     interval, or 0
+   */
+  record IntakeChanged(
+      AttemptId attempt, boolean isCaughtUp, boolean isFinished, long requestedCheckpoint)
+      implements AttemptReport {}
+
+  /**
+   * The snapshots and staged output of all of the worker's tasks are durable.
+   *
+   * @param haltMessage why a partition cannot be read further, or null
+   */
+  record Acknowledged(
+      AttemptId attempt,
+      long checkpoint,
+      List<SourceSnapshot> sources,
+      List<OperatorSnapshot> operators,
+      List<StagedPart> output,
+      CheckpointTimings timings,
+      @Nullable String haltMessage)
+      implements AttemptReport {}
+
+  /** The worker has ended its part of the attempt. */
+  record Failed(AttemptId attempt, Failure failure) implements AttemptReport {}
+
+  /** The link to the worker at {@code peerIndex} broke, so frames may be lost. */
+  record LinkFailed(AttemptId attempt, int peerIndex, String cause) implements AttemptReport {}
+
+  /** A source has a new partition. */
+  record InputGrew(AttemptId attempt) implements AttemptReport {}
+
+  /** A step of one try to publish a checkpoint. */
+  sealed interface PublicationReport extends AttemptReport {
+    long tryNumber();
+  }
+
+  /** The transaction is open. With {@code sharedHandle}, other workers can write to it. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record PublicationBegun(AttemptId attempt, long tryNumber, byte @Nullable [] sharedHandle)
+      implements PublicationReport {}
+
+  /** The sink has accepted all shards of a {@link Command.WriteShards}. */
+  record ShardsWritten(AttemptId attempt, long tryNumber) implements PublicationReport {}
+
+  /** The sink has the checkpoint, from this try or an earlier one. */
+  record Published(AttemptId attempt, long tryNumber) implements PublicationReport {}
+
+  /** The try has failed, with an unknown outcome. */
+  record PublicationFailed(AttemptId attempt, long tryNumber, Failure failure)
+      implements PublicationReport {}
+}

@@ -1,0 +1,240 @@
+package dev.weir.runtime.publish;
+
+import dev.weir.api.graph.JobGraph;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.FencedException;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.SessionContext;
+import dev.weir.api.sink.ShardWriter;
+import dev.weir.api.sink.SinkSession;
+import dev.weir.api.sink.SinkTransaction;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.platform.MetadataStore;
+import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.platform.ProtocolStep;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Failure;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.StaleWriteCounter;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt's side of publication on one worker. Commands run in order, on the blocking executor.
+ *
+ * <p>Invariant: a transaction begins only if the sink's last commit is the job's previous
+ * checkpoint. After any failure the session is replaced, and the new session's last commit settles
+ * the outcome.
+ */
+public final class SinkPublisher implements SessionContext {
+  private static final Logger LOG = LoggerFactory.getLogger(SinkPublisher.class);
+
+  private final Platform platform;
+  private final Command.Deploy deployment;
+  private final JobGraph graph;
+  private final StagedOutput stagedOutput;
+  private final StaleWriteCounter staleWrites;
+  private final Consumer<Report> reporter;
+  private final EventLoop loop;
+  private volatile boolean isClosed;
+  private @Nullable SinkSession session;
+  private Optional<CommitRecord> lastCommit = Optional.empty();
+  private @Nullable OpenTransaction open;
+
+  private record OpenTransaction(
+      long tryNumber, CommitRecord commit, SinkTransaction transaction) {}
+
+  /** A blocking step of one try. */
+  @FunctionalInterface
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  /** Creates a publisher that calls {@code reporter} from any thread. */
+  public SinkPublisher(
+      Platform platform,
+      Command.Deploy deployment,
+      JobGraph graph,
+      StagedOutput stagedOutput,
+      StaleWriteCounter staleWrites,
+      Consumer<Report> reporter) {
+    this.platform = platform;
+    this.deployment = deployment;
+    this.graph = graph;
+    this.stagedOutput = stagedOutput;
+    this.staleWrites = staleWrites;
+    this.reporter = reporter;
+    loop = new EventLoop(platform.scheduler(), platform.scheduler().getBlockingExecutor());
+  }
+
+  /**
+   * Fences the previous attempt now, and takes the cost of opening off the first publication, which
+   * retries a failure.
+   */
+  public void openSessionEarly() {
+    runStep(0, this::getOrOpenSession);
+  }
+
+  public void beginPublication(Command.BeginPublication command) {
+    runStep(
+        command.tryNumber(),
+        () -> {
+          if (open != null) closeSession();
+          SinkSession current = getOrOpenSession();
+          long checkpoint = command.commit().checkpoint();
+          if (OutputCheck.checkLastCommit(
+                  graph.sink(), lastCommit, getJobId(), command.previousCheckpoint(), checkpoint)
+              == checkpoint) {
+            reporter.accept(new Report.Published(deployment.attempt(), command.tryNumber()));
+            return;
+          }
+          SinkTransaction transaction =
+              current.beginTransaction(command.commit(), command.shards());
+          open = new OpenTransaction(command.tryNumber(), command.commit(), transaction);
+          platform.observer().observeStep(ProtocolStep.TRANSACTION_BEGUN);
+          reporter.accept(
+              new Report.PublicationBegun(
+                  deployment.attempt(),
+                  command.tryNumber(),
+                  transaction.getSharedHandle().orElse(null)));
+        });
+  }
+
+  public void writeShards(Command.WriteShards command) {
+    runStep(
+        command.tryNumber(),
+        () -> {
+          byte[] sharedHandle = command.sharedHandle();
+          ShardWriter writer =
+              sharedHandle == null
+                  ? getTransaction(command.tryNumber()).transaction()
+                  : graph.sink().openWriter(sharedHandle);
+          new ShardCopier(writer, stagedOutput, command.parts())
+              .copyShards(
+                  platform.scheduler().getBlockingExecutor(),
+                  failure -> {
+                    if (sharedHandle != null) writer.close();
+                    if (failure == null) {
+                      reporter.accept(
+                          new Report.ShardsWritten(deployment.attempt(), command.tryNumber()));
+                    } else {
+                      reportFailure(command.tryNumber(), failure);
+                    }
+                  });
+        });
+  }
+
+  public void commitPublication(Command.CommitPublication command) {
+    runStep(
+        command.tryNumber(),
+        () -> {
+          OpenTransaction current = getTransaction(command.tryNumber());
+          platform.observer().observeStep(ProtocolStep.ROWS_WRITTEN);
+          current.transaction().commitTransaction();
+          platform.observer().observeStep(ProtocolStep.TRANSACTION_COMMITTED);
+          lastCommit = Optional.of(current.commit());
+          open = null;
+          reporter.accept(new Report.Published(deployment.attempt(), command.tryNumber()));
+          current.transaction().close();
+        });
+  }
+
+  public void close() {
+    isClosed = true;
+    loop.execute(this::closeSession);
+  }
+
+  @Override
+  public String getJobId() {
+    return deployment.attempt().jobId();
+  }
+
+  @Override
+  public long getEpoch() {
+    return deployment.attempt().epoch();
+  }
+
+  @Override
+  public List<OutputSchema<?>> getStreams() {
+    return graph.getOutputSchemas();
+  }
+
+  @Override
+  public void checkEpoch() throws IOException {
+    String key = JobRecord.getKey(deployment.jobName());
+    MetadataStore.Entry entry =
+        platform
+            .metadata()
+            .readEntry(key)
+            .orElseThrow(() -> new IOException("The metadata store has no record " + key));
+    long currentEpoch = JobRecord.FORMAT.decodeDocument(key, entry.value()).epoch();
+    if (currentEpoch != getEpoch())
+      throw new FencedException(
+          "Epoch %d was replaced by epoch %d".formatted(getEpoch(), currentEpoch));
+  }
+
+  private SinkSession getOrOpenSession() throws IOException {
+    if (session != null) return session;
+    platform.observer().observeStep(ProtocolStep.SESSION_OPENING);
+    // The first check spares the rightful session most zombies. The second covers a pause between
+    // the check and the opening.
+    checkEpoch();
+    SinkSession opened = graph.sink().openSession(this);
+    session = opened;
+    checkEpoch();
+    lastCommit = opened.getLastCommit();
+    return opened;
+  }
+
+  private OpenTransaction getTransaction(long tryNumber) throws IOException {
+    if (open == null || open.tryNumber() != tryNumber)
+      throw new IOException("The transaction of try " + tryNumber + " is closed");
+    return open;
+  }
+
+  private void runStep(long tryNumber, Step step) {
+    loop.execute(
+        () -> {
+          if (isClosed) return;
+          try {
+            step.run();
+          } catch (IOException | RuntimeException | LinkageError failure) {
+            closeSession();
+            reportFailure(tryNumber, failure);
+          }
+        });
+  }
+
+  private void reportFailure(long tryNumber, Throwable thrown) {
+    if (thrown instanceof FencedException) {
+      staleWrites.countRefusal(StaleWriteCounter.Boundary.SINK);
+      LOG.info(
+          "The sink refused a write of job {} in epoch {}: {}",
+          deployment.jobName(),
+          getEpoch(),
+          thrown.getMessage());
+    }
+    reporter.accept(
+        new Report.PublicationFailed(
+            deployment.attempt(),
+            tryNumber,
+            Failure.classifyFailure("publish to " + graph.sink().describeLocation(), thrown)));
+  }
+
+  private void closeSession() {
+    OpenTransaction abandoned = open;
+    open = null;
+    try (SinkSession _ = session) {
+      session = null;
+      if (abandoned != null) abandoned.transaction().close();
+    } catch (RuntimeException exception) {
+      LOG.warn("Cannot close the sink session of job {}", deployment.jobName(), exception);
+    }
+  }
+}

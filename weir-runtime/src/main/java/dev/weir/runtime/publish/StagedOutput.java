@@ -1,0 +1,134 @@
+package dev.weir.runtime.publish;
+
+import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.Shard;
+import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.state.storage.CorruptObjectException;
+import dev.weir.state.storage.ObjectNames;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs one worker's chunks into objects, and reads them back for publication: from memory if this
+ * worker packed them. Thread-safe.
+ */
+public final class StagedOutput {
+  private static final int OBJECT_BYTES = 8 << 20;
+  private static final Comparator<Chunk> SHARD_ORDER =
+      Comparator.comparing((Chunk chunk) -> chunk.shard().stream())
+          .thenComparingInt(chunk -> chunk.shard().index());
+
+  private final ObjectStore objects;
+  private final Retrier retrier;
+  private final Map<String, byte[]> unpublishedObjects = new ConcurrentHashMap<>();
+
+  public StagedOutput(ObjectStore objects, Retrier retrier) {
+    this.objects = objects;
+    this.retrier = retrier;
+  }
+
+  /** Divides chunks into the contents of objects. Each shard's chunks keep their order. */
+  public static List<List<Chunk>> groupChunks(List<Chunk> chunks) {
+    List<List<Chunk>> groups = new ArrayList<>();
+    long groupBytes = OBJECT_BYTES;
+    for (Chunk chunk : chunks.stream().sorted(SHARD_ORDER).toList()) {
+      if (groupBytes >= OBJECT_BYTES) {
+        groups.add(new ArrayList<>());
+        groupBytes = 0;
+      }
+      groups.getLast().add(chunk);
+      groupBytes += Integer.BYTES + chunk.bytes().length;
+    }
+    return groups;
+  }
+
+  /** Stores one group of chunks. Blocks. */
+  public List<StagedPart> uploadObject(String name, List<Chunk> chunks) throws IOException {
+    ByteBuffer buffer =
+        ByteBuffer.allocate(
+            chunks.stream().mapToInt(chunk -> Integer.BYTES + chunk.bytes().length).sum());
+    List<StagedPart> parts = new ArrayList<>();
+    for (int index = 0; index < chunks.size(); ) {
+      Shard shard = chunks.get(index).shard();
+      int offset = buffer.position();
+      long rowCount = 0;
+      for (; index < chunks.size() && chunks.get(index).shard().equals(shard); index++) {
+        buffer.putInt(chunks.get(index).bytes().length).put(chunks.get(index).bytes());
+        rowCount += chunks.get(index).rowCount();
+      }
+      int length = buffer.position() - offset;
+      parts.add(
+          new StagedPart(
+              shard,
+              name,
+              offset,
+              length,
+              computeChecksum(buffer.slice(offset, length)),
+              rowCount));
+    }
+    retrier.putObject(objects, name, buffer.array());
+    unpublishedObjects.put(name, buffer.array());
+    return parts;
+  }
+
+  public void releasePublished(long publishedCheckpoint) {
+    unpublishedObjects
+        .keySet()
+        .removeIf(name -> ObjectNames.parseCheckpoint(name).orElseThrow() <= publishedCheckpoint);
+  }
+
+  /** Returns the chunks of {@code parts}, which are loaded one part at a time. */
+  ChunkIterator openChunks(List<StagedPart> parts) {
+    Iterator<StagedPart> remainingParts = parts.iterator();
+    return new ChunkIterator() {
+      private ByteBuffer buffer = ByteBuffer.allocate(0);
+
+      @Override
+      public byte @Nullable [] readChunk() throws IOException {
+        if (!buffer.hasRemaining()) {
+          if (!remainingParts.hasNext()) return null;
+          StagedPart part = remainingParts.next();
+          buffer = retrier.callUntilSuccess("read staged output", () -> loadPart(part));
+        }
+        byte[] chunk = new byte[buffer.getInt()];
+        buffer.get(chunk);
+        return chunk;
+      }
+    };
+  }
+
+  private ByteBuffer loadPart(StagedPart part) throws IOException {
+    byte[] object = unpublishedObjects.get(part.object());
+    return object == null
+        ? readPart(objects, part)
+        : ByteBuffer.wrap(object, part.offset(), part.length());
+  }
+
+  /** Reads a part from the store and verifies its checksum. */
+  public static ByteBuffer readPart(ObjectStore objects, StagedPart part) throws IOException {
+    ByteBuffer buffer =
+        ByteBuffer.wrap(objects.getRange(part.object(), part.offset(), part.length()));
+    if (computeChecksum(buffer.duplicate()) != part.checksum()) {
+      throw new CorruptObjectException(
+          part.object(),
+          "the checksum of the rows at byte %d does not match".formatted(part.offset()));
+    }
+    return buffer;
+  }
+
+  private static int computeChecksum(ByteBuffer buffer) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(buffer);
+    return (int) checksum.getValue();
+  }
+}

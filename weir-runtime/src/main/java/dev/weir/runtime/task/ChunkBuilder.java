@@ -1,0 +1,83 @@
+package dev.weir.runtime.task;
+
+import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.sink.ChunkEncoder;
+import dev.weir.api.sink.Column;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.Shard;
+import dev.weir.api.sink.Sink;
+import dev.weir.runtime.publish.Chunk;
+import dev.weir.state.KeyGroups;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes the rows of one stream and checkpoint into chunks. A row's shard follows from the hash
+ * that the shuffle uses, so a task that is keyed by the same value writes to few shards.
+ */
+final class ChunkBuilder<T> {
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  private final Sink sink;
+  private final OutputSchema<T> schema;
+  private final long checkpoint;
+  private final @Nullable Column<T> shardColumn;
+  private final int taskShard;
+  private final @Nullable ChunkEncoder<T>[] encoders;
+  private final int[] rowCounts;
+  private final List<Chunk> chunks = new ArrayList<>();
+  private final ByteArrayOutput key = new ByteArrayOutput(0);
+
+  /** Creates a builder that sends rows without a key column to {@code taskShard}. */
+  @SuppressWarnings("unchecked")
+  ChunkBuilder(Sink sink, OutputSchema<T> schema, long checkpoint, int shardCount, int taskShard) {
+    this.sink = sink;
+    this.schema = schema;
+    this.checkpoint = checkpoint;
+    this.taskShard = taskShard;
+    shardColumn =
+        schema.keyColumns().isEmpty() || shardCount == 1 ? null : schema.keyColumns().getFirst();
+    encoders = (ChunkEncoder<T>[]) new ChunkEncoder<?>[shardCount];
+    rowCounts = new int[shardCount];
+  }
+
+  /** Adds a row, and returns the size of the chunk that it completed, or 0. */
+  int appendRow(T row) {
+    int shard =
+        shardColumn == null
+            ? taskShard
+            : KeyGroups.getOwnerIndex(hashValue(shardColumn, row), encoders.length);
+    ChunkEncoder<T> encoder = encoders[shard];
+    if (encoder == null) {
+      encoder = sink.createEncoder(schema, checkpoint);
+      encoders[shard] = encoder;
+    }
+    encoder.appendRow(row);
+    rowCounts[shard]++;
+    return encoder.getBufferedByteCount() >= CHUNK_BYTES ? finishChunk(shard) : 0;
+  }
+
+  List<Chunk> finishChunks() {
+    for (int shard = 0; shard < encoders.length; shard++) {
+      if (rowCounts[shard] > 0) finishChunk(shard);
+    }
+    return chunks;
+  }
+
+  private int finishChunk(int shard) {
+    byte[] bytes = Objects.requireNonNull(encoders[shard]).finishChunk();
+    chunks.add(new Chunk(new Shard(schema.name(), shard), bytes, rowCounts[shard]));
+    rowCounts[shard] = 0;
+    return bytes.length;
+  }
+
+  private long hashValue(Column<T> column, T row) {
+    if (column instanceof Column.OfLong<T> longs)
+      return KeyGroups.hashLongKey(longs.getter().applyAsLong(row));
+    key.truncateTo(0);
+    key.writeString(UpsertTable.getValue(column, row).toString());
+    return KeyGroups.hashKey(key.getArray(), 0, key.getLength());
+  }
+}

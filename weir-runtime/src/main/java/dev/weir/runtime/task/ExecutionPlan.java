@@ -1,0 +1,74 @@
+package dev.weir.runtime.task;
+
+import dev.weir.api.graph.JobGraph;
+import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.graph.Node;
+import dev.weir.api.graph.SourceNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Divides a graph into stages. A stage is a source or a keyed function, with the stateless
+ * operators that follow it.
+ */
+public final class ExecutionPlan {
+  private final JobGraph graph;
+  private final List<Integer> stageNodeIndexes = new ArrayList<>();
+  private final List<List<Integer>> upstreamStages = new ArrayList<>();
+
+  public ExecutionPlan(JobGraph graph) {
+    this.graph = graph;
+    List<SortedSet<Integer>> stagesByNode = new ArrayList<>();
+    for (Node node : graph.nodes()) {
+      SortedSet<Integer> inputStages = new TreeSet<>();
+      node.inputs().forEach(port -> inputStages.addAll(stagesByNode.get(port.nodeIndex())));
+      if (node instanceof SourceNode<?> || node instanceof KeyedNode<?, ?, ?>) {
+        upstreamStages.add(List.copyOf(inputStages));
+        inputStages.clear();
+        inputStages.add(stageNodeIndexes.size());
+        stageNodeIndexes.add(stagesByNode.size());
+      }
+      stagesByNode.add(inputStages);
+    }
+  }
+
+  public JobGraph getGraph() {
+    return graph;
+  }
+
+  public int getStageCount() {
+    return stageNodeIndexes.size();
+  }
+
+  /** Returns the source or keyed node of {@code stage}. */
+  public Node getStageNode(int stage) {
+    return graph.nodes().get(stageNodeIndexes.get(stage));
+  }
+
+  public String getStageName(int stage) {
+    return getStageNode(stage).name();
+  }
+
+  /** Returns, for each stage, the stages that send to it. */
+  public List<List<Integer>> getUpstreamStages() {
+    return upstreamStages;
+  }
+
+  public List<SourceNode<?>> listSources() {
+    List<SourceNode<?>> sources = new ArrayList<>();
+    for (Node node : graph.nodes()) {
+      if (node instanceof SourceNode<?> source) sources.add(source);
+    }
+    return sources;
+  }
+
+  int getNodeIndex(int stage) {
+    return stageNodeIndexes.get(stage);
+  }
+
+  int getStage(int nodeIndex) {
+    return stageNodeIndexes.indexOf(nodeIndex);
+  }
+}

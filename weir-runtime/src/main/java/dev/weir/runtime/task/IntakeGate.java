@@ -1,0 +1,68 @@
+package dev.weir.runtime.task;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Tells tasks which checkpoint is triggered, and bounds the output that a worker stages for one
+ * checkpoint. Thread-safe. Half of the limit requests an early checkpoint, and the whole limit
+ * stops tasks until that checkpoint is triggered. The coordinator delays it while the sink is
+ * behind.
+ */
+public final class IntakeGate {
+  private final long stagedLimitBytes;
+  private final Runnable requestListener;
+
+  /** Indexed by the parity of the checkpoint: tasks stage rows for at most two at a time. */
+  private final AtomicLongArray stagedByteCounts = new AtomicLongArray(2);
+
+  private final AtomicLong requestedCheckpoint = new AtomicLong();
+  private volatile long triggerNanos;
+  private volatile long triggeredCheckpoint;
+
+  public IntakeGate(long stagedLimitBytes, Runnable requestListener) {
+    this.stagedLimitBytes = stagedLimitBytes;
+    this.requestListener = requestListener;
+  }
+
+  public void recordTrigger(long checkpoint, long nowNanos) {
+    stagedByteCounts.set((int) ((checkpoint + 1) & 1), 0);
+    triggerNanos = nowNanos;
+    triggeredCheckpoint = checkpoint;
+  }
+
+  public long getRequestedCheckpoint() {
+    return requestedCheckpoint.get();
+  }
+
+  /** Returns whether a requested checkpoint is not triggered yet. */
+  public boolean awaitsCheckpoint() {
+    return !isTriggered(requestedCheckpoint.get());
+  }
+
+  boolean isTriggered(long checkpoint) {
+    return triggeredCheckpoint >= checkpoint;
+  }
+
+  long getMillisSinceTrigger(long nowNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(nowNanos - triggerNanos);
+  }
+
+  void addStagedBytes(long checkpoint, long byteCount) {
+    if (stagedByteCounts.addAndGet((int) (checkpoint & 1), byteCount) > stagedLimitBytes / 2)
+      requestCheckpoint(checkpoint);
+  }
+
+  /** Returns whether a task whose next barrier is {@code checkpoint} must wait for the trigger. */
+  boolean isClosed(long checkpoint, boolean isStateFull) {
+    if (isTriggered(checkpoint)) return false;
+    if (isStateFull) requestCheckpoint(checkpoint);
+    return isStateFull || stagedByteCounts.get((int) (checkpoint & 1)) > stagedLimitBytes;
+  }
+
+  void requestCheckpoint(long checkpoint) {
+    if (requestedCheckpoint.getAndAccumulate(checkpoint, Math::max) < checkpoint)
+      requestListener.run();
+  }
+}

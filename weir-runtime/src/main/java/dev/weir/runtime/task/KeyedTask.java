@@ -1,0 +1,140 @@
+package dev.weir.runtime.task;
+
+import dev.weir.api.graph.KeyedNode;
+import dev.weir.runtime.exchange.BatchReader;
+import dev.weir.runtime.exchange.ExchangeMessage;
+import dev.weir.runtime.exchange.ExchangeMessage.Batch;
+import dev.weir.runtime.exchange.ExchangeMessage.Progress;
+import dev.weir.runtime.platform.ProtocolStep;
+import dev.weir.runtime.protocol.CheckpointTimings;
+import dev.weir.state.KeyedStore;
+import dev.weir.state.PendingSnapshot;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a keyed function over one range of key groups.
+ *
+ * <p>Invariant: the snapshot and output of a checkpoint hold the effects of exactly the records
+ * before its barrier, of all timers up to the barrier's watermark, and of all checkpoint callbacks.
+ */
+public final class KeyedTask<K, T, R> extends Task {
+  private enum Phase {
+    POLLING,
+    PROCESSING_BATCH,
+    FIRING_TIMERS,
+    RUNNING_CALLBACKS
+  }
+
+  private final KeyedStore store;
+  private final AlignedInput input;
+  private final BatchReader reader = new BatchReader();
+  private final DeferredRecords<T> deferred = new DeferredRecords<>(this::wakeUp);
+  private final KeyedOperator<K, T, R> operator;
+  private Phase phase = Phase.POLLING;
+  private @Nullable Batch batch;
+  private @Nullable Progress progress;
+  private long watermark;
+  private long alignedNanos;
+
+  public KeyedTask(
+      TaskEnvironment environment,
+      int stage,
+      int task,
+      KeyedNode<K, T, R> node,
+      KeyedStore store,
+      long restoredWatermark) {
+    super(environment, stage, task);
+    this.store = store;
+    input = new AlignedInput(checkpoint);
+    operator =
+        new KeyedOperator<>(chain, environment.plan().getNodeIndex(stage), node, store, deferred);
+    watermark = restoredWatermark;
+  }
+
+  @Override
+  void acceptInput(ExchangeMessage message) {
+    input.addMessage(message);
+  }
+
+  @Override
+  boolean runStep() {
+    if (isBackPressured(store.needsCheckpoint())) return false;
+    if (operator.processLoadedKey()) return true;
+    return switch (phase) {
+      case POLLING -> pollInput();
+      case PROCESSING_BATCH -> !deferred.isFull() && processBatch(Objects.requireNonNull(batch));
+      case FIRING_TIMERS -> deferred.isEmpty() && fireTimers(Objects.requireNonNull(progress));
+      case RUNNING_CALLBACKS -> runCallbacks(Objects.requireNonNull(progress));
+    };
+  }
+
+  private boolean pollInput() {
+    ExchangeMessage message = input.pollMessage();
+    if (message instanceof Batch next) {
+      batch = next;
+      reader.openBatch(next);
+      phase = Phase.PROCESSING_BATCH;
+    } else if (message instanceof Progress next) {
+      progress = next;
+      phase = Phase.FIRING_TIMERS;
+    }
+    return message != null;
+  }
+
+  private boolean processBatch(Batch current) {
+    recordCount += operator.processGroup(reader);
+    if (!reader.hasRecords()) {
+      environment.exchange().returnCredit(current, input.wasHeld());
+      batch = null;
+      phase = Phase.POLLING;
+    }
+    return true;
+  }
+
+  private boolean fireTimers(Progress current) {
+    long targetWatermark = Math.max(watermark, current.watermark());
+    if (!operator.fireTimers(watermark, targetWatermark)) return true;
+    watermark = targetWatermark;
+    store.advanceWatermark(watermark);
+    alignedNanos = getNanos();
+    phase = current.barrier() == Progress.NO_BARRIER ? Phase.POLLING : Phase.RUNNING_CALLBACKS;
+    return true;
+  }
+
+  private boolean runCallbacks(Progress barrier) {
+    if (barrier.barrier() != checkpoint) {
+      throw new IllegalStateException(
+          "Barrier %d arrived, expected %d".formatted(barrier.barrier(), checkpoint));
+    }
+    if (!operator.runCheckpointCallbacks(watermark)) return true;
+    chain.sendProgress(checkpoint, watermark, Long.MAX_VALUE, true);
+    PendingSnapshot snapshot = store.freezeSnapshot(checkpoint);
+    environment.platform().observer().observeStep(ProtocolStep.SNAPSHOT_FROZEN);
+    String channel =
+        "%s to %s[%d]"
+            .formatted(
+                environment.deployment().placement().workers().get(barrier.lastInputIndex()).name(),
+                environment.plan().getStageName(stage),
+                task);
+    long pauseMillis = TimeUnit.NANOSECONDS.toMillis(getNanos() - alignedNanos);
+    completeCheckpoint(
+        new TaskSnapshot.KeyedState(watermark, snapshot),
+        new CheckpointTimings(
+            0, environment.gate().getMillisSinceTrigger(alignedNanos), pauseMillis, 0, channel));
+    input.passBarrier();
+    phase = Phase.POLLING;
+    return true;
+  }
+
+  @Override
+  void flushProgress() {
+    chain.sendProgress(Progress.NO_BARRIER, watermark, Long.MAX_VALUE, false);
+  }
+
+  @Override
+  void releaseResources() {
+    store.close();
+  }
+}

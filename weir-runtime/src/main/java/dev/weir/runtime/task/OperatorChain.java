@@ -1,0 +1,183 @@
+package dev.weir.runtime.task;
+
+import dev.weir.api.OutputTag;
+import dev.weir.api.RecordFunction;
+import dev.weir.api.graph.CombinerNode;
+import dev.weir.api.graph.FunctionNode;
+import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.graph.Node;
+import dev.weir.api.graph.OutputNode;
+import dev.weir.api.graph.Port;
+import dev.weir.api.graph.SourceNode;
+import dev.weir.runtime.exchange.Channel;
+import dev.weir.runtime.exchange.ExchangeMessage;
+import dev.weir.runtime.exchange.RecordPosition;
+import dev.weir.runtime.exchange.ShuffleWriter;
+import dev.weir.runtime.publish.Chunk;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stateless operators, shuffle writers and output stagers that follow the head of one task. A
+ * record passes through them by direct calls.
+ */
+final class OperatorChain {
+  private final TaskEnvironment environment;
+  private final int stage;
+  private final int task;
+  private final RecordPosition position = new RecordPosition();
+  private final Map<Integer, Operator<Object>> operatorsByNode = new HashMap<>();
+  private final SortedMap<Integer, CombinerOperator<?>> combinersByNode = new TreeMap<>();
+  private final List<ShuffleWriter<?, ?>> writers = new ArrayList<>();
+  private final List<OutputStager<?>> stagers = new ArrayList<>();
+
+  OperatorChain(TaskEnvironment environment, int stage, int task) {
+    this.environment = environment;
+    this.stage = stage;
+    this.task = task;
+  }
+
+  RecordPosition getPosition() {
+    return position;
+  }
+
+  List<? extends OutputTag<?>> listConsumedTags(int nodeIndex) {
+    return getNodes().stream()
+        .flatMap(node -> node.inputs().stream())
+        .filter(port -> port.nodeIndex() == nodeIndex)
+        .flatMap(port -> Stream.ofNullable(port.tag()))
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns an operator that feeds all consumers of {@code port}, and creates those that the task
+   * does not have yet.
+   */
+  Operator<Object> connectConsumers(Port port) {
+    List<Operator<Object>> consumers = new ArrayList<>();
+    for (int nodeIndex = 0; nodeIndex < getNodes().size(); nodeIndex++) {
+      for (Port input : getNodes().get(nodeIndex).inputs()) {
+        if (input.equals(port)) consumers.add(getOrCreateOperator(nodeIndex));
+      }
+    }
+    if (consumers.size() == 1) return consumers.getFirst();
+    return record -> {
+      for (Operator<Object> consumer : consumers) consumer.processRecord(record);
+    };
+  }
+
+  /** Returns a channel that is out of credit, or null. */
+  @Nullable Channel findBlockedChannel() {
+    for (ShuffleWriter<?, ?> writer : writers) {
+      if (writer.isBlocked()) return writer.getBlockedChannel();
+    }
+    return null;
+  }
+
+  /** Returns the lowest pace watermark of the stages that this task sends to. */
+  long getPaceWatermark() {
+    long paceWatermark = Long.MAX_VALUE;
+    for (ShuffleWriter<?, ?> writer : writers) {
+      paceWatermark =
+          Math.min(
+              paceWatermark, environment.exchange().getPaceWatermark(writer.getReceiverStage()));
+    }
+    return paceWatermark;
+  }
+
+  void handleCredit(ExchangeMessage.Credit credit) {
+    for (ShuffleWriter<?, ?> writer : writers) {
+      if (writer.getReceiverStage() == credit.channel().receiverStage())
+        writer.handleCredit(credit);
+    }
+  }
+
+  /** Sends all that is buffered, and then the watermarks and an optional barrier. */
+  void sendProgress(long barrier, long watermark, long paceWatermark, boolean isUrgent) {
+    combinersByNode.values().forEach(CombinerOperator::flushGroups);
+    for (ShuffleWriter<?, ?> writer : writers)
+      writer.sendProgress(barrier, watermark, paceWatermark, isUrgent);
+  }
+
+  /** Detaches the rows of the checkpoint whose barrier was just sent. */
+  Supplier<List<Chunk>> detachOutput() {
+    List<Supplier<List<Chunk>>> outputs = stagers.stream().map(OutputStager::detachRows).toList();
+    return () -> outputs.stream().flatMap(output -> output.get().stream()).toList();
+  }
+
+  private List<Node> getNodes() {
+    return environment.plan().getGraph().nodes();
+  }
+
+  @SuppressWarnings("unchecked") // The pipeline builder has checked the record types.
+  private Operator<Object> getOrCreateOperator(int nodeIndex) {
+    Operator<Object> operator = operatorsByNode.get(nodeIndex);
+    if (operator == null) {
+      operator =
+          (Operator<Object>)
+              switch (getNodes().get(nodeIndex)) {
+                case FunctionNode<?, ?> node -> createFunctionOperator(node, nodeIndex);
+                case CombinerNode<?> node -> createCombinerOperator(node, nodeIndex);
+                case KeyedNode<?, ?, ?> node -> createShuffleOperator(node, nodeIndex);
+                case OutputNode<?> node -> createOutputOperator(node);
+                case SourceNode<?> node ->
+                    throw new IllegalStateException("The source " + node.name() + " has an input");
+              };
+      operatorsByNode.put(nodeIndex, operator);
+    }
+    return operator;
+  }
+
+  private <T, R> Operator<T> createFunctionOperator(FunctionNode<T, R> node, int nodeIndex) {
+    RecordFunction<T, R> function = node.function();
+    OperatorOutputs<R> outputs = new OperatorOutputs<>(this, nodeIndex);
+    return record -> {
+      try {
+        function.processRecord(record, outputs);
+      } catch (RuntimeException exception) {
+        throw OperatorException.attributeTo(node.name(), exception);
+      }
+    };
+  }
+
+  private <T> Operator<T> createCombinerOperator(CombinerNode<T> node, int nodeIndex) {
+    CombinerOperator<T> operator =
+        new CombinerOperator<>(node, position, connectConsumers(new Port(nodeIndex, null)));
+    combinersByNode.put(nodeIndex, operator);
+    return operator;
+  }
+
+  private <K, T> Operator<T> createShuffleOperator(KeyedNode<K, T, ?> node, int nodeIndex) {
+    ShuffleWriter<K, T> writer =
+        new ShuffleWriter<>(
+            environment.exchange(),
+            stage,
+            task,
+            environment.plan().getStage(nodeIndex),
+            node.partitioning(),
+            position,
+            environment.deployment().firstCheckpoint());
+    writers.add(writer);
+    return record -> {
+      try {
+        writer.writeRecord(record);
+      } catch (RuntimeException exception) {
+        throw OperatorException.attributeTo(node.name(), exception);
+      }
+    };
+  }
+
+  private <T> Operator<T> createOutputOperator(OutputNode<T> node) {
+    OutputStager<T> stager = new OutputStager<>(environment, node.schema(), task);
+    stagers.add(stager);
+    return stager;
+  }
+}

@@ -1,0 +1,26 @@
+package dev.weir.runtime.task;
+
+/** Carries the name of the operator that threw up to its task. */
+final class OperatorException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final String operatorName;
+
+  private OperatorException(String operatorName, RuntimeException cause) {
+    super(null, cause, false, false);
+    this.operatorName = operatorName;
+  }
+
+  /**
+   * Attributes {@code exception} to an operator, unless an operator further downstream threw it.
+   */
+  static OperatorException attributeTo(String operatorName, RuntimeException exception) {
+    return exception instanceof OperatorException attributed
+        ? attributed
+        : new OperatorException(operatorName, exception);
+  }
+
+  String getOperatorName() {
+    return operatorName;
+  }
+}

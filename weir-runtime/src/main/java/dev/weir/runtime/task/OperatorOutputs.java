@@ -1,0 +1,60 @@
+package dev.weir.runtime.task;
+
+import dev.weir.api.OutputTag;
+import dev.weir.api.RecordContext;
+import dev.weir.api.graph.Port;
+import dev.weir.runtime.exchange.RecordPosition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Passes the results of one operator to its consumers. */
+class OperatorOutputs<R> implements RecordContext<R> {
+  private final RecordPosition position;
+  private final Operator<Object> mainConsumer;
+  private final OutputTag<?>[] tags;
+  private final List<Operator<Object>> tagConsumers = new ArrayList<>();
+
+  OperatorOutputs(OperatorChain chain, int nodeIndex) {
+    position = chain.getPosition();
+    mainConsumer = chain.connectConsumers(new Port(nodeIndex, null));
+    tags = chain.listConsumedTags(nodeIndex).toArray(OutputTag<?>[]::new);
+    for (OutputTag<?> tag : tags)
+      tagConsumers.add(chain.connectConsumers(new Port(nodeIndex, tag)));
+  }
+
+  @Override
+  public final int getPartition() {
+    return position.partition;
+  }
+
+  @Override
+  public final long getOffset() {
+    return position.offset;
+  }
+
+  @Override
+  public final long getRecordWatermark() {
+    return position.watermark;
+  }
+
+  @Override
+  public final void emitRecord(R record) {
+    mainConsumer.processRecord(Objects.requireNonNull(record, "A function emitted null"));
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public final <S> void emitRecord(OutputTag<S> tag, S record) {
+    for (int index = 0; index < tags.length; index++) {
+      if (tags[index] == tag)
+        tagConsumers
+            .get(index)
+            .processRecord(Objects.requireNonNull(record, "A function emitted null"));
+    }
+  }
+
+  final boolean hasSideConsumer() {
+    return tags.length > 0;
+  }
+}

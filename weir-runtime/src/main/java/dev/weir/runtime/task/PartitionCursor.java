@@ -1,0 +1,182 @@
+package dev.weir.runtime.task;
+
+import dev.weir.api.Durations;
+import dev.weir.api.graph.SourceNode;
+import dev.weir.api.source.EventTime;
+import dev.weir.api.source.InvalidRecord;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.ReadStatus;
+import dev.weir.api.source.RecordConsumer;
+import dev.weir.api.source.SourceReader;
+import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.exchange.RecordPosition;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one partition's records to its clock and passes them on, each with the partition's
+ * watermark.
+ *
+ * <p>Invariant: the clock and watermark are functions of the consumed prefix, and the prefix ends
+ * before a record that halts the job.
+ */
+final class PartitionCursor<T> implements RecordConsumer<T> {
+  private final int partition;
+  private final String partitionName;
+  private final ToLongFunction<? super T> clockFunction;
+  private final long allowedDelayMillis;
+  private final long maxJumpMillis;
+  private final long maxRegressionMillis;
+  private final Map<String, Boolean> clockJumpDecisions;
+  private final RecordPosition position;
+  private final Operator<Object> consumer;
+  private final OperatorOutputs<T> outputs;
+  private final PartitionPosition restoredPosition;
+  private long clock;
+  private long watermark;
+  private long recordCount;
+  private ReadStatus status;
+  private boolean hasCaughtUp;
+  private @Nullable String haltMessage;
+
+  PartitionCursor(
+      PartitionState restored,
+      String partitionName,
+      EventTime<T> eventTime,
+      Map<String, Boolean> clockJumpDecisions,
+      RecordPosition position,
+      Operator<Object> consumer,
+      OperatorOutputs<T> outputs) {
+    restoredPosition = restored.position();
+    partition = restoredPosition.partition();
+    this.partitionName = partitionName;
+    clockFunction = eventTime.clock();
+    allowedDelayMillis = eventTime.allowedDelay().toMillis();
+    maxJumpMillis = eventTime.maxClockJump().toMillis();
+    maxRegressionMillis = eventTime.maxClockRegression().toMillis();
+    this.clockJumpDecisions = clockJumpDecisions;
+    this.position = position;
+    this.consumer = consumer;
+    this.outputs = outputs;
+    clock = restored.clock();
+    watermark = restored.watermark();
+    status = restoredPosition.isFinished() ? ReadStatus.FINISHED : ReadStatus.FETCHING;
+    hasCaughtUp = isFinished();
+  }
+
+  /** Reads once, and returns the number of records consumed. */
+  int readRecords(SourceReader<T> reader, int maxRecordCount) throws IOException {
+    long previousCount = recordCount;
+    status = reader.readRecords(partition, maxRecordCount, this);
+    position.partition = RecordPosition.NONE;
+    hasCaughtUp |= !hasBacklog();
+    return (int) (recordCount - previousCount);
+  }
+
+  @Override
+  public boolean acceptRecord(long offset, T record) {
+    position.moveTo(partition, offset, watermark);
+    long recordClock = clockFunction.applyAsLong(record);
+    if (recordClock != clock && recordClock != EventTime.NO_CLOCK) {
+      if (clock != EventTime.NO_CLOCK
+          && (recordClock - clock > maxJumpMillis || clock - recordClock > maxRegressionMillis)) {
+        Boolean isAccepted = clockJumpDecisions.get(partitionName + ":" + offset);
+        if (isAccepted == null || !isAccepted)
+          return refuseClockJump(offset, recordClock, isAccepted == null);
+      }
+      clock = Math.max(clock, recordClock);
+      watermark = Math.max(watermark, clock - allowedDelayMillis);
+      position.watermark = watermark;
+    }
+    recordCount++;
+    consumer.processRecord(record);
+    return true;
+  }
+
+  @Override
+  public boolean acceptInvalidRecord(long offset, String detail) {
+    if (!outputs.hasSideConsumer()) {
+      haltMessage =
+          ("Job halted before partition=%s offset=%d: the record is invalid (%s). To continue, resume with a job that consumes getInvalidRecords().")
+              .formatted(partitionName, offset, detail);
+      return false;
+    }
+    position.moveTo(partition, offset, watermark);
+    recordCount++;
+    outputs.emitRecord(SourceNode.INVALID_RECORDS, new InvalidRecord(partition, offset, detail));
+    return true;
+  }
+
+  private boolean refuseClockJump(long offset, long recordClock, boolean isUndecided) {
+    boolean isAhead = recordClock > clock;
+    String cause =
+        "the record's clock %s is more than %s %s the partition's clock %s"
+            .formatted(
+                Instant.ofEpochMilli(recordClock),
+                Durations.formatDuration(
+                    Duration.ofMillis(isAhead ? maxJumpMillis : maxRegressionMillis)),
+                isAhead ? "after" : "before",
+                Instant.ofEpochMilli(clock));
+    if (!isUndecided) return acceptInvalidRecord(offset, cause);
+    haltMessage =
+        "Job halted before partition=%1$s offset=%2$d: %3$s. Resume with --on-clock-jump %1$s:%2$d=accept or --on-clock-jump %1$s:%2$d=reject."
+            .formatted(partitionName, offset, cause);
+    return false;
+  }
+
+  /**
+   * Returns the state at a barrier. A partition counts as finished only once its status has said
+   * so, as its watermark does.
+   */
+  PartitionState captureState(@Nullable SourceReader<T> reader) {
+    PartitionPosition current =
+        reader == null || restoredPosition.isFinished()
+            ? restoredPosition
+            : reader.getPosition(partition);
+    return new PartitionState(
+        new PartitionPosition(partition, current.offset(), isFinished(), current.details()),
+        clock,
+        watermark);
+  }
+
+  /** Returns this partition's share in the job watermark. */
+  long getWatermark() {
+    return isFinished() ? Long.MAX_VALUE : watermark;
+  }
+
+  /**
+   * Returns the watermark that other partitions may have to wait for. They never wait for one with
+   * nothing to read.
+   */
+  long getPaceWatermark() {
+    return hasBacklog() && watermark != Long.MIN_VALUE ? watermark : Long.MAX_VALUE;
+  }
+
+  boolean isReadable() {
+    return !isFinished() && haltMessage == null;
+  }
+
+  boolean isAvailable() {
+    return status == ReadStatus.AVAILABLE && haltMessage == null;
+  }
+
+  boolean isFinished() {
+    return status == ReadStatus.FINISHED && haltMessage == null;
+  }
+
+  boolean hasCaughtUp() {
+    return hasCaughtUp;
+  }
+
+  @Nullable String getHaltMessage() {
+    return haltMessage;
+  }
+
+  private boolean hasBacklog() {
+    return haltMessage == null && (status == ReadStatus.AVAILABLE || status == ReadStatus.FETCHING);
+  }
+}

@@ -1,0 +1,197 @@
+package dev.weir.runtime.task;
+
+import dev.weir.api.graph.Port;
+import dev.weir.api.graph.SourceNode;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
+import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.exchange.ExchangeMessage;
+import dev.weir.runtime.platform.ProtocolStep;
+import dev.weir.runtime.protocol.CheckpointTimings;
+import dev.weir.runtime.protocol.Command;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads some partitions in turn and injects barriers. A barrier goes out at once, even while the
+ * task is back-pressured.
+ */
+public final class SourceTask<T> extends Task {
+  private static final int MAX_READ_COUNT = 2048;
+  private static final long MAX_READ_NANOS = Duration.ofMillis(10).toNanos();
+
+  private final Source<T> source;
+  private final long maxDriftMillis;
+  private final List<PartitionCursor<T>> cursors = new ArrayList<>();
+  private volatile @Nullable SourceReader<T> reader;
+  private volatile boolean isCaughtUp;
+  private volatile boolean isFinished;
+  private int nextCursorIndex;
+  private int readCount = 64;
+  private long sentPaceWatermark = Long.MAX_VALUE;
+
+  public SourceTask(TaskEnvironment environment, int stage, int task, SourceNode<T> node) {
+    super(environment, stage, task);
+    source = node.source();
+    maxDriftMillis = node.eventTime().maxDrift().toMillis();
+    int nodeIndex = environment.plan().getNodeIndex(stage);
+    Operator<Object> consumer = chain.connectConsumers(new Port(nodeIndex, null));
+    OperatorOutputs<T> outputs = new OperatorOutputs<>(chain, nodeIndex);
+    Command.Deploy deployment = environment.deployment();
+    int sourceIndex = environment.plan().listSources().indexOf(node);
+    int partitionCount = Objects.requireNonNull(deployment.partitionCounts().get(node.name()));
+    for (PartitionState state : deployment.sources().get(sourceIndex).partitions()) {
+      int partition = state.position().partition();
+      if (deployment.placement().findTask(partition, partitionCount) != task) continue;
+      cursors.add(
+          new PartitionCursor<>(
+              state,
+              PartitionState.formatName(sourceIndex, node.name(), partition),
+              node.eventTime(),
+              deployment.configuration().settings().clockJumpDecisions(),
+              position,
+              consumer,
+              outputs));
+    }
+    isFinished = cursors.stream().allMatch(PartitionCursor::isFinished);
+    isCaughtUp = isFinished;
+  }
+
+  /** Opens the reader, before {@link #start}. Blocks. */
+  public SourceTask<T> openReader() throws IOException {
+    List<PartitionPosition> positions =
+        cursors.stream()
+            .filter(PartitionCursor::isReadable)
+            .map(cursor -> cursor.captureState(null).position())
+            .toList();
+    if (!positions.isEmpty()) reader = source.openReader(positions, this::wakeUp);
+    return this;
+  }
+
+  /** Returns whether each partition has had nothing to read at some time in this attempt. */
+  public boolean isCaughtUp() {
+    return isCaughtUp;
+  }
+
+  public boolean isFinished() {
+    return isFinished;
+  }
+
+  public Optional<String> findOutage() {
+    return Optional.ofNullable(reader).flatMap(SourceReader::findOutage);
+  }
+
+  @Override
+  void acceptInput(ExchangeMessage message) {
+    throw new IllegalStateException("A source task received " + message);
+  }
+
+  @Override
+  boolean runStep() throws IOException {
+    if (environment.gate().isTriggered(checkpoint)) injectBarrier();
+    SourceReader<T> openReader = reader;
+    if (openReader == null || isBackPressured(false)) return false;
+    long paceWatermark = Math.min(chain.getPaceWatermark(), computePaceWatermark());
+    boolean hasProgress = false;
+    for (int visitCount = 0; visitCount < cursors.size() && !hasProgress; visitCount++) {
+      PartitionCursor<T> cursor = cursors.get(nextCursorIndex);
+      nextCursorIndex = (nextCursorIndex + 1) % cursors.size();
+      boolean isTooFarAhead =
+          cursor.getWatermark() > paceWatermark
+              && cursor.getWatermark() - paceWatermark > maxDriftMillis;
+      if (cursor.isReadable() && !isTooFarAhead) hasProgress = readPartition(openReader, cursor);
+    }
+    publishPace();
+    return hasProgress;
+  }
+
+  /** Returns whether anything changed, so that another step is worthwhile. */
+  private boolean readPartition(SourceReader<T> openReader, PartitionCursor<T> cursor)
+      throws IOException {
+    long previousPace = cursor.getPaceWatermark();
+    long startNanos = getNanos();
+    int count = cursor.readRecords(openReader, readCount);
+    recordCount += count;
+    // A slow function gets fewer records at a time, so that it does not delay a barrier.
+    if (getNanos() - startNanos > MAX_READ_NANOS) {
+      readCount = Math.max(1, readCount / 2);
+    } else if (count >= readCount) {
+      readCount = Math.min(MAX_READ_COUNT, readCount * 2);
+    }
+    if (cursor.getHaltMessage() != null) environment.gate().requestCheckpoint(checkpoint);
+    if (!cursor.isReadable() || (!isCaughtUp && cursor.hasCaughtUp())) updateIntake();
+    return count > 0 || cursor.isAvailable() || cursor.getPaceWatermark() > previousPace;
+  }
+
+  /**
+   * Partitions elsewhere may be waiting for this task, so a large advance does not wait for the
+   * periodic flush.
+   */
+  private void publishPace() {
+    long paceWatermark = computePaceWatermark();
+    if (paceWatermark == Long.MAX_VALUE) return;
+    if (sentPaceWatermark == Long.MAX_VALUE) {
+      sentPaceWatermark = paceWatermark;
+    } else if (paceWatermark - sentPaceWatermark > maxDriftMillis / 4) {
+      sendProgress(ExchangeMessage.Progress.NO_BARRIER, true);
+    }
+  }
+
+  private void updateIntake() {
+    boolean wasCaughtUp = isCaughtUp;
+    isFinished = cursors.stream().allMatch(PartitionCursor::isFinished);
+    isCaughtUp = cursors.stream().allMatch(PartitionCursor::hasCaughtUp);
+    if (isFinished || isCaughtUp != wasCaughtUp) {
+      sendProgress(ExchangeMessage.Progress.NO_BARRIER, isFinished);
+      environment.listener().handleIntakeChange();
+    }
+  }
+
+  private void injectBarrier() {
+    environment.platform().observer().observeStep(ProtocolStep.BARRIER_INJECTED);
+    long startDelayMillis = environment.gate().getMillisSinceTrigger(getNanos());
+    List<PartitionState> partitions =
+        cursors.stream().map(cursor -> cursor.captureState(reader)).toList();
+    String haltMessage =
+        cursors.stream()
+            .flatMap(cursor -> Stream.ofNullable(cursor.getHaltMessage()))
+            .findFirst()
+            .orElse(null);
+    sendProgress(checkpoint, true);
+    completeCheckpoint(
+        new TaskSnapshot.SourceState(partitions, haltMessage),
+        new CheckpointTimings(startDelayMillis, 0, 0, 0, ""));
+  }
+
+  @Override
+  void flushProgress() {
+    sendProgress(ExchangeMessage.Progress.NO_BARRIER, false);
+  }
+
+  private void sendProgress(long barrier, boolean isUrgent) {
+    long watermark = Long.MAX_VALUE;
+    for (PartitionCursor<T> cursor : cursors)
+      watermark = Math.min(watermark, cursor.getWatermark());
+    sentPaceWatermark = computePaceWatermark();
+    chain.sendProgress(barrier, watermark, sentPaceWatermark, isUrgent);
+  }
+
+  private long computePaceWatermark() {
+    long paceWatermark = Long.MAX_VALUE;
+    for (PartitionCursor<T> cursor : cursors)
+      paceWatermark = Math.min(paceWatermark, cursor.getPaceWatermark());
+    return paceWatermark;
+  }
+
+  @Override
+  void releaseResources() {
+    Optional.ofNullable(reader).ifPresent(SourceReader::close);
+  }
+}

@@ -1,0 +1,180 @@
+package dev.weir.runtime.task;
+
+import dev.weir.runtime.concurrent.SerialRunner;
+import dev.weir.runtime.exchange.ExchangeMessage;
+import dev.weir.runtime.exchange.RecordPosition;
+import dev.weir.runtime.protocol.CheckpointTimings;
+import dev.weir.runtime.protocol.Failure;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One stage's work for one task index. It runs in short slices on the task executor, one slice at a
+ * time, and returns its thread when it has no input or no credit. Its public methods are
+ * thread-safe.
+ */
+public abstract sealed class Task permits SourceTask, KeyedTask {
+  private static final Logger LOG = LoggerFactory.getLogger(Task.class);
+  private static final long SLICE_NANOS = Duration.ofMillis(2).toNanos();
+  private static final int MAX_STEPS_PER_SLICE = 64;
+
+  final TaskEnvironment environment;
+  final int stage;
+  final int task;
+  final OperatorChain chain;
+  final RecordPosition position;
+
+  /** The checkpoint whose barrier comes next. */
+  long checkpoint;
+
+  long recordCount;
+
+  private final Queue<ExchangeMessage> inbox = new ConcurrentLinkedQueue<>();
+  private final TaskMeter meter = new TaskMeter();
+  private final SerialRunner runner;
+  private volatile boolean isStarted;
+  private volatile boolean isFlushDue;
+  private volatile boolean isCancelled;
+  private boolean isStopped;
+
+  Task(TaskEnvironment environment, int stage, int task) {
+    this.environment = environment;
+    this.stage = stage;
+    this.task = task;
+    chain = new OperatorChain(environment, stage, task);
+    position = chain.getPosition();
+    checkpoint = environment.deployment().firstCheckpoint();
+    runner = new SerialRunner(environment.platform().scheduler().getTaskExecutor(), this::runSlice);
+  }
+
+  /** Takes a batch or the progress of upstream tasks. */
+  abstract void acceptInput(ExchangeMessage message);
+
+  /**
+   * Does a bounded amount of work, and returns false if there is none to do until the next wake-up.
+   */
+  abstract boolean runStep() throws IOException;
+
+  /** Sends buffered records and the current watermark. */
+  abstract void flushProgress();
+
+  /** Releases the reader or store. May block. */
+  abstract void releaseResources();
+
+  public final TaskMeter getMeter() {
+    return meter;
+  }
+
+  public final void start() {
+    isStarted = true;
+    wakeUp();
+  }
+
+  public final void postMessage(ExchangeMessage message) {
+    inbox.add(message);
+    wakeUp();
+  }
+
+  public final void requestFlush() {
+    isFlushDue = true;
+    wakeUp();
+  }
+
+  public final void cancel() {
+    isCancelled = true;
+    wakeUp();
+  }
+
+  public final void wakeUp() {
+    runner.wakeUp();
+  }
+
+  final long getNanos() {
+    return environment.platform().scheduler().getNanos();
+  }
+
+  /** Returns whether the task must not produce records at present. */
+  final boolean isBackPressured(boolean isStateFull) {
+    return chain.findBlockedChannel() != null
+        || environment.gate().isClosed(checkpoint, isStateFull);
+  }
+
+  /** Hands the task's state and output to the worker, after the barrier was sent. */
+  final void completeCheckpoint(TaskSnapshot.State state, CheckpointTimings timings) {
+    environment
+        .listener()
+        .handleSnapshot(
+            new TaskSnapshot(stage, task, checkpoint++, state, chain.detachOutput(), timings));
+  }
+
+  private boolean runSlice() {
+    if (isCancelled) stopTask();
+    if (isStopped) inbox.clear();
+    if (isStopped || !isStarted) return false;
+    long startNanos = getNanos();
+    meter.beginSlice(startNanos);
+    try {
+      for (int step = 0;
+          step < MAX_STEPS_PER_SLICE && getNanos() - startNanos < SLICE_NANOS;
+          step++) {
+        drainInbox();
+        if (!runStep()) return false;
+      }
+      return true;
+    } catch (Throwable thrown) {
+      reportFailure(thrown);
+      stopTask();
+      return false;
+    } finally {
+      meter.endSlice(getNanos(), recordCount, chain.findBlockedChannel());
+    }
+  }
+
+  private void drainInbox() {
+    for (ExchangeMessage message = inbox.poll(); message != null; message = inbox.poll()) {
+      if (message instanceof ExchangeMessage.Credit credit) {
+        chain.handleCredit(credit);
+      } else {
+        acceptInput(message);
+      }
+    }
+    if (isFlushDue) {
+      isFlushDue = false;
+      flushProgress();
+    }
+  }
+
+  private void reportFailure(Throwable thrown) {
+    if (isCancelled) return;
+    String stageName = environment.plan().getStageName(stage);
+    Failure failure;
+    if (thrown instanceof IOException) {
+      failure = Failure.classifyFailure("read " + stageName, thrown);
+    } else {
+      String operatorName =
+          thrown instanceof OperatorException attributed ? attributed.getOperatorName() : stageName;
+      String location =
+          position.partition == RecordPosition.NONE
+              ? "outside any input record, in task " + task
+              : "at partition=%d offset=%d".formatted(position.partition, position.offset);
+      Throwable cause =
+          thrown instanceof OperatorException ? Objects.requireNonNull(thrown.getCause()) : thrown;
+      failure =
+          Failure.classifyOperatorFailure(
+              "The operator %s failed %s".formatted(operatorName, location), cause);
+      if (!failure.isFatal()) LOG.warn("{}", failure.message(), cause);
+    }
+    environment.listener().handleFailure(failure);
+  }
+
+  private void stopTask() {
+    if (isStopped) return;
+    isStopped = true;
+    environment.platform().scheduler().getBlockingExecutor().execute(this::releaseResources);
+  }
+}

@@ -1,0 +1,155 @@
+package dev.weir.runtime.worker;
+
+import dev.weir.runtime.checkpoint.OperatorSnapshot;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.platform.ProtocolStep;
+import dev.weir.runtime.protocol.CheckpointTimings;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Failure;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.publish.Chunk;
+import dev.weir.runtime.publish.StagedOutput;
+import dev.weir.runtime.task.TaskEnvironment;
+import dev.weir.runtime.task.TaskSnapshot;
+import dev.weir.state.storage.ObjectNames;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores one worker's part of one checkpoint in the background. Runs in the attempt's event loop.
+ *
+ * <p>Invariant: the acknowledgement is sent only when the snapshot and output of every local task
+ * are durable.
+ */
+final class CheckpointUploader {
+  private final TaskEnvironment environment;
+  private final EventLoop loop;
+  private final Retrier retrier;
+  private final StagedOutput stagedOutput;
+  private final long checkpoint;
+  private final int taskCount;
+  private final Consumer<Report> resultHandler;
+
+  // Keyed by stage and then by task, so that the acknowledgement does not depend on timing.
+  private final SortedMap<Long, List<Chunk>> chunksByTask = new TreeMap<>();
+  private final SortedMap<Long, SourceSnapshot> sourcesByTask = new TreeMap<>();
+  private final SortedMap<Long, OperatorSnapshot> operatorsByTask = new TreeMap<>();
+  private final SortedMap<Integer, List<StagedPart>> partsByObject = new TreeMap<>();
+  private int encodedTaskCount;
+  private int objectCount = -1;
+  private CheckpointTimings timings = CheckpointTimings.ZERO;
+  private long lastSnapshotNanos;
+  private @Nullable String haltMessage;
+
+  /** Creates an uploader that passes an acknowledgement or a failure to {@code resultHandler}. */
+  CheckpointUploader(
+      TaskEnvironment environment,
+      EventLoop loop,
+      Retrier retrier,
+      StagedOutput stagedOutput,
+      long checkpoint,
+      int taskCount,
+      Consumer<Report> resultHandler) {
+    this.environment = environment;
+    this.loop = loop;
+    this.retrier = retrier;
+    this.stagedOutput = stagedOutput;
+    this.checkpoint = checkpoint;
+    this.taskCount = taskCount;
+    this.resultHandler = resultHandler;
+  }
+
+  void addSnapshot(TaskSnapshot snapshot) {
+    if (snapshot.checkpoint() != checkpoint) {
+      throw new IllegalStateException(
+          "A task took snapshot %d during checkpoint %d"
+              .formatted(snapshot.checkpoint(), checkpoint));
+    }
+    long taskKey = ((long) snapshot.stage() << 32) | snapshot.task();
+    String stageName = environment.plan().getStageName(snapshot.stage());
+    timings = timings.mergeWith(snapshot.timings());
+    lastSnapshotNanos = environment.platform().scheduler().getNanos();
+    switch (snapshot.state()) {
+      case TaskSnapshot.SourceState source -> {
+        sourcesByTask.put(taskKey, new SourceSnapshot(stageName, source.partitions()));
+        if (haltMessage == null) haltMessage = source.haltMessage();
+      }
+      case TaskSnapshot.KeyedState keyed ->
+          runUpload(
+              "store the state of " + stageName,
+              () ->
+                  retrier.callUntilSuccess(
+                      "write to the snapshot store", keyed.snapshot()::uploadSnapshot),
+              handle ->
+                  operatorsByTask.put(
+                      taskKey,
+                      new OperatorSnapshot(stageName, keyed.watermark(), List.of(handle))));
+    }
+    runUpload(
+        "encode the output of " + stageName,
+        snapshot.output()::get,
+        chunks -> {
+          chunksByTask.put(taskKey, chunks);
+          if (++encodedTaskCount == taskCount) uploadOutput();
+        });
+  }
+
+  private void uploadOutput() {
+    List<List<Chunk>> groups =
+        StagedOutput.groupChunks(chunksByTask.values().stream().flatMap(List::stream).toList());
+    chunksByTask.clear();
+    objectCount = groups.size();
+    Command.Deploy deployment = environment.deployment();
+    for (int index = 0; index < groups.size(); index++) {
+      int objectIndex = index;
+      String name =
+          ObjectNames.createName(
+              checkpoint,
+              deployment.attempt().epoch(),
+              "output-" + deployment.workerIndex() + "-" + index);
+      runUpload(
+          "store staged output",
+          () -> stagedOutput.uploadObject(name, groups.get(objectIndex)),
+          parts -> partsByObject.put(objectIndex, parts));
+    }
+  }
+
+  private <T> void runUpload(String action, Callable<T> upload, Consumer<T> recorder) {
+    loop.runBlocking(
+        upload,
+        result -> {
+          recorder.accept(result);
+          acknowledgeIfComplete();
+        },
+        thrown ->
+            resultHandler.accept(
+                new Report.Failed(
+                    environment.deployment().attempt(), Failure.classifyFailure(action, thrown))));
+  }
+
+  private void acknowledgeIfComplete() {
+    if (partsByObject.size() != objectCount
+        || sourcesByTask.size() + operatorsByTask.size() < taskCount) return;
+    environment.platform().observer().observeStep(ProtocolStep.SNAPSHOTS_UPLOADED);
+    long uploadMillis =
+        TimeUnit.NANOSECONDS.toMillis(
+            environment.platform().scheduler().getNanos() - lastSnapshotNanos);
+    resultHandler.accept(
+        new Report.Acknowledged(
+            environment.deployment().attempt(),
+            checkpoint,
+            List.copyOf(sourcesByTask.values()),
+            List.copyOf(operatorsByTask.values()),
+            partsByObject.values().stream().flatMap(List::stream).toList(),
+            timings.mergeWith(new CheckpointTimings(0, 0, 0, uploadMillis, "")),
+            haltMessage));
+  }
+}

@@ -1,0 +1,51 @@
+package dev.weir.runtime.worker;
+
+import dev.weir.api.JobArguments;
+import dev.weir.api.graph.JobGraph;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobLoader;
+import dev.weir.runtime.task.ExecutionPlan;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Builds the graphs of jobs from their stored definitions. Thread-safe. */
+final class JobCatalog {
+  /** A built job and the parameters that it read. */
+  record LoadedJob(String jobType, ExecutionPlan plan, Map<String, String> parameters) {}
+
+  private record CachedDefinition(String objectName, JobDefinition definition) {}
+
+  private final ObjectStore objects;
+  private final JobLoader loader;
+  private final Map<String, CachedDefinition> definitionsByJobId = new ConcurrentHashMap<>();
+
+  JobCatalog(ObjectStore objects, JobLoader loader) {
+    this.objects = objects;
+    this.loader = loader;
+  }
+
+  /** Blocks. */
+  LoadedJob loadJob(String jobId, String definitionObject) throws IOException {
+    CachedDefinition cached = definitionsByJobId.get(jobId);
+    if (cached == null || !cached.objectName().equals(definitionObject)) {
+      cached =
+          new CachedDefinition(
+              definitionObject,
+              JobRecord.DEFINITION_FORMAT.readDocument(
+                  objects, JobRecord.getPrefix(jobId) + definitionObject));
+      definitionsByJobId.put(jobId, cached);
+    }
+    JobArguments arguments = cached.definition().createArguments();
+    JobGraph graph = loader.loadPipeline(cached.definition(), arguments).buildGraph();
+    arguments.checkAllFlagsRead();
+    return new LoadedJob(
+        cached.definition().jobType(), new ExecutionPlan(graph), arguments.getParameters());
+  }
+
+  void forgetJob(String jobId) {
+    definitionsByJobId.remove(jobId);
+  }
+}

@@ -1,0 +1,243 @@
+package dev.weir.runtime.worker;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.graph.JobGraph;
+import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.graph.Node;
+import dev.weir.api.graph.SourceNode;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.Sink;
+import dev.weir.api.source.EventTime;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.JobShape;
+import dev.weir.runtime.checkpoint.OperatorSnapshot;
+import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.publish.OutputCheck;
+import dev.weir.state.Snapshots;
+import dev.weir.state.StateHandle;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNames;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that a job's code, state, input and output belong together, and then stores the manifest
+ * that the job starts from. Blocks. Until all checks have passed, it changes nothing.
+ */
+final class JobPreparer {
+  private final Platform platform;
+  private final Command.Prepare command;
+  private final ObjectStore objects;
+  private final JobCatalog.LoadedJob job;
+
+  JobPreparer(Platform platform, JobCatalog catalog, Command.Prepare command) throws IOException {
+    this.platform = platform;
+    this.command = command;
+    objects = platform.objects().withPrefix(JobRecord.getPrefix(command.job().id()));
+    job = catalog.loadJob(command.job().id(), command.configuration().definitionObject());
+  }
+
+  CheckpointRef prepareJob() throws IOException {
+    CheckpointLog log = command.job().checkpoints();
+    Command.Origin origin = command.origin();
+    ObjectStore savedObjects =
+        origin == null
+            ? objects
+            : platform.objects().withPrefix(JobRecord.getPrefix(origin.jobId()));
+    CheckpointRef savedRef = origin == null ? log.saved() : origin.savepoint();
+    CheckpointManifest saved =
+        savedRef == null
+            ? null
+            : CheckpointManifest.FORMAT.readDocument(savedObjects, savedRef.manifestObject());
+
+    SortedMap<String, StateDeclarations> functions = new TreeMap<>();
+    for (Node node : job.plan().getGraph().nodes()) {
+      if (node instanceof KeyedNode<?, ?, ?> keyed)
+        functions.put(node.name(), StateDeclarations.collectDeclarations(keyed));
+    }
+    if (saved != null) checkCompatibility(saved, functions);
+    List<SourceSnapshot> sources = new ArrayList<>();
+    for (SourceNode<?> node : job.plan().listSources())
+      sources.add(discoverPartitions(node, saved));
+    Sink sink = job.plan().getGraph().sink();
+    long published = log.getPublishedNumber();
+    OutputCheck.checkLastCommit(
+        sink,
+        sink.readLastCommit(),
+        command.job().id(),
+        published,
+        log.unpublished().isEmpty() ? published : log.unpublished().getFirst().checkpoint());
+
+    Map<String, Integer> shardCounts =
+        new TreeMap<>(
+            sink.prepareStreams(
+                job.plan().getGraph().getOutputSchemas(),
+                command.configuration().settings().parallelism()));
+    if (saved != null && origin != null) copyState(saved, savedObjects);
+    Map<String, JobShape.OperatorShape> shapes = new TreeMap<>();
+    functions.forEach((name, declarations) -> shapes.put(name, declarations.describeShape()));
+    List<OperatorSnapshot> operators =
+        functions.keySet().stream().map(name -> findOperator(saved, name)).toList();
+    long checkpoint = savedRef == null ? 0 : savedRef.checkpoint();
+    CheckpointManifest manifest =
+        new CheckpointManifest(
+            command.job().id(),
+            checkpoint,
+            new JobShape(
+                job.jobType(), job.parameters(), shapes, sink.getClass().getName(), shardCounts),
+            sources,
+            operators,
+            List.of());
+    String name =
+        ObjectNames.createName(
+            Math.max(log.nextCheckpoint(), checkpoint + 1),
+            command.job().epoch(),
+            "manifest-" + command.requestId());
+    objects.putObject(name, CheckpointManifest.FORMAT.encodeDocument(manifest));
+    return new CheckpointRef(
+        checkpoint,
+        name,
+        savedRef == null ? platform.scheduler().getEpochMillis() : savedRef.triggerEpochMillis());
+  }
+
+  private void checkCompatibility(
+      CheckpointManifest saved, Map<String, StateDeclarations> functions) {
+    JobShape shape = saved.shape();
+    if (!command.allowsNewParameters()) checkParameters(shape);
+    shape
+        .operators()
+        .forEach(
+            (name, operator) -> {
+              StateDeclarations declarations = functions.get(name);
+              if (declarations == null)
+                throw new ConfigurationException(
+                    "The job no longer has the function %s, whose saved state would be lost"
+                        .formatted(name));
+              declarations.checkCompatibility(operator);
+            });
+    for (SourceSnapshot source : saved.sources()) {
+      if (job.plan().listSources().stream().noneMatch(node -> node.name().equals(source.name()))) {
+        throw new ConfigurationException(
+            "The job no longer has the source %s, whose saved positions would be lost"
+                .formatted(source.name()));
+      }
+    }
+    JobGraph graph = job.plan().getGraph();
+    Set<String> streams =
+        graph.getOutputSchemas().stream().map(OutputSchema::name).collect(Collectors.toSet());
+    if (!command.job().checkpoints().unpublished().isEmpty()
+        && (!shape.sinkType().equals(graph.sink().getClass().getName())
+            || !streams.equals(shape.shardCounts().keySet()))) {
+      throw new ConfigurationException(
+          "The job has unpublished output, so its kind of sink and its output streams cannot change");
+    }
+  }
+
+  private void checkParameters(JobShape shape) {
+    if (!shape.jobType().equals(job.jobType())) {
+      throw new ConfigurationException(
+          "The saved state belongs to the job %s, not %s"
+              .formatted(shape.jobType(), job.jobType()));
+    }
+    SortedSet<String> names = new TreeSet<>(shape.parameters().keySet());
+    names.addAll(job.parameters().keySet());
+    for (String name : names) {
+      String savedValue = shape.parameters().getOrDefault(name, "(none)");
+      String value = job.parameters().getOrDefault(name, "(none)");
+      if (!savedValue.equals(value)) {
+        throw new ConfigurationException(
+            "The parameter --%s=%s differs from the saved value %s. Parameters change only through a savepoint: weir stop, then weir resume."
+                .formatted(name, value, savedValue));
+      }
+    }
+  }
+
+  /** Returns the saved partitions and the new ones, whose watermark starts at the job watermark. */
+  private SourceSnapshot discoverPartitions(SourceNode<?> node, @Nullable CheckpointManifest saved)
+      throws IOException {
+    Optional<SourceSnapshot> savedSource =
+        Stream.ofNullable(saved)
+            .flatMap(manifest -> manifest.sources().stream())
+            .filter(source -> source.name().equals(node.name()))
+            .findFirst();
+    boolean isInputReplaced = command.origin() != null && command.origin().isInputReplaced();
+    List<PartitionState> partitions =
+        new ArrayList<>(
+            savedSource
+                .filter(_ -> !isInputReplaced)
+                .map(SourceSnapshot::partitions)
+                .orElse(List.of()));
+    List<PartitionPosition> positions =
+        node.source()
+            .discoverPartitions(partitions.stream().map(PartitionState::position).toList());
+    long watermark =
+        savedSource
+            .map(SourceSnapshot::computeWatermark)
+            .orElseGet(
+                () ->
+                    Stream.ofNullable(saved)
+                        .flatMap(manifest -> manifest.operators().stream())
+                        .mapToLong(OperatorSnapshot::watermark)
+                        .max()
+                        .orElse(Long.MIN_VALUE));
+    if (positions.isEmpty())
+      throw new ConfigurationException(
+          "The input " + node.source().describeLocation() + " has no partitions");
+    if (positions.size() > partitions.size() && watermark == Long.MAX_VALUE) {
+      throw new ConfigurationException(
+          "The job has read its input to the end, so it cannot be extended with "
+              + node.source().describeLocation());
+    }
+    for (int partition = partitions.size(); partition < positions.size(); partition++) {
+      if (positions.get(partition).partition() != partition) {
+        throw new ConfigurationException(
+            "The source %s returned partition %d at index %d"
+                .formatted(node.name(), positions.get(partition).partition(), partition));
+      }
+      partitions.add(new PartitionState(positions.get(partition), EventTime.NO_CLOCK, watermark));
+    }
+    return new SourceSnapshot(node.name(), partitions);
+  }
+
+  private static OperatorSnapshot findOperator(@Nullable CheckpointManifest saved, String name) {
+    return Stream.ofNullable(saved)
+        .flatMap(manifest -> manifest.operators().stream())
+        .filter(operator -> operator.name().equals(name))
+        .findFirst()
+        .orElse(new OperatorSnapshot(name, Long.MIN_VALUE, List.of()));
+  }
+
+  /**
+   * Copies a savepoint's objects, so that the two jobs can collect garbage independently. A
+   * reserved name may have no object.
+   */
+  private void copyState(CheckpointManifest saved, ObjectStore savedObjects) throws IOException {
+    Set<String> referencedNames = new HashSet<>();
+    for (StateHandle handle : saved.streamHandles().toList())
+      referencedNames.addAll(Snapshots.listReferencedObjects(savedObjects, handle));
+    for (ObjectInfo object : savedObjects.listObjects(ObjectNames.DATA_PREFIX)) {
+      if (referencedNames.contains(object.name()))
+        objects.putObject(object.name(), savedObjects.getObject(object.name()));
+    }
+  }
+}

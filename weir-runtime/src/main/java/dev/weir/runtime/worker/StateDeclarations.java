@@ -1,0 +1,115 @@
+package dev.weir.runtime.worker;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.codec.Codec;
+import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.state.MapState;
+import dev.weir.api.state.StateRegistry;
+import dev.weir.api.state.TimeMapState;
+import dev.weir.api.state.ValueState;
+import dev.weir.runtime.checkpoint.JobShape;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The state that one keyed function declares, found by creating the function without a store. */
+final class StateDeclarations implements StateRegistry {
+  private record Declaration(String kind, Codec<?> valueCodec) {}
+
+  private final KeyedNode<?, ?, ?> node;
+  private final SortedMap<String, Declaration> declarations = new TreeMap<>();
+
+  private StateDeclarations(KeyedNode<?, ?, ?> node) {
+    this.node = node;
+  }
+
+  static StateDeclarations collectDeclarations(KeyedNode<?, ?, ?> node) {
+    StateDeclarations collected = new StateDeclarations(node);
+    var _ = node.factory().apply(collected);
+    return collected;
+  }
+
+  JobShape.OperatorShape describeShape() {
+    Map<String, JobShape.StateShape> states = new TreeMap<>();
+    declarations.forEach(
+        (name, declaration) ->
+            states.put(
+                name,
+                new JobShape.StateShape(declaration.kind(), declaration.valueCodec().getSchema())));
+    return new JobShape.OperatorShape(node.partitioning().keyCodec().getSchema(), states);
+  }
+
+  /**
+   * Throws {@link ConfigurationException} unless the function can read all state that was saved
+   * with {@code saved}.
+   */
+  void checkCompatibility(JobShape.OperatorShape saved) {
+    String keySchema = node.partitioning().keyCodec().getSchema();
+    if (!keySchema.equals(saved.keySchema())) {
+      throw new ConfigurationException(
+          "The key of the function %s changed from %s to %s; a key's encoding cannot change"
+              .formatted(node.name(), saved.keySchema(), keySchema));
+    }
+    saved
+        .states()
+        .forEach(
+            (name, state) -> {
+              Declaration declaration = declarations.get(name);
+              if (declaration == null) {
+                throw new ConfigurationException(
+                    "The function %s no longer declares its saved state %s, which would be lost"
+                        .formatted(node.name(), name));
+              }
+              if (!declaration.kind().equals(state.kind())
+                  || !declaration.valueCodec().canReadSchema(state.valueSchema())) {
+                throw new ConfigurationException(
+                    "The state %s of the function %s was saved as %s: %s, and cannot be read as %s: %s"
+                        .formatted(
+                            name,
+                            node.name(),
+                            state.kind(),
+                            state.valueSchema(),
+                            declaration.kind(),
+                            declaration.valueCodec().getSchema()));
+              }
+            });
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <V> ValueState<V> declareValueState(String name, Codec<V> codec) {
+    return declareState(name, new Declaration("value", codec), ValueState.class);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <K, V> MapState<K, V> declareMapState(
+      String name, Codec<K> keyCodec, Codec<V> valueCodec) {
+    return declareState(
+        name, new Declaration("map from " + keyCodec.getSchema(), valueCodec), MapState.class);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <V> TimeMapState<V> declareTimeMapState(String name, Codec<V> codec, Duration retention) {
+    return declareState(name, new Declaration("time map", codec), TimeMapState.class);
+  }
+
+  private <S> S declareState(String name, Declaration declaration, Class<S> type) {
+    if (declarations.put(name, declaration) != null) {
+      throw new ConfigurationException(
+          "The function %s declares the state %s twice".formatted(node.name(), name));
+    }
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, _, _) -> {
+              throw new ConfigurationException(
+                  "The function %s uses the state %s while it is created, when there is no key"
+                      .formatted(node.name(), name));
+            }));
+  }
+}

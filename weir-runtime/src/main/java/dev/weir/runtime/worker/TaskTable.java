@@ -1,0 +1,114 @@
+package dev.weir.runtime.worker;
+
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.exchange.Channel;
+import dev.weir.runtime.protocol.AttemptId;
+import dev.weir.runtime.protocol.AttemptMetrics;
+import dev.weir.runtime.protocol.Placement;
+import dev.weir.runtime.task.ExecutionPlan;
+import dev.weir.runtime.task.SourceTask;
+import dev.weir.runtime.task.Task;
+import dev.weir.runtime.task.TaskMeter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The tasks of one attempt on one worker. Once all are restored, any thread may use it. */
+final class TaskTable {
+  private final ExecutionPlan plan;
+  private final List<Integer> localTasks;
+  private final java.util.concurrent.atomic.AtomicReferenceArray<@Nullable Task> tasks;
+  private final int parallelism;
+  private final Map<Integer, TaskMeter.Sample> previousSamples = new HashMap<>();
+  private final List<Task> restoredTasks = new java.util.concurrent.CopyOnWriteArrayList<>();
+  private final List<SourceTask<?>> sourceTasks = new java.util.concurrent.CopyOnWriteArrayList<>();
+
+  TaskTable(ExecutionPlan plan, Placement placement, int workerIndex) {
+    this.plan = plan;
+    localTasks = placement.listTasks(workerIndex);
+    parallelism = placement.getParallelism();
+    tasks =
+        new java.util.concurrent.atomic.AtomicReferenceArray<>(plan.getStageCount() * parallelism);
+  }
+
+  List<Integer> getLocalTasks() {
+    return localTasks;
+  }
+
+  int getExpectedCount() {
+    return plan.getStageCount() * localTasks.size();
+  }
+
+  void addTask(int stage, int taskIndex, Task task) {
+    tasks.set(stage * parallelism + taskIndex, task);
+    restoredTasks.add(task);
+    if (task instanceof SourceTask<?> source) sourceTasks.add(source);
+  }
+
+  boolean isComplete() {
+    return restoredTasks.size() == getExpectedCount();
+  }
+
+  Task getTask(int stage, int taskIndex) {
+    return Objects.requireNonNull(
+        tasks.get(stage * parallelism + taskIndex), "The task does not run on this worker");
+  }
+
+  List<Task> getTasks() {
+    return restoredTasks;
+  }
+
+  List<SourceTask<?>> getSourceTasks() {
+    return sourceTasks;
+  }
+
+  /** Measures each stage since the previous call. */
+  AttemptMetrics measureTasks(
+      AttemptId attempt, long nowNanos, @Nullable String outage, boolean awaitsCheckpoint) {
+    List<JobStatus.StageStatus> stages = new ArrayList<>();
+    String blockedChannel = "";
+    for (int stage = 0; stage < plan.getStageCount() && isComplete(); stage++) {
+      List<String> inputStages =
+          plan.getUpstreamStages().get(stage).stream().map(plan::getStageName).toList();
+      JobStatus.StageStatus merged =
+          new JobStatus.StageStatus(
+              plan.getStageName(stage), inputStages, 0, 0, 0, localTasks.getFirst(), 0);
+      for (int taskIndex : localTasks) {
+        TaskMeter.Sample sample = getTask(stage, taskIndex).getMeter().takeSample(nowNanos);
+        TaskMeter.Sample previous =
+            Objects.requireNonNullElse(
+                previousSamples.put(stage * parallelism + taskIndex, sample), sample);
+        double elapsedNanos = Math.max(1, nowNanos - previous.nanos());
+        double blockedFraction =
+            Math.clamp((sample.blockedNanos() - previous.blockedNanos()) / elapsedNanos, 0, 1);
+        Channel channel = sample.lastBlockedChannel();
+        if (channel != null && blockedFraction > Math.max(0.5, merged.backPressuredFraction()))
+          blockedChannel = describeChannel(channel);
+        merged =
+            merged.mergeWith(
+                new JobStatus.StageStatus(
+                    merged.name(),
+                    inputStages,
+                    sample.recordCount(),
+                    (sample.recordCount() - previous.recordCount()) * 1e9 / elapsedNanos,
+                    Math.clamp((sample.busyNanos() - previous.busyNanos()) / elapsedNanos, 0, 1),
+                    taskIndex,
+                    blockedFraction));
+      }
+      stages.add(merged);
+    }
+    return new AttemptMetrics(attempt, stages, outage, blockedChannel, awaitsCheckpoint);
+  }
+
+  private String describeChannel(Channel channel) {
+    return "%s[%d] to %s[%d]"
+        .formatted(
+            plan.getStageName(channel.senderStage()),
+            channel.senderTask(),
+            plan.getStageName(channel.receiverStage()),
+            channel.receiverTask());
+  }
+}

@@ -1,0 +1,195 @@
+package dev.weir.runtime.worker;
+
+import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.control.JobLoader;
+import dev.weir.runtime.exchange.FrameCodec;
+import dev.weir.runtime.exchange.PeerLinks;
+import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.protocol.AttemptId;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Failure;
+import dev.weir.runtime.protocol.LeaderConnection;
+import dev.weir.runtime.protocol.LeaderRecord;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.StaleWriteCounter;
+import dev.weir.runtime.protocol.Timeouts;
+import dev.weir.runtime.protocol.WorkerAddress;
+import dev.weir.state.StateBackend;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the tasks that the leader deploys. It keeps nothing that the job needs, so it may crash or
+ * lose its disk at any time.
+ *
+ * <p>Invariant: a command or frame reaches an attempt only if it carries that attempt's epoch.
+ */
+public final class Worker implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+  private final Platform platform;
+  private final WorkerAddress address;
+  private final EventLoop loop;
+  private final LeaderConnection leader;
+  private final WorkerContext context;
+  private final Map<String, WorkerAttempt> attemptsByJobId = new ConcurrentHashMap<>();
+
+  public Worker(
+      Platform platform, WorkerSettings settings, StateBackend stateBackend, JobLoader jobLoader) {
+    this.platform = platform;
+    address =
+        new WorkerAddress(
+            settings.name(),
+            platform.scheduler().createUniqueId(),
+            platform.transport().getAddress());
+    loop = new EventLoop(platform.scheduler(), platform.scheduler().getControlExecutor());
+    leader = new LeaderConnection(platform, loop, new LeaderListener());
+    context =
+        new WorkerContext(
+            platform,
+            settings,
+            loop,
+            stateBackend,
+            new JobCatalog(platform.objects(), jobLoader),
+            new PeerLinks(platform.transport(), address.instanceId(), new LinkListener()),
+            new StaleWriteCounter(),
+            leader::sendReport);
+  }
+
+  public void start() {
+    platform.transport().acceptConnections(context.links());
+    loop.execute(leader::start);
+    loop.repeatEvent(Timeouts.TICK, this::handleTick);
+  }
+
+  /** Stops the worker in the background. */
+  @Override
+  public void close() {
+    loop.execute(
+        () -> {
+          leader.disconnect("the worker is stopping");
+          context.links().closeLinks();
+          loop.close();
+        });
+  }
+
+  private void handleTick() {
+    attemptsByJobId.values().forEach(WorkerAttempt::handleTick);
+    context
+        .links()
+        .handleTick(
+            attemptsByJobId.values().stream()
+                .flatMap(attempt -> attempt.getPeers().stream())
+                .map(WorkerAddress::instanceId)
+                .collect(Collectors.toSet()));
+  }
+
+  private Optional<WorkerAttempt> findAttempt(AttemptId id) {
+    return Optional.ofNullable(attemptsByJobId.get(id.jobId()))
+        .filter(attempt -> attempt.getId().equals(id));
+  }
+
+  private void prepareJob(Command.Prepare command) {
+    loop.runBlocking(
+        () -> new JobPreparer(platform, context.catalog(), command).prepareJob(),
+        restorePoint -> leader.sendReport(new Report.Prepared(command.requestId(), restorePoint)),
+        thrown -> {
+          Failure failure = Failure.classifyFailure("start the job", thrown);
+          if (failure.haltCount() > 1) LOG.warn("{}", failure.message(), thrown);
+          leader.sendReport(new Report.PrepareFailed(command.requestId(), failure));
+        });
+  }
+
+  private void deployAttempt(Command.Deploy command) {
+    WorkerAttempt previous = attemptsByJobId.get(command.attempt().jobId());
+    if (previous != null && previous.getId().epoch() >= command.attempt().epoch()) {
+      context.staleWrites().countRefusal(StaleWriteCounter.Boundary.COMMAND);
+      return;
+    }
+    if (previous != null) previous.cancel();
+    LOG.info(
+        "Restoring tasks {} of job {} in epoch {}",
+        command.placement().listTasks(command.workerIndex()),
+        command.jobName(),
+        command.attempt().epoch());
+    WorkerAttempt attempt = new WorkerAttempt(context, command);
+    attemptsByJobId.put(command.attempt().jobId(), attempt);
+    attempt.restoreTasks();
+  }
+
+  private void cancelAttempt(Command.Cancel command) {
+    String jobId = command.attempt().jobId();
+    findAttempt(command.attempt())
+        .ifPresent(
+            attempt -> {
+              attempt.cancel();
+              attemptsByJobId.remove(jobId);
+            });
+    if (command.deletesLocalFiles()) {
+      context.catalog().forgetJob(jobId);
+      platform
+          .scheduler()
+          .getBlockingExecutor()
+          .execute(() -> context.stateBackend().deleteLocalFiles(jobId));
+    }
+  }
+
+  private final class LeaderListener implements LeaderConnection.Listener {
+    @Override
+    public Optional<Report> createHello(LeaderRecord record) {
+      return Optional.of(
+          new Report.WorkerHello(
+              record.term(), address, context.settings().pid(), context.settings().coreCount()));
+    }
+
+    @Override
+    public void handleCommand(Command command) {
+      switch (command) {
+        case Command.Ping _ ->
+            leader.sendReport(
+                new Report.Heartbeat(
+                    attemptsByJobId.values().stream().map(WorkerAttempt::measureTasks).toList(),
+                    context.staleWrites().getCounts()));
+        case Command.Prepare prepare -> prepareJob(prepare);
+        case Command.Deploy deploy -> deployAttempt(deploy);
+        case Command.Cancel cancel -> cancelAttempt(cancel);
+        case Command.AttemptCommand attemptCommand ->
+            findAttempt(attemptCommand.attempt())
+                .ifPresentOrElse(
+                    attempt -> attempt.handleCommand(attemptCommand),
+                    () -> context.staleWrites().countRefusal(StaleWriteCounter.Boundary.COMMAND));
+      }
+    }
+
+    @Override
+    public void handleDisconnect() {
+      attemptsByJobId.values().forEach(WorkerAttempt::cancel);
+      attemptsByJobId.clear();
+    }
+  }
+
+  private final class LinkListener implements PeerLinks.Listener {
+    @Override
+    public void handleLinkUp() {
+      loop.execute(() -> attemptsByJobId.values().forEach(WorkerAttempt::checkLinks));
+    }
+
+    @Override
+    public void handleFrame(String peerId, FrameCodec.Frame frame) {
+      findAttempt(frame.attempt())
+          .ifPresentOrElse(
+              attempt -> attempt.receiveFrame(peerId, frame),
+              () -> context.staleWrites().countRefusal(StaleWriteCounter.Boundary.FRAME));
+    }
+
+    @Override
+    public void handleLinkDown(String peerId, String cause) {
+      loop.execute(
+          () -> attemptsByJobId.values().forEach(attempt -> attempt.handleLinkDown(peerId, cause)));
+    }
+  }
+}

@@ -1,0 +1,350 @@
+package dev.weir.runtime.worker;
+
+import dev.weir.api.graph.SourceNode;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.Source;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.exchange.Exchange;
+import dev.weir.runtime.exchange.ExchangeMessage;
+import dev.weir.runtime.exchange.FrameCodec;
+import dev.weir.runtime.protocol.AttemptId;
+import dev.weir.runtime.protocol.AttemptMetrics;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Failure;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.Timeouts;
+import dev.weir.runtime.protocol.WorkerAddress;
+import dev.weir.runtime.publish.SinkPublisher;
+import dev.weir.runtime.publish.StagedOutput;
+import dev.weir.runtime.task.ExecutionPlan;
+import dev.weir.runtime.task.IntakeGate;
+import dev.weir.runtime.task.SourceTask;
+import dev.weir.runtime.task.Task;
+import dev.weir.runtime.task.TaskEnvironment;
+import dev.weir.runtime.task.TaskListener;
+import dev.weir.runtime.task.TaskSnapshot;
+import dev.weir.state.storage.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt of one job on this worker. Runs in the worker's event loop; the listener methods may
+ * be called from any thread. Any failure ends it, and only a new epoch continues the job.
+ */
+final class WorkerAttempt implements TaskListener, Exchange.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerAttempt.class);
+  private static final int MIN_FLUSH_TICKS = 4;
+
+  /** Each flush costs a frame for each peer, so a large cluster flushes less often. */
+  private static final int PEERS_PER_FLUSH_TICK = 12;
+
+  private enum Phase {
+    RESTORING,
+    RESTORED,
+    RUNNING,
+    ENDED
+  }
+
+  /** What exists once the job's graph is built. */
+  private record Parts(TaskEnvironment environment, TaskTable tasks, SinkPublisher publisher) {}
+
+  private final WorkerContext context;
+  private final Command.Deploy deployment;
+  private final EventLoop loop;
+  private final Retrier retrier;
+  private final ObjectStore objects;
+  private final StagedOutput stagedOutput;
+  private final IntakeGate gate;
+  private final List<WorkerAddress> peers;
+  private volatile @Nullable Parts parts;
+  private Phase phase = Phase.RESTORING;
+  private @Nullable CheckpointUploader uploader;
+  private Report.@Nullable IntakeChanged reportedIntake;
+  private boolean isCheckingInput;
+  private int tickCount;
+  private int missingLinkCount = Integer.MAX_VALUE;
+  private int linkWaitTickCount;
+
+  WorkerAttempt(WorkerContext context, Command.Deploy deployment) {
+    this.context = context;
+    this.deployment = deployment;
+    loop = context.loop().createScope();
+    retrier = new Retrier(context.platform().scheduler());
+    objects = context.platform().objects().withPrefix(JobRecord.getPrefix(getId().jobId()));
+    stagedOutput = new StagedOutput(objects, retrier);
+    gate = new IntakeGate(context.settings().stagedOutputLimitBytes(), this::handleIntakeChange);
+    peers = new ArrayList<>(deployment.placement().workers());
+    peers.remove(deployment.workerIndex());
+  }
+
+  AttemptId getId() {
+    return deployment.attempt();
+  }
+
+  List<WorkerAddress> getPeers() {
+    return peers;
+  }
+
+  void restoreTasks() {
+    checkLinks();
+    loop.runBlocking(
+        () ->
+            retrier.callUntilSuccess(
+                "load the job",
+                () ->
+                    context
+                        .catalog()
+                        .loadJob(getId().jobId(), deployment.configuration().definitionObject())),
+        job -> restoreTasks(job.plan()),
+        thrown -> handleFailure(Failure.classifyFailure("load the job", thrown)));
+  }
+
+  private void restoreTasks(ExecutionPlan plan) {
+    Exchange exchange =
+        new Exchange(
+            deployment,
+            plan.getUpstreamStages(),
+            context.links(),
+            context.platform().scheduler(),
+            this);
+    TaskEnvironment environment =
+        new TaskEnvironment(deployment, plan, context.platform(), exchange, gate, this);
+    TaskTable tasks = new TaskTable(plan, deployment.placement(), deployment.workerIndex());
+    parts =
+        new Parts(
+            environment,
+            tasks,
+            new SinkPublisher(
+                context.platform(),
+                deployment,
+                plan.getGraph(),
+                stagedOutput,
+                context.staleWrites(),
+                this::postReport));
+    if (deployment.workerIndex() == 0) getParts().publisher().openSessionEarly();
+    TaskRestorer restorer = new TaskRestorer(environment, context.stateBackend(), objects, retrier);
+    IntStream.range(0, plan.getStageCount())
+        .forEach(
+            stage ->
+                tasks
+                    .getLocalTasks()
+                    .forEach(
+                        index ->
+                            // The worker's loop outlives this attempt, so that a task which is
+                            // restored too late is still released.
+                            context
+                                .loop()
+                                .runBlocking(
+                                    () -> restorer.restoreTask(stage, index),
+                                    task -> {
+                                      tasks.addTask(stage, index, task);
+                                      if (phase == Phase.ENDED) task.cancel();
+                                      if (tasks.isComplete()) checkLinks();
+                                    },
+                                    thrown ->
+                                        handleFailure(
+                                            Failure.classifyFailure(
+                                                "restore " + plan.getStageName(stage), thrown)))));
+  }
+
+  /**
+   * Opens missing links, and reports the attempt as restored once all links and tasks are ready.
+   */
+  void checkLinks() {
+    if (phase != Phase.RESTORING) return;
+    List<WorkerAddress> missingPeers =
+        peers.stream().filter(peer -> !context.links().ensureLink(peer)).toList();
+    if (missingPeers.size() < missingLinkCount) linkWaitTickCount = 0;
+    missingLinkCount = Math.min(missingLinkCount, missingPeers.size());
+    Parts current = parts;
+    if (!missingPeers.isEmpty()) {
+      if (linkWaitTickCount > Timeouts.CONNECTION_TICKS)
+        handleFrameLoss(
+            deployment.placement().workers().indexOf(missingPeers.getFirst()),
+            "it cannot be opened");
+    } else if (current != null && current.tasks().isComplete()) {
+      phase = Phase.RESTORED;
+      context.reporter().accept(new Report.Restored(getId()));
+    }
+  }
+
+  void handleCommand(Command.AttemptCommand command) {
+    if (phase == Phase.ENDED) return;
+    switch (command) {
+      case Command.Start _ -> startTasks();
+      case Command.Trigger trigger -> triggerCheckpoint(trigger);
+      case Command.CheckInput check -> checkInput(check.sources());
+      case Command.BeginPublication begin -> getParts().publisher().beginPublication(begin);
+      case Command.WriteShards write -> getParts().publisher().writeShards(write);
+      case Command.CommitPublication commit -> getParts().publisher().commitPublication(commit);
+    }
+  }
+
+  private void startTasks() {
+    phase = Phase.RUNNING;
+    getParts().tasks().getTasks().forEach(Task::start);
+    reportIntake();
+  }
+
+  private void triggerCheckpoint(Command.Trigger trigger) {
+    TaskTable tasks = getParts().tasks();
+    stagedOutput.releasePublished(trigger.publishedCheckpoint());
+    uploader =
+        new CheckpointUploader(
+            getParts().environment(),
+            loop,
+            retrier,
+            stagedOutput,
+            trigger.checkpoint(),
+            tasks.getExpectedCount(),
+            this::sendReport);
+    gate.recordTrigger(trigger.checkpoint(), context.platform().scheduler().getNanos());
+    tasks.getTasks().forEach(Task::wakeUp);
+  }
+
+  private void checkInput(List<SourceSnapshot> savedSources) {
+    if (isCheckingInput) return;
+    isCheckingInput = true;
+    List<SourceNode<?>> nodes = getParts().environment().plan().listSources();
+    loop.runBlocking(
+        () -> {
+          boolean hasGrown = false;
+          for (int index = 0; index < nodes.size(); index++) {
+            List<PartitionPosition> positions = savedSources.get(index).listPositions();
+            Source<?> source = nodes.get(index).source();
+            hasGrown |=
+                !source.isBounded()
+                    && source.discoverPartitions(positions).size() > positions.size();
+          }
+          return hasGrown;
+        },
+        hasGrown -> {
+          isCheckingInput = false;
+          if (hasGrown) sendReport(new Report.InputGrew(getId()));
+        },
+        thrown -> {
+          isCheckingInput = false;
+          Failure failure = Failure.classifyFailure("check the input", thrown);
+          if (failure.haltCount() > 0) handleFailure(failure);
+        });
+  }
+
+  void handleTick() {
+    linkWaitTickCount++;
+    checkLinks();
+    if (phase != Phase.RUNNING) return;
+    int flushPhase = tickCount++ % Math.max(MIN_FLUSH_TICKS, peers.size() / PEERS_PER_FLUSH_TICK);
+    if (flushPhase == 0) getParts().tasks().getTasks().forEach(Task::requestFlush);
+    if (flushPhase == 1) getParts().environment().exchange().flushOutboxes();
+  }
+
+  void handleLinkDown(String peerId, String cause) {
+    List<String> instanceIds =
+        deployment.placement().workers().stream().map(WorkerAddress::instanceId).toList();
+    if (phase != Phase.RESTORING && instanceIds.contains(peerId))
+      handleFrameLoss(instanceIds.indexOf(peerId), cause);
+  }
+
+  /** Delivers a frame of this attempt. Called on network threads. */
+  void receiveFrame(String peerId, FrameCodec.Frame frame) {
+    getParts().environment().exchange().receiveFrame(peerId, frame);
+  }
+
+  AttemptMetrics measureTasks() {
+    Parts current = parts;
+    Optional<String> outage = retrier.findOutage();
+    if (current == null)
+      return new AttemptMetrics(getId(), List.of(), outage.orElse(null), "", false);
+    outage =
+        outage.or(
+            () ->
+                current.tasks().getSourceTasks().stream()
+                    .flatMap(task -> task.findOutage().stream())
+                    .findFirst());
+    return current
+        .tasks()
+        .measureTasks(
+            getId(),
+            context.platform().scheduler().getNanos(),
+            outage.orElse(null),
+            gate.awaitsCheckpoint());
+  }
+
+  void cancel() {
+    if (phase == Phase.ENDED) return;
+    phase = Phase.ENDED;
+    loop.close();
+    retrier.cancelCalls();
+    Parts current = parts;
+    if (current == null) return;
+    current.tasks().getTasks().forEach(Task::cancel);
+    current.publisher().close();
+  }
+
+  @Override
+  public void handleSnapshot(TaskSnapshot snapshot) {
+    loop.execute(() -> Objects.requireNonNull(uploader).addSnapshot(snapshot));
+  }
+
+  @Override
+  public void handleIntakeChange() {
+    loop.execute(this::reportIntake);
+  }
+
+  @Override
+  public void handleFailure(Failure failure) {
+    postReport(new Report.Failed(getId(), failure));
+  }
+
+  @Override
+  public void deliverMessage(int stage, int task, ExchangeMessage message) {
+    getParts().tasks().getTask(stage, task).postMessage(message);
+  }
+
+  @Override
+  public void handlePaceChange() {
+    getParts().tasks().getSourceTasks().forEach(Task::wakeUp);
+  }
+
+  @Override
+  public void handleFrameLoss(int peerIndex, String cause) {
+    postReport(new Report.LinkFailed(getId(), peerIndex, cause));
+  }
+
+  private void reportIntake() {
+    List<SourceTask<?>> sources = getParts().tasks().getSourceTasks();
+    Report.IntakeChanged intake =
+        new Report.IntakeChanged(
+            getId(),
+            sources.stream().allMatch(SourceTask::isCaughtUp),
+            sources.stream().allMatch(SourceTask::isFinished),
+            gate.getRequestedCheckpoint());
+    if (!intake.equals(reportedIntake)) sendReport(intake);
+    reportedIntake = intake;
+  }
+
+  private void postReport(Report report) {
+    loop.execute(() -> sendReport(report));
+  }
+
+  private void sendReport(Report report) {
+    context.reporter().accept(report);
+    if (report instanceof Report.Failed || report instanceof Report.LinkFailed) {
+      LOG.debug("Epoch {} of job {} ended: {}", getId().epoch(), deployment.jobName(), report);
+      cancel();
+    }
+  }
+
+  private Parts getParts() {
+    return Objects.requireNonNull(parts, "The job is not loaded yet");
+  }
+}
