@@ -1,0 +1,165 @@
+package dev.weir.cli.client;
+
+import static dev.weir.cli.console.Formats.formatBytes;
+import static dev.weir.cli.console.Formats.formatCount;
+import static dev.weir.cli.console.Formats.formatLine;
+import static dev.weir.cli.console.Formats.formatMillis;
+import static dev.weir.cli.console.Formats.formatPercent;
+import static dev.weir.cli.console.Formats.formatTime;
+
+import dev.weir.cli.console.Table;
+import dev.weir.cli.http.ApiClient;
+import dev.weir.cli.job.JobWatcher;
+import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.JobStatus.CheckpointStatus;
+import dev.weir.runtime.control.JobStatus.RecoveryStatus;
+import dev.weir.runtime.control.JobStatus.StageStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** The commands that change nothing. */
+public final class StatusCommands {
+  private StatusCommands() {}
+
+  /** {@code weir status}. */
+  @Command(description = "Show the processes and jobs, and what holds each job up.")
+  public static final class Status extends ClientCommand {
+    @Override
+    Result runCommand(ApiClient client) {
+      ClusterStatus status = client.getStatus();
+      Table processes = new Table("PROCESS", "ROLE", "PID", "ADDRESS", "CORES", "TASKS");
+      for (var coordinator : status.coordinators()) {
+        String role = coordinator.isLeader() ? "leader" : "standby";
+        processes.addRow(
+            coordinator.name(), role, coordinator.pid(), coordinator.httpAddress(), "", "");
+      }
+      for (var worker : status.workers()) {
+        String role = worker.isDraining() ? "draining" : "worker";
+        processes.addRow(
+            worker.name(),
+            role,
+            worker.pid(),
+            worker.address(),
+            worker.coreCount(),
+            worker.taskCount());
+      }
+      List<String> sections = new ArrayList<>(List.of(processes.toString()));
+      status.jobs().forEach(job -> sections.add(describeJob(job)));
+      return new Result(status, String.join("\n\n", sections));
+    }
+
+    private static String describeJob(JobStatus job) {
+      List<String> lines = new ArrayList<>();
+      lines.add(
+          "Job %s is %s: %s"
+              .formatted(job.name(), JobWatcher.formatState(job), formatLine(job.message())));
+      lines.add(
+          "Checkpoint %d is saved and %d is published; lag %s."
+              .formatted(job.latestCheckpoint(), job.publishedCheckpoint(), formatLag(job)));
+      if (!job.recoveries().isEmpty()) {
+        RecoveryStatus recovery = job.recoveries().getLast();
+        lines.add(
+            "Last restart at %s (%s): %s"
+                .formatted(
+                    formatTime(recovery.epochMillis()),
+                    formatMillis(recovery.durationMillis()),
+                    formatLine(recovery.cause())));
+      }
+      Table stages = new Table("STAGE", "RECORDS/S", "BUSY", "BUSIEST TASK", "BACK-PRESSURED");
+      for (StageStatus stage : job.stages()) {
+        stages.addRow(
+            stage.name(),
+            formatCount(stage.recordsPerSecond()),
+            formatPercent(stage.busyFraction()),
+            stage.busiestTask(),
+            formatPercent(stage.backPressuredFraction()));
+      }
+      if (job.state().isActive() && !job.stages().isEmpty()) lines.add(stages.toString());
+      return String.join("\n", lines);
+    }
+  }
+
+  /** {@code weir jobs}. */
+  @Command(description = "List the jobs.")
+  public static final class Jobs extends ClientCommand {
+    @Override
+    Result runCommand(ApiClient client) {
+      List<JobStatus> jobs = client.getStatus().jobs();
+      Table table = new Table("JOB", "STATE", "PARALLELISM", "CHECKPOINT", "LAG", "MESSAGE");
+      for (JobStatus job : jobs) {
+        table.addRow(
+            job.name(),
+            JobWatcher.formatState(job),
+            job.settings().parallelism(),
+            job.latestCheckpoint(),
+            formatLag(job),
+            job.message());
+      }
+      return new Result(Map.of("jobs", jobs), table.toString());
+    }
+  }
+
+  /** {@code weir checkpoints}. */
+  @Command(description = "Show the phases of a job's recent checkpoints, and its savepoints.")
+  public static final class Checkpoints extends ClientCommand {
+    private record History(List<CheckpointStatus> checkpoints, List<Long> savepoints) {}
+
+    @Parameters(paramLabel = "JOB")
+    private String jobName = "";
+
+    @Override
+    Result runCommand(ApiClient client) {
+      JobStatus job = client.getJob(jobName);
+      Table table =
+          new Table(
+              "CHECKPOINT",
+              "TRIGGERED",
+              "ALIGN",
+              "PAUSE",
+              "UPLOAD",
+              "TO SAVE",
+              "PUBLISH",
+              "STATE",
+              "UPLOADED",
+              "ROWS",
+              "SLOWEST CHANNEL");
+      for (CheckpointStatus checkpoint : job.checkpoints()) {
+        table.addRow(
+            checkpoint.checkpoint(),
+            formatTime(checkpoint.triggerEpochMillis()),
+            formatMillis(checkpoint.alignmentMillis()),
+            formatMillis(checkpoint.pauseMillis()),
+            formatMillis(checkpoint.uploadMillis()),
+            formatMillis(checkpoint.triggerToSaveMillis()),
+            formatMillis(checkpoint.publishMillis()),
+            formatBytes(checkpoint.stateByteCount()),
+            formatBytes(checkpoint.uploadedByteCount()),
+            checkpoint.rowCount(),
+            checkpoint.slowestChannel());
+      }
+      return new Result(
+          new History(job.checkpoints(), job.savepoints()),
+          table + "\nSavepoints: " + (job.savepoints().isEmpty() ? "none" : job.savepoints()));
+    }
+  }
+
+  /** {@code weir dashboard}. */
+  @Command(description = "Print a link to the dashboard. It holds the read-only token.")
+  public static final class Dashboard extends ClientCommand {
+    @Override
+    Result runCommand(ApiClient client) throws IOException {
+      // A browser does not send the fragment to a server, or put it in a referrer.
+      String url = client.findLeaderUrl() + "/#token=" + cluster.loadTokens().getViewerToken();
+      return new Result(Map.of("url", url), url);
+    }
+  }
+
+  private static String formatLag(JobStatus job) {
+    return formatMillis(job.state().isActive() ? job.lagMillis() : -1);
+  }
+}

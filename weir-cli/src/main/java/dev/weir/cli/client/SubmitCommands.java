@@ -1,0 +1,160 @@
+package dev.weir.cli.client;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.cli.http.ApiClient;
+import dev.weir.cli.job.JobJar;
+import dev.weir.cli.job.JobOptions;
+import dev.weir.cli.job.JobWatcher;
+import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.ClusterStatus.WorkerStatus;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.state.KeyGroups;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that start a job on a cluster. */
+public final class SubmitCommands {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  private SubmitCommands() {}
+
+  /** Sends a submission and optionally waits for the job's end. */
+  abstract static class SubmissionCommand extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "JOB")
+    String job = "";
+
+    @Mixin final JobOptions options = new JobOptions();
+
+    @Option(names = "--wait", description = "Wait until the job ends; exit with 0 if it finished.")
+    private boolean shouldWait;
+
+    abstract JobSubmission createSubmission(ApiClient client, Optional<JobJar> jar)
+        throws IOException;
+
+    @Override
+    Result runCommand(ApiClient client) throws IOException, InterruptedException {
+      Optional<JobJar> jar = options.readJar();
+      JobSubmission submission = createSubmission(client, jar);
+      jar.ifPresent(client::uploadJar);
+      client.submitJob(submission);
+      String name = submission.name();
+      if (!shouldWait) {
+        return new Result(client.getJob(name), "Submitted the job %s.".formatted(name));
+      }
+      JobStatus status =
+          JobWatcher.waitUntilEnded(() -> client.getJob(name), POLL_INTERVAL, System.err);
+      return new Result(status, JobWatcher.checkFinished(status));
+    }
+  }
+
+  /** {@code weir submit}. */
+  @Command(description = "Start a job on a cluster. Flags that are not listed here go to the job.")
+  public static final class Submit extends SubmissionCommand {
+    private static final Pattern SAVEPOINT_PATTERN = Pattern.compile("(.+):(\\d{1,18})");
+
+    @Option(names = "--name", description = "The name in the cluster. Default: JOB.")
+    private @Nullable String name;
+
+    @Option(
+        names = "--from-savepoint",
+        paramLabel = "JOB:N",
+        description = "Start with a copy of another job's state.")
+    private @Nullable String savepoint;
+
+    @Option(
+        names = "--replace-input",
+        description = "With --from-savepoint: read the input from its start.")
+    private boolean isInputReplaced;
+
+    @Override
+    JobSubmission createSubmission(ApiClient client, Optional<JobJar> jar) throws IOException {
+      String jobName = Objects.requireNonNullElse(name, job);
+      JobDefinition definition = options.captureDefinition(job, jar);
+      JobSettings settings = options.overrideSettings(getDefaults(client.getStatus(), jobName));
+      return new JobSubmission(jobName, definition, settings, false, parseOrigin());
+    }
+
+    /** A job that exists keeps its settings; a new one gets a task for each core. */
+    private static JobSettings getDefaults(ClusterStatus status, String jobName) {
+      int coreCount = status.workers().stream().mapToInt(WorkerStatus::coreCount).sum();
+      return status.jobs().stream()
+          .filter(existing -> existing.name().equals(jobName))
+          .map(JobStatus::settings)
+          .findFirst()
+          .orElse(JobOptions.createDefaultSettings(Math.clamp(coreCount, 1, KeyGroups.COUNT)));
+    }
+
+    private @Nullable SavepointOrigin parseOrigin() {
+      if (savepoint == null) {
+        if (!isInputReplaced) return null;
+        throw new ConfigurationException("--replace-input needs --from-savepoint");
+      }
+      Matcher matcher = SAVEPOINT_PATTERN.matcher(savepoint);
+      if (!matcher.matches()) {
+        throw new ConfigurationException(
+            "Invalid --from-savepoint=%s: expected JOB:N, such as meter:7".formatted(savepoint));
+      }
+      return new SavepointOrigin(
+          matcher.group(1), Long.parseLong(matcher.group(2)), isInputReplaced);
+    }
+  }
+
+  /** {@code weir resume}. */
+  @Command(
+      description =
+          "Continue a stopped, cancelled or halted job. A new --jar or job flag upgrades it;"
+              + " the other flags keep their values.")
+  public static final class Resume extends SubmissionCommand {
+    @Option(
+        names = "--unset",
+        paramLabel = "FLAG",
+        description = "Remove a job flag, named without dashes. May be repeated.")
+    private List<String> removedFlags = new ArrayList<>();
+
+    @Override
+    JobSubmission createSubmission(ApiClient client, Optional<JobJar> jar) throws IOException {
+      JobSubmission previous = client.getSubmission(job);
+      JobDefinition definition = previous.definition();
+      Map<String, String> newFlags = options.parseJobFlags();
+      boolean isUpgrade = jar.isPresent() || !newFlags.isEmpty() || !removedFlags.isEmpty();
+      if (isUpgrade) {
+        Map<String, String> flags = new TreeMap<>(definition.flags());
+        for (String flag : removedFlags) {
+          if (flags.remove(flag) == null) {
+            throw new ConfigurationException(
+                "Invalid --unset=%s: the job's flags are %s".formatted(flag, flags.keySet()));
+          }
+        }
+        flags.putAll(newFlags);
+        definition =
+            JobOptions.captureDefinition(
+                definition.jobType(),
+                jar.isPresent() ? jar.get().getObjectName() : definition.jarObject(),
+                objectName ->
+                    jar.isPresent() ? jar.get().getContent() : client.fetchJar(objectName),
+                flags,
+                Path.of(definition.workingDirectory()));
+      }
+      return new JobSubmission(
+          job, definition, options.overrideSettings(previous.settings()), isUpgrade, null);
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package dev.weir.cli.cluster;
+
+import dev.weir.cli.console.CommandException;
+import dev.weir.cli.console.ExitCode;
+import dev.weir.cli.http.ApiClient;
+import dev.weir.cli.node.Machine;
+import dev.weir.cli.node.PidFile;
+import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.security.ClusterCredentials;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.commons.io.input.ReversedLinesFileReader;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and stops the processes of a cluster directory. They outlive this process. */
+public final class LocalCluster {
+  private static final String ZOOKEEPER = "zookeeper";
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final long PREFERRED_HEAP_BYTES = 6L << 30;
+
+  private final ClusterDirectory directory;
+  private final Map<String, Process> startedProcesses = new LinkedHashMap<>();
+
+  public LocalCluster(ClusterDirectory directory) {
+    this.directory = directory;
+  }
+
+  /**
+   * Starts the processes that are not running, and returns when the leader sees them. If that
+   * fails, they are ended again and the previous settings stay.
+   *
+   * @param faultTrigger the process {@code NAME} watches the file {@code <faultTrigger>.NAME}
+   */
+  public ClusterStatus startCluster(ClusterSettings settings, @Nullable Path faultTrigger)
+      throws IOException, InterruptedException {
+    ClusterCredentials.loadOrCreate(directory.getCredentialsDirectory());
+    Path settingsFile = directory.getSettingsFile();
+    Optional<ClusterSettings> previousSettings = ClusterSettings.readSettings(settingsFile);
+    settings.writeSettings(settingsFile);
+    Set<String> runningNames = directory.findProcesses().keySet();
+    boolean isReady = false;
+    try {
+      if (settings.isZookeeperEmbedded() && !runningNames.contains(ZOOKEEPER)) {
+        String port = settings.zookeeper().substring(settings.zookeeper().lastIndexOf(':') + 1);
+        startProcess(
+            ZOOKEEPER,
+            List.of(
+                ZOOKEEPER, "--directory=" + directory.getZooKeeperDirectory(), "--port=" + port),
+            "");
+      }
+      for (int index = 1; index <= settings.coordinatorCount(); index++) {
+        String name = "coordinator-" + index;
+        if (runningNames.contains(name)) continue;
+        List<String> arguments = createNodeArguments("coordinator", name, settings, faultTrigger);
+        arguments.add(
+            "--http-port=" + (settings.httpPort() == 0 ? 0 : settings.httpPort() + index - 1));
+        startProcess(name, arguments, "");
+      }
+      for (int index = 1; index <= settings.workerCount(); index++) {
+        String name = "worker-" + index;
+        if (!runningNames.contains(name)) startWorker(name, settings, faultTrigger);
+      }
+      ClusterStatus status = waitUntilReady();
+      isReady = true;
+      return status;
+    } finally {
+      if (!isReady) {
+        startedProcesses.values().forEach(process -> process.destroyForcibly().onExit().join());
+        if (previousSettings.isPresent()) previousSettings.get().writeSettings(settingsFile);
+        else Files.delete(settingsFile);
+      }
+    }
+  }
+
+  /** Ends all processes and returns their count. Jobs resume at the next start. */
+  public int stopCluster() throws IOException, InterruptedException {
+    Map<String, ProcessHandle> processes = directory.findProcesses();
+    // Coordinators end first, so that the workers' end starts no recovery.
+    for (String role : List.of("coordinator", "worker", ZOOKEEPER)) {
+      List<String> names =
+          processes.keySet().stream().filter(name -> name.startsWith(role)).toList();
+      for (String name : names) {
+        PidFile.findOwner(directory.getPidFile(name)).ifPresent(ProcessHandle::destroy);
+      }
+      long deadlineNanos = System.nanoTime() + TERMINATION_TIMEOUT.toNanos();
+      for (String name : names) waitUntilEnded(name, deadlineNanos);
+    }
+    return processes.size();
+  }
+
+  private void waitUntilEnded(String name, long deadlineNanos)
+      throws IOException, InterruptedException {
+    while (true) {
+      ProcessHandle process = PidFile.findOwner(directory.getPidFile(name)).orElse(null);
+      if (process == null) return;
+      if (System.nanoTime() - deadlineNanos > 0
+          && !process.destroyForcibly()
+          && process.isAlive()) {
+        throw new IOException("Cannot send SIGKILL to %s (pid %d)".formatted(name, process.pid()));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Workers share three quarters of the machine's memory and half of its free disk space. */
+  private void startWorker(String name, ClusterSettings settings, @Nullable Path faultTrigger)
+      throws IOException {
+    int coreCount =
+        settings.workerCoreCount() > 0
+            ? settings.workerCoreCount()
+            : Math.max(1, Machine.getCoreCount() / settings.workerCount());
+    long memoryBytes =
+        settings.workerMemoryBytes() > 0
+            ? settings.workerMemoryBytes()
+            : Machine.getMemoryBytes() * 3 / 4 / settings.workerCount();
+    long diskBytes = Machine.getFreeDiskBytes(directory.root()) / 2 / settings.workerCount();
+    List<String> arguments = createNodeArguments("worker", name, settings, faultTrigger);
+    arguments.add("--directory=" + directory.getLocalDirectory(name));
+    arguments.add("--cores=" + coreCount);
+    arguments.add("--state-memory=" + formatMebibytes(memoryBytes / 2));
+    arguments.add("--disk-cache=" + formatMebibytes(diskBytes));
+    String heap =
+        formatMebibytes(Math.clamp(PREFERRED_HEAP_BYTES, memoryBytes / 6, memoryBytes / 3));
+    startProcess(name, arguments, "-Xmx%s -XX:ActiveProcessorCount=%d".formatted(heap, coreCount));
+  }
+
+  private static String formatMebibytes(long byteCount) {
+    return Math.clamp(byteCount >> 20, 1, 999_999) + "m";
+  }
+
+  private static List<String> createNodeArguments(
+      String role, String name, ClusterSettings settings, @Nullable Path faultTrigger) {
+    List<String> arguments = new ArrayList<>(List.of(role, "--name=" + name, "--port=0"));
+    arguments.add("--zookeeper=" + settings.zookeeper());
+    arguments.add("--snapshots=" + settings.snapshots());
+    if (faultTrigger != null) {
+      arguments.add("--fault-trigger=" + faultTrigger.toAbsolutePath() + "." + name);
+    }
+    return arguments;
+  }
+
+  private void startProcess(String name, List<String> roleArguments, String javaOptions)
+      throws IOException {
+    List<String> arguments = new ArrayList<>(roleArguments);
+    arguments.add("--credentials=" + directory.getCredentialsDirectory());
+    arguments.add("--pid-file=" + directory.getPidFile(name));
+    Path logFile = directory.getLogFile(name);
+    Files.createDirectories(logFile.getParent());
+    ProcessBuilder builder =
+        Launcher.createBuilder(arguments, javaOptions)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    startedProcesses.put(name, builder.start());
+  }
+
+  private ClusterStatus waitUntilReady() throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+    try (ApiClient client = directory.connectClient(Duration.ZERO)) {
+      while (true) {
+        checkProcessesAlive();
+        String obstacle;
+        try {
+          ClusterStatus status = client.getStatus();
+          Set<String> missingNames = findMissingNames(status);
+          if (missingNames.isEmpty()) return status;
+          obstacle = "the leader does not see " + missingNames;
+        } catch (CommandException exception) {
+          if (exception.getExitCode() != ExitCode.UNAVAILABLE) throw exception;
+          obstacle = "no coordinator leads";
+        }
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new CommandException(
+              ExitCode.UNAVAILABLE,
+              "The cluster was not ready within %d s: %s; see %s"
+                  .formatted(READY_TIMEOUT.toSeconds(), obstacle, directory.getLogFile("*")));
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  private Set<String> findMissingNames(ClusterStatus status) {
+    Set<Long> pids = new TreeSet<>();
+    status.coordinators().forEach(coordinator -> pids.add(coordinator.pid()));
+    status.workers().forEach(worker -> pids.add(worker.pid()));
+    Set<String> missingNames = new TreeSet<>();
+    startedProcesses.forEach(
+        (name, process) -> {
+          if (!name.equals(ZOOKEEPER) && !pids.contains(process.pid())) missingNames.add(name);
+        });
+    return missingNames;
+  }
+
+  private void checkProcessesAlive() throws IOException {
+    for (Map.Entry<String, Process> entry : startedProcesses.entrySet()) {
+      if (entry.getValue().isAlive()) continue;
+      Path logFile = directory.getLogFile(entry.getKey());
+      try (ReversedLinesFileReader log =
+          ReversedLinesFileReader.builder()
+              .setPath(logFile)
+              .setCharset(StandardCharsets.UTF_8)
+              .get()) {
+        String lastLine = String.valueOf(log.readLine()).replaceFirst("^weir: ", "");
+        throw new CommandException(
+            ExitCode.FAILURE,
+            "%s exited with code %d: %s (%s)"
+                .formatted(entry.getKey(), entry.getValue().exitValue(), lastLine, logFile));
+      }
+    }
+  }
+}

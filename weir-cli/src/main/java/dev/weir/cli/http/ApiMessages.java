@@ -1,0 +1,20 @@
+package dev.weir.cli.http;
+
+import dev.weir.runtime.control.CheckpointLocation;
+
+/** The bodies of the API that are not types of {@code dev.weir.runtime.control}. */
+public final class ApiMessages {
+  private ApiMessages() {}
+
+  /** {@code leaderUrl} is empty if the coordinator knows no leader. */
+  public record Leadership(boolean isLeader, String leaderUrl) {}
+
+  public record Savepoint(long savepoint) {}
+
+  public record Rescale(int parallelism) {}
+
+  /** A checkpoint and the location of the snapshot store that holds it. */
+  public record LatestCheckpoint(String snapshots, CheckpointLocation location) {}
+
+  public record Failure(String error) {}
+}

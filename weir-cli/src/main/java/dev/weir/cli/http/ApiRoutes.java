@@ -1,0 +1,248 @@
+package dev.weir.cli.http;
+
+import static dev.weir.cli.http.ApiServer.Access.PUBLIC;
+import static dev.weir.cli.http.ApiServer.Access.VIEWER;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.cli.console.CommandException;
+import dev.weir.cli.console.ExitCode;
+import dev.weir.cli.http.ApiMessages.LatestCheckpoint;
+import dev.weir.cli.http.ApiMessages.Leadership;
+import dev.weir.cli.http.ApiMessages.Rescale;
+import dev.weir.cli.http.ApiMessages.Savepoint;
+import dev.weir.cli.job.JobJar;
+import dev.weir.cli.job.JobWatcher;
+import dev.weir.runtime.control.ClusterControl;
+import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.ClusterStatus.CoordinatorStatus;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSubmission;
+import dev.weir.state.storage.ObjectNotFoundException;
+import dev.weir.state.storage.ObjectStore;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import io.javalin.http.HttpResponseException;
+import io.javalin.http.HttpStatus;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The routes of docs/http-api.md. Until a coordinator is attached, they answer 503. */
+public final class ApiRoutes {
+  static final String PREFIX = "/api/v1";
+  static final int MAX_JSON_BYTES = 32 << 20;
+
+  private static final Map<String, String> DASHBOARD_CONTENT_TYPES =
+      Map.of(
+          "index.html", "text/html; charset=utf-8",
+          "dashboard.css", "text/css",
+          "dashboard.js", "text/javascript",
+          "charts.js", "text/javascript",
+          "elements.js", "text/javascript",
+          "icon.svg", "image/svg+xml");
+
+  /** Starts an operation, whose result is the response. */
+  @FunctionalInterface
+  private interface Operation {
+    CompletableFuture<?> startOperation(Context context) throws IOException;
+  }
+
+  private final ObjectStore objects;
+  private final String snapshotLocation;
+  private volatile @Nullable ClusterControl control;
+
+  public ApiRoutes(ObjectStore objects, String snapshotLocation) {
+    this.objects = objects;
+    this.snapshotLocation = snapshotLocation;
+  }
+
+  /** The coordinator is attached last, because it is created with the server's URL. */
+  public void attachControl(ClusterControl attachedControl) {
+    control = attachedControl;
+  }
+
+  void addRoutes(RoutesConfig routes) {
+    routes.get("/health", respondWith(_ -> readStatus(_ -> Map.of())), PUBLIC);
+    routes.get("/health/leader", respondWith(_ -> readLeaderStatus(_ -> Map.of())), PUBLIC);
+    routes.get("/", context -> sendDashboardFile(context, "index.html"), PUBLIC);
+    routes.get("/dashboard/{file}", c -> sendDashboardFile(c, c.pathParam("file")), PUBLIC);
+
+    routes.get("/metrics", this::sendMetrics, VIEWER);
+    routes.get(PREFIX + "/leader", respondWith(_ -> readStatus(ApiRoutes::getLeadership)), VIEWER);
+    routes.get(PREFIX + "/status", respondWith(_ -> readLeaderStatus(status -> status)), VIEWER);
+    String job = PREFIX + "/jobs/{job}";
+    routes.get(
+        job,
+        respondWith(c -> readLeaderStatus(status -> JobWatcher.findJob(status, getJobName(c)))),
+        VIEWER);
+
+    routes.post(PREFIX + "/jobs", respondWith(c -> getControl().submitJob(readSubmission(c))));
+    routes.get(job + "/submission", respondWith(c -> getControl().getSubmission(getJobName(c))));
+    routes.get(job + "/latest-checkpoint", respondWith(this::locateLatestCheckpoint));
+    routes.post(
+        job + "/savepoints",
+        respondWith(c -> getControl().createSavepoint(getJobName(c)).thenApply(Savepoint::new)));
+    routes.delete(job + "/savepoints/{savepoint}", respondWith(this::deleteSavepoint));
+    routes.post(
+        job + "/stop",
+        respondWith(c -> getControl().stopJob(getJobName(c)).thenApply(Savepoint::new)));
+    routes.post(job + "/cancel", respondWith(c -> getControl().cancelJob(getJobName(c))));
+    routes.post(job + "/rescale", respondWith(this::rescaleJob));
+    routes.post(
+        PREFIX + "/workers/{worker}/drain",
+        respondWith(c -> getControl().drainWorker(c.pathParam("worker"))));
+    routes.put(PREFIX + "/jars/{file}", this::storeJar);
+    routes.get(PREFIX + "/jars/{file}", this::sendJar);
+  }
+
+  static void sendJson(Context context, @Nullable Object value) {
+    context
+        .contentType("application/json; charset=utf-8")
+        .result(ApiJson.formatJson(value == null ? Map.of() : value));
+  }
+
+  /** Holds no thread while the operation runs, since a savepoint or a drain may take minutes. */
+  private static Handler respondWith(Operation operation) {
+    return context -> {
+      CompletableFuture<?> result = operation.startOperation(context);
+      // The result arrives on the coordinator's control thread, which must not write to a socket.
+      context.future(
+          () -> result.whenCompleteAsync((_, _) -> {}).thenAccept(v -> sendJson(context, v)));
+    };
+  }
+
+  private ClusterControl getControl() {
+    ClusterControl current = control;
+    if (current == null) {
+      throw new CommandException(ExitCode.UNAVAILABLE, "This coordinator is starting");
+    }
+    return current;
+  }
+
+  private <T> CompletableFuture<T> readStatus(Function<ClusterStatus, T> view) {
+    return getControl().getStatus().thenApply(view);
+  }
+
+  private <T> CompletableFuture<T> readLeaderStatus(Function<ClusterStatus, T> view) {
+    return readStatus(
+        status -> {
+          if (status.isLeader()) return view.apply(status);
+          throw new CommandException(ExitCode.UNAVAILABLE, "This coordinator is not the leader");
+        });
+  }
+
+  private static Leadership getLeadership(ClusterStatus status) {
+    return new Leadership(
+        status.isLeader(),
+        status.coordinators().stream()
+            .filter(CoordinatorStatus::isLeader)
+            .map(CoordinatorStatus::httpAddress)
+            .findFirst()
+            .orElse(""));
+  }
+
+  private CompletableFuture<LatestCheckpoint> locateLatestCheckpoint(Context context) {
+    return getControl()
+        .locateLatestCheckpoint(getJobName(context))
+        .thenApply(location -> new LatestCheckpoint(snapshotLocation, location));
+  }
+
+  private CompletableFuture<Void> deleteSavepoint(Context context) {
+    String savepoint = context.pathParam("savepoint");
+    if (!savepoint.matches("\\d{1,18}")) {
+      throw new ConfigurationException("Invalid savepoint: expected a checkpoint number");
+    }
+    return getControl().deleteSavepoint(getJobName(context), Long.parseLong(savepoint));
+  }
+
+  private CompletableFuture<Void> rescaleJob(Context context) throws IOException {
+    Rescale request = ApiJson.parseStrictly(readBody(context, MAX_JSON_BYTES), Rescale.class);
+    return getControl().rescaleJob(getJobName(context), request.parallelism());
+  }
+
+  private static JobSubmission readSubmission(Context context) throws IOException {
+    JobSubmission submission =
+        ApiJson.parseStrictly(readBody(context, MAX_JSON_BYTES), JobSubmission.class);
+    JobDefinition definition = submission.definition();
+    boolean isComplete =
+        Stream.of(definition, submission.settings()).allMatch(Objects::nonNull)
+            && Stream.of(
+                    definition.jobType(),
+                    definition.flags(),
+                    definition.workingDirectory(),
+                    definition.files())
+                .allMatch(Objects::nonNull)
+            && !definition.flags().containsValue(null)
+            && !definition.files().containsValue(null)
+            && !submission.settings().clockJumpDecisions().containsValue(null)
+            && (submission.origin() == null || submission.origin().jobName() != null);
+    if (!isComplete) {
+      throw new ConfigurationException(
+          "Invalid request body: only jar_object and origin may be null or absent");
+    }
+    if (definition.jarObject() != null) JobJar.checkObjectName(definition.jarObject());
+    return submission;
+  }
+
+  private void storeJar(Context context) throws IOException {
+    String objectName = getJarObjectName(context);
+    JobJar jar = new JobJar(readBody(context, JobJar.MAX_BYTES));
+    if (!jar.getObjectName().equals(objectName)) {
+      throw new ConfigurationException(
+          "The body's SHA-256 gives the name %s, not %s"
+              .formatted(jar.getObjectName(), objectName));
+    }
+    objects.putObject(objectName, jar.getContent());
+    sendJson(context, null);
+  }
+
+  private void sendJar(Context context) throws IOException {
+    try {
+      byte[] content = objects.getObject(getJarObjectName(context));
+      context.contentType("application/java-archive").result(content);
+    } catch (ObjectNotFoundException exception) {
+      throw new CommandException(ExitCode.NOT_FOUND, String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private void sendMetrics(Context context) {
+    CompletableFuture<ClusterStatus> status = getControl().getStatus();
+    context.future(
+        () ->
+            status
+                .thenApplyAsync(ClusterMetrics::formatMetrics)
+                .thenAccept(text -> context.contentType(ClusterMetrics.CONTENT_TYPE).result(text)));
+  }
+
+  private static void sendDashboardFile(Context context, String fileName) {
+    String contentType = DASHBOARD_CONTENT_TYPES.get(fileName);
+    if (contentType == null) throw new CommandException(ExitCode.NOT_FOUND, "No such file");
+    context
+        .contentType(contentType)
+        .result(
+            Objects.requireNonNull(ApiRoutes.class.getResourceAsStream("dashboard/" + fileName)));
+  }
+
+  private static byte[] readBody(Context context, int maxByteCount) throws IOException {
+    if (context.req().getContentLengthLong() <= maxByteCount) {
+      byte[] body = context.bodyInputStream().readNBytes(maxByteCount + 1);
+      if (body.length <= maxByteCount) return body;
+    }
+    throw new HttpResponseException(
+        HttpStatus.CONTENT_TOO_LARGE.getCode(),
+        "The request body exceeds the limit of %d MiB".formatted(maxByteCount >> 20));
+  }
+
+  private static String getJobName(Context context) {
+    return context.pathParam("job");
+  }
+
+  private static String getJarObjectName(Context context) {
+    return JobJar.checkObjectName("jars/" + context.pathParam("file"));
+  }
+}

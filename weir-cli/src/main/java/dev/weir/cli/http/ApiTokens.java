@@ -1,0 +1,45 @@
+package dev.weir.cli.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.runtime.security.ClusterCredentials;
+import dev.weir.runtime.security.Hmac;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+
+/**
+ * The two bearer tokens of a cluster. The operator token may run code. The viewer token reads only
+ * status and metrics; it is for browsers and Prometheus, and does not reveal the operator token.
+ */
+public final class ApiTokens {
+  private final String operatorToken;
+  private final String viewerToken;
+
+  public ApiTokens(ClusterCredentials credentials) {
+    operatorToken = credentials.getApiToken();
+    viewerToken =
+        HexFormat.of()
+            .formatHex(Hmac.computeHmac(operatorToken.getBytes(UTF_8), "viewer".getBytes(UTF_8)));
+  }
+
+  public String getOperatorToken() {
+    return operatorToken;
+  }
+
+  public String getViewerToken() {
+    return viewerToken;
+  }
+
+  boolean isOperator(String authorization) {
+    return matchesToken(authorization, operatorToken);
+  }
+
+  boolean isViewer(String authorization) {
+    return matchesToken(authorization, viewerToken);
+  }
+
+  private static boolean matchesToken(String authorization, String token) {
+    return MessageDigest.isEqual(
+        ("Bearer " + token).getBytes(UTF_8), authorization.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,229 @@
+package dev.weir.cli.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.weir.cli.console.CommandException;
+import dev.weir.cli.console.ExitCode;
+import dev.weir.cli.console.Failures;
+import dev.weir.cli.http.ApiMessages.Failure;
+import dev.weir.cli.http.ApiMessages.Leadership;
+import dev.weir.runtime.security.ClusterCredentials;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to whichever coordinator leads. Not thread-safe.
+ *
+ * <p>A request may take as long as its leader stays the leader. It is sent again after a failover,
+ * and fails once no leader has answered for {@code leaderTimeout}.
+ */
+final class LeaderClient implements AutoCloseable {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+  /** Tells whether an attempt whose outcome is unknown took effect, and returns its response. */
+  @FunctionalInterface
+  interface OutcomeResolver {
+    OutcomeResolver NONE = Optional::empty;
+
+    Optional<byte[]> findResponse();
+  }
+
+  private final HttpClient http;
+  private final Supplier<List<String>> urlSource;
+  private final String token;
+  private final Duration leaderTimeout;
+  private @Nullable String leaderUrl;
+  private volatile String hintedUrl = "";
+  private volatile String lastFailure = "no coordinator is running";
+
+  LeaderClient(
+      Supplier<List<String>> urlSource, ClusterCredentials credentials, Duration leaderTimeout)
+      throws IOException {
+    this.http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(PROBE_TIMEOUT)
+            .sslContext(createSslContext(urlSource.get(), credentials))
+            .build();
+    this.urlSource = urlSource;
+    this.token = credentials.getApiToken();
+    this.leaderTimeout = leaderTimeout;
+  }
+
+  /** Reading the certificate is a large part of a command's time, so plain HTTP skips it. */
+  private static SSLContext createSslContext(List<String> urls, ClusterCredentials credentials)
+      throws IOException {
+    if (urls.stream().anyMatch(url -> url.startsWith("https:"))) {
+      return credentials.getTlsIdentity().createSslContext();
+    }
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(new KeyManager[0], new TrustManager[0], null);
+      return context;
+    } catch (GeneralSecurityException exception) {
+      throw new IOException("Cannot create a TLS context: " + exception.getMessage(), exception);
+    }
+  }
+
+  /** Returns the body of the leader's successful response, or throws {@link CommandException}. */
+  byte[] sendRequest(String method, String path, byte[] body, OutcomeResolver resolver) {
+    long deadlineNanos = System.nanoTime() + leaderTimeout.toNanos();
+    try {
+      while (true) {
+        if (leaderUrl == null) leaderUrl = findLeader().orElse(null);
+        if (leaderUrl != null) {
+          long startNanos = System.nanoTime();
+          Optional<byte[]> response = sendAttempt(leaderUrl, method, path, body);
+          if (response.isPresent()) return response.get();
+          deadlineNanos += System.nanoTime() - startNanos;
+          leaderUrl = null;
+          response = resolver.findResponse();
+          if (response.isPresent()) return response.get();
+        }
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new CommandException(
+              ExitCode.UNAVAILABLE,
+              "No leader answered within %d s: %s"
+                  .formatted(leaderTimeout.toSeconds(), lastFailure));
+        }
+        Thread.sleep(RETRY_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new CommandException(ExitCode.FAILURE, "Interrupted while waiting for the leader");
+    }
+  }
+
+  /** Returns the URL of the coordinator that answered the last request. */
+  Optional<String> getLeaderUrl() {
+    return Optional.ofNullable(leaderUrl);
+  }
+
+  /** Returns nothing if the coordinator has failed or lost the lead. */
+  private Optional<byte[]> sendAttempt(String url, String method, String path, byte[] body)
+      throws InterruptedException {
+    CompletableFuture<HttpResponse<byte[]>> response =
+        http.sendAsync(
+            createRequest(url, path).method(method, BodyPublishers.ofByteArray(body)).build(),
+            BodyHandlers.ofByteArray());
+    long deadlineNanos = System.nanoTime() + leaderTimeout.toNanos();
+    while (true) {
+      try {
+        return checkResponse(url, response.get(PROBE_TIMEOUT.toMillis(), MILLISECONDS));
+      } catch (ExecutionException exception) {
+        recordFailure(url, exception);
+        return Optional.empty();
+      } catch (TimeoutException _) {
+        // A paused or cut-off leader never closes the connection.
+        Optional<String> currentLeader = findLeader();
+        if (currentLeader.equals(Optional.of(url))) {
+          deadlineNanos = System.nanoTime() + leaderTimeout.toNanos();
+        } else if (currentLeader.isPresent() && !response.isDone()) {
+          response.cancel(true);
+          return Optional.empty();
+        } else if (System.nanoTime() - deadlineNanos > 0) {
+          throw new CommandException(
+              ExitCode.UNAVAILABLE,
+              "The leader at %s stopped answering; the request may have taken effect"
+                  .formatted(url));
+        }
+      }
+    }
+  }
+
+  /** Asks all coordinators at once, so that a silent one delays nothing. */
+  private Optional<String> findLeader() throws InterruptedException {
+    Set<String> urls = new LinkedHashSet<>(urlSource.get());
+    if (!hintedUrl.isEmpty()) urls.add(hintedUrl);
+    CompletableFuture<Optional<String>> leader = new CompletableFuture<>();
+    CompletableFuture<?>[] probes =
+        urls.stream()
+            .map(url -> probeCoordinator(url, leader))
+            .toArray(CompletableFuture<?>[]::new);
+    try {
+      CompletableFuture.anyOf(leader, CompletableFuture.allOf(probes)).get();
+    } catch (ExecutionException exception) {
+      if (exception.getCause() instanceof CommandException refusal) throw refusal;
+      lastFailure = Failures.describeFailure(exception);
+    }
+    return leader.getNow(Optional.empty());
+  }
+
+  private CompletableFuture<?> probeCoordinator(
+      String url, CompletableFuture<Optional<String>> leader) {
+    HttpRequest request = createRequest(url, "/leader").timeout(PROBE_TIMEOUT).build();
+    return http.sendAsync(request, BodyHandlers.ofByteArray())
+        .handle(
+            (response, failure) -> {
+              if (failure == null) return checkResponse(url, response);
+              recordFailure(url, failure);
+              return Optional.<byte[]>empty();
+            })
+        .thenAccept(
+            json -> {
+              if (json.isEmpty()) return;
+              Leadership answer = ApiJson.parseResponse(json.get(), Leadership.class);
+              if (answer.isLeader()) {
+                leader.complete(Optional.of(url));
+              } else {
+                lastFailure = url + " is a standby";
+                hintedUrl = answer.leaderUrl();
+              }
+            });
+  }
+
+  private HttpRequest.Builder createRequest(String url, String path) {
+    return HttpRequest.newBuilder(URI.create(url + ApiRoutes.PREFIX + path))
+        .header("Authorization", "Bearer " + token);
+  }
+
+  private Optional<byte[]> checkResponse(String url, HttpResponse<byte[]> response) {
+    if (response.statusCode() == HttpURLConnection.HTTP_OK) return Optional.of(response.body());
+    String message;
+    try {
+      message = ApiJson.parseResponse(response.body(), Failure.class).error();
+    } catch (UncheckedIOException _) {
+      message = "%s answered with HTTP status %d".formatted(url, response.statusCode());
+    }
+    ExitCode exitCode = HttpStatuses.getExitCode(response.statusCode());
+    if (exitCode != ExitCode.UNAVAILABLE) throw new CommandException(exitCode, message);
+    lastFailure = url + ": " + message;
+    return Optional.empty();
+  }
+
+  private void recordFailure(String url, Throwable failure) {
+    lastFailure =
+        Failures.unwrapFailure(failure) instanceof ConnectException
+            ? "cannot connect to " + url
+            : url + ": " + Failures.describeFailure(failure);
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+}

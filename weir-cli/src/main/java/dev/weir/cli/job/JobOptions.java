@@ -1,0 +1,133 @@
+package dev.weir.cli.job;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.cli.job.JarJobLoader.JarFetcher;
+import dev.weir.cli.node.TemporaryDirectory;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.ISetter;
+import picocli.CommandLine.Model.UnmatchedArgsBinding;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The flags that {@code run}, {@code submit} and {@code resume} share. */
+public final class JobOptions {
+  private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(10);
+  private static final Pattern DECISION_PATTERN =
+      Pattern.compile("((?:[\\w-]+/)?\\d+:\\d+)=(accept|reject)");
+
+  @Option(names = "--jar", paramLabel = "FILE", description = "The jar that holds the job.")
+  private @Nullable Path jarFile;
+
+  @Option(
+      names = "--parallelism",
+      paramLabel = "N",
+      description = "The task count of each stage. Default: the core count.")
+  private @Nullable Integer parallelism;
+
+  @Option(names = "--checkpoint-interval", paramLabel = "DURATION", description = "Default: 10s.")
+  private @Nullable Duration checkpointInterval;
+
+  @Option(
+      names = "--min-workers",
+      paramLabel = "N",
+      description = "The job waits while fewer workers are available. Default: 1.")
+  private @Nullable Integer minWorkerCount;
+
+  @Option(
+      names = "--on-clock-jump",
+      paramLabel = "PARTITION:OFFSET=accept|reject",
+      description = "What to do with a record at which the job halted. May be repeated.")
+  private List<String> clockJumpDecisions = new ArrayList<>();
+
+  private final List<String> jobArguments = new ArrayList<>();
+
+  /** picocli ignores {@code @Unmatched} in a mixin. */
+  @Spec(Spec.Target.MIXEE)
+  void collectUnknownArguments(CommandSpec command) {
+    command.addUnmatchedArgsBinding(
+        UnmatchedArgsBinding.forStringArrayConsumer(
+            new ISetter() {
+              @Override
+              public <T> T set(T arguments) {
+                jobArguments.clear();
+                if (arguments instanceof String[] values) Collections.addAll(jobArguments, values);
+                return arguments;
+              }
+            }));
+  }
+
+  public static JobSettings createDefaultSettings(int parallelism) {
+    return new JobSettings(parallelism, DEFAULT_CHECKPOINT_INTERVAL.toMillis(), 1, Map.of());
+  }
+
+  public Optional<JobJar> readJar() {
+    return Optional.ofNullable(jarFile).map(JobJar::readJar);
+  }
+
+  public Map<String, String> parseJobFlags() {
+    return JobFlags.parseFlags(jobArguments);
+  }
+
+  /** Returns {@code defaults} with the settings that were given. */
+  public JobSettings overrideSettings(JobSettings defaults) {
+    Map<String, Boolean> decisions = new TreeMap<>(defaults.clockJumpDecisions());
+    for (String decision : clockJumpDecisions) {
+      Matcher matcher = DECISION_PATTERN.matcher(decision);
+      if (!matcher.matches()) {
+        throw new ConfigurationException(
+            "Invalid --on-clock-jump=%s: expected PARTITION:OFFSET=accept or PARTITION:OFFSET=reject"
+                .formatted(decision));
+      }
+      decisions.put(matcher.group(1), matcher.group(2).equals("accept"));
+    }
+    return new JobSettings(
+        Objects.requireNonNullElse(parallelism, defaults.parallelism()),
+        checkpointInterval == null
+            ? defaults.checkpointIntervalMillis()
+            : checkpointInterval.toMillis(),
+        Objects.requireNonNullElse(minWorkerCount, defaults.minWorkerCount()),
+        decisions);
+  }
+
+  /** Builds a new job's graph in this process, which checks its flags. */
+  public JobDefinition captureDefinition(String jobType, Optional<JobJar> jar) throws IOException {
+    return captureDefinition(
+        jobType,
+        jar.map(JobJar::getObjectName).orElse(null),
+        _ -> jar.orElseThrow().getContent(),
+        parseJobFlags(),
+        Path.of("").toAbsolutePath());
+  }
+
+  /** Builds a job's graph in this process, from the jar that {@code fetcher} returns. */
+  public static JobDefinition captureDefinition(
+      String jobType,
+      @Nullable String jarObject,
+      JarFetcher fetcher,
+      Map<String, String> flags,
+      Path workingDirectory)
+      throws IOException {
+    try (TemporaryDirectory cacheDirectory = TemporaryDirectory.createDirectory("weir-jar")) {
+      return new JarJobLoader(fetcher, cacheDirectory.path())
+          .applyToJob(
+              jobType,
+              jarObject,
+              job -> JobDefinition.captureDefinition(job, jarObject, flags, workingDirectory));
+    }
+  }
+}

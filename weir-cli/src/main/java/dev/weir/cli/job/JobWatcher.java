@@ -1,0 +1,83 @@
+package dev.weir.cli.job;
+
+import static dev.weir.cli.console.Formats.formatCount;
+import static dev.weir.cli.console.Formats.formatLine;
+import static dev.weir.cli.console.Formats.formatMillis;
+
+import dev.weir.cli.console.CommandException;
+import dev.weir.cli.console.ExitCode;
+import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.JobStatus.StageStatus;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.function.Supplier;
+
+/** Follows a job until it ends, and prints its progress. */
+public final class JobWatcher {
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+
+  private JobWatcher() {}
+
+  public static JobStatus findJob(ClusterStatus status, String jobName) {
+    return status.jobs().stream()
+        .filter(job -> job.name().equals(jobName))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new CommandException(
+                    ExitCode.NOT_FOUND, "The cluster has no job named " + jobName));
+  }
+
+  /** Returns the status with which the job ended. */
+  public static JobStatus waitUntilEnded(
+      Supplier<JobStatus> statusSource, Duration pollInterval, PrintStream progress)
+      throws InterruptedException {
+    long printedNanos = System.nanoTime();
+    while (true) {
+      JobStatus job = statusSource.get();
+      if (!job.state().isActive()) return job;
+      if (System.nanoTime() - printedNanos >= PROGRESS_INTERVAL.toNanos()) {
+        printedNanos = System.nanoTime();
+        progress.println(describeProgress(job));
+      }
+      Thread.sleep(pollInterval);
+    }
+  }
+
+  /** Returns one line on a finished job, and throws for a job that ended in any other way. */
+  public static String checkFinished(JobStatus job) {
+    if (job.state() != JobState.FINISHED) {
+      throw new CommandException(
+          ExitCode.JOB_ENDED,
+          "The job %s is %s: %s".formatted(job.name(), formatState(job), job.message()));
+    }
+    return "The job %s finished; checkpoint %d is published."
+        .formatted(job.name(), job.publishedCheckpoint());
+  }
+
+  public static String describeProgress(JobStatus job) {
+    return "%-9s %11s records/s  checkpoint %d  published %d  lag %s  %s"
+        .formatted(
+            formatState(job),
+            formatCount(getInputRate(job)),
+            job.latestCheckpoint(),
+            job.publishedCheckpoint(),
+            formatMillis(job.lagMillis()),
+            formatLine(job.message()));
+  }
+
+  public static String formatState(JobStatus job) {
+    return job.state().name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the records per second of all sources. */
+  public static double getInputRate(JobStatus job) {
+    return job.stages().stream()
+        .filter(stage -> stage.inputStages().isEmpty())
+        .mapToDouble(StageStatus::recordsPerSecond)
+        .sum();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.weir.cli.node;
+
+import dev.weir.cli.http.ApiTokens;
+import dev.weir.runtime.security.ClusterCredentials;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code weir credentials}. */
+@Command(
+    description = "Create a cluster's secret and certificate, or print an API token.",
+    subcommands = {CredentialsCommand.Create.class, CredentialsCommand.Token.class})
+public final class CredentialsCommand {
+  @Command(name = "create", description = "Create credentials. Copy them to every machine.")
+  static final class Create implements Callable<Integer> {
+    @Option(names = "--directory", required = true, paramLabel = "DIR")
+    private Path directory = Path.of("");
+
+    @Option(
+        names = "--host",
+        split = ",",
+        paramLabel = "NAME",
+        description = "The coordinators' host names, which browsers and Prometheus check.")
+    private List<String> hostNames = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterCredentials.create(directory, hostNames);
+      System.out.printf(
+          "Created credentials in %s. Whoever can read them can run code on the cluster.%n",
+          directory);
+      return 0;
+    }
+  }
+
+  @Command(name = "token", description = "Print the read-only bearer token of the HTTP API.")
+  static final class Token implements Callable<Integer> {
+    @Option(names = "--directory", required = true, paramLabel = "DIR")
+    private Path directory = Path.of("");
+
+    @Option(names = "--operator", description = "Print the token that may change jobs instead.")
+    private boolean isOperator;
+
+    @Override
+    public Integer call() throws IOException {
+      ApiTokens tokens = new ApiTokens(ClusterCredentials.load(directory));
+      System.out.println(isOperator ? tokens.getOperatorToken() : tokens.getViewerToken());
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package dev.weir.cli.node;
+
+import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.security.ClusterCredentials;
+import dev.weir.runtime.worker.Worker;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code weir worker}. */
+@Command(description = "Run a worker. It finds the leader through ZooKeeper.")
+public final class WorkerCommand extends ServerCommand {
+  private static final int DEFAULT_PORT = 7411;
+
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "DIR",
+      description = "The worker's local cache. Losing it costs time, not data.")
+  private Path directory = Path.of("");
+
+  @Mixin private final NodeOptions node = new NodeOptions();
+  @Mixin private final WorkerOptions resources = new WorkerOptions();
+
+  @Override
+  Object startServer(ClusterCredentials credentials, @Nullable PidFile pidFile)
+      throws IOException, InterruptedException {
+    PidFile directoryLock = PidFile.acquireFile(directory.resolve("lock"), directory);
+    Platform platform = node.openPlatform(credentials, DEFAULT_PORT, resources.getCoreCount());
+    String name = node.getName(platform);
+    Worker worker = resources.startWorker(platform, name, directory);
+    LoggerFactory.getLogger(getClass())
+        .info(
+            "The worker {} listens on {} with {} cores",
+            name,
+            platform.transport().getAddress(),
+            resources.getCoreCount());
+    return List.of(worker, directoryLock);
+  }
+}

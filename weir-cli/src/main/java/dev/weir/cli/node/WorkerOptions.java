@@ -1,0 +1,87 @@
+package dev.weir.cli.node;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.cli.console.ByteCount;
+import dev.weir.cli.console.Formats;
+import dev.weir.cli.console.Ranges;
+import dev.weir.cli.job.JarJobLoader;
+import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.worker.Worker;
+import dev.weir.runtime.worker.WorkerSettings;
+import dev.weir.state.StateBackend;
+import dev.weir.state.StateSettings;
+import dev.weir.state.TieredStateBackend;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The resources of a worker, which {@code worker} and {@code run} share. */
+public final class WorkerOptions {
+  /** Staged output is on the heap, beside batches and the buffers of uploads. */
+  private static final int HEAP_BYTES_PER_STAGED_BYTE = 4;
+
+  /** An eighth of the state memory is indexes on the heap, which may take half of it. */
+  private static final int STATE_BYTES_PER_HEAP_BYTE = 4;
+
+  @Option(names = "--cores", paramLabel = "N", description = "Task threads. Default: all cores.")
+  private int coreCount = Machine.getCoreCount();
+
+  @Option(
+      names = "--state-memory",
+      paramLabel = "SIZE",
+      description = "Memory for state. Default: 40%% of the memory, at most 4 times the heap.")
+  private @Nullable ByteCount stateMemory;
+
+  @Option(
+      names = "--disk-cache",
+      paramLabel = "SIZE",
+      description = "Local disk space for state. Default: half of the free space.")
+  private @Nullable ByteCount diskCache;
+
+  public int getCoreCount() {
+    return Ranges.checkCoreCount("--cores", coreCount);
+  }
+
+  private long getStateMemoryBytes() {
+    long limit = Runtime.getRuntime().maxMemory() * STATE_BYTES_PER_HEAP_BYTE;
+    if (stateMemory == null) return Math.min(limit, Machine.getMemoryBytes() * 2 / 5);
+    if (stateMemory.value() <= limit) return stateMemory.value();
+    throw new ConfigurationException(
+        "--state-memory exceeds the limit of %s, which is %d times the heap; raise -Xmx in WEIR_JAVA_OPTIONS"
+            .formatted(Formats.formatBytes(limit), STATE_BYTES_PER_HEAP_BYTE));
+  }
+
+  /** Starts a worker whose caches are in {@code localDirectory}. */
+  public Worker startWorker(Platform platform, String name, Path localDirectory)
+      throws IOException {
+    Path stateDirectory = Files.createDirectories(localDirectory.resolve("state"));
+    StateSettings stateSettings =
+        new StateSettings(
+            stateDirectory,
+            getStateMemoryBytes(),
+            diskCache == null
+                ? (Machine.getFreeDiskBytes(stateDirectory)
+                        + PathUtils.sizeOfDirectory(stateDirectory))
+                    / 2
+                : diskCache.value());
+    StateBackend backend =
+        new TieredStateBackend(stateSettings, platform.scheduler().getBlockingExecutor());
+    WorkerSettings settings =
+        new WorkerSettings(
+            name,
+            ProcessHandle.current().pid(),
+            getCoreCount(),
+            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_STAGED_BYTE);
+    Worker worker =
+        new Worker(
+            platform,
+            settings,
+            backend,
+            new JarJobLoader(platform.objects()::getObject, localDirectory));
+    worker.start();
+    return worker;
+  }
+}

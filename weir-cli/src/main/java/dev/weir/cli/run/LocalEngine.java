@@ -1,0 +1,137 @@
+package dev.weir.cli.run;
+
+import dev.weir.cli.cluster.ClusterDirectory;
+import dev.weir.cli.console.CommandException;
+import dev.weir.cli.console.ExitCode;
+import dev.weir.cli.http.ApiRoutes;
+import dev.weir.cli.http.ApiServer;
+import dev.weir.cli.http.ApiTokens;
+import dev.weir.cli.node.PidFile;
+import dev.weir.cli.node.WorkerOptions;
+import dev.weir.runtime.control.ClusterControl;
+import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.coordinator.Coordinator;
+import dev.weir.runtime.coordinator.CoordinatorSettings;
+import dev.weir.runtime.metadata.EmbeddedZooKeeper;
+import dev.weir.runtime.platform.MetadataStore;
+import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.platform.ProtocolObserver;
+import dev.weir.runtime.platform.Scheduler;
+import dev.weir.runtime.platform.ThreadScheduler;
+import dev.weir.runtime.security.ClusterCredentials;
+import dev.weir.runtime.storage.ObjectStores;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.lang.ref.Reference;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A metadata store, a coordinator and optionally a worker in this process, on a locked directory.
+ * They run until the process exits; all that they have confirmed is durable.
+ */
+public final class LocalEngine implements AutoCloseable {
+  private static final String LOOPBACK_HOST = "127.0.0.1";
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+  private final ClusterDirectory directory;
+  private final PidFile pidFile;
+  private final EmbeddedZooKeeper zooKeeper;
+  private final MetadataStore metadata;
+  private final ObjectStore objects;
+  private final Scheduler scheduler;
+  private final InProcessNetwork network = new InProcessNetwork();
+  private final Coordinator coordinator;
+
+  /** Starts all but the worker. No job runs until one is submitted. */
+  public LocalEngine(ClusterDirectory directory, int taskThreadCount, @Nullable Integer httpPort)
+      throws IOException, InterruptedException {
+    if (Files.exists(directory.getSettingsFile())) {
+      throw new CommandException(
+          ExitCode.REFUSED,
+          "%s holds a cluster, not the state of weir run; pass it as --cluster"
+              .formatted(directory.root()));
+    }
+    this.directory = directory;
+    pidFile =
+        PidFile.acquireFile(directory.getPidFile(ClusterDirectory.RUN_PROCESS), directory.root());
+    zooKeeper =
+        EmbeddedZooKeeper.start(
+            directory.getZooKeeperDirectory(), ClusterCredentials.createInMemory());
+    metadata = zooKeeper.openStore();
+    objects = ObjectStores.open(getSnapshotLocation());
+    scheduler = new ThreadScheduler(taskThreadCount);
+
+    ApiRoutes routes = httpPort == null ? null : new ApiRoutes(objects, getSnapshotLocation());
+    String url = httpPort == null || routes == null ? "" : startServer(httpPort, routes);
+    coordinator =
+        new Coordinator(
+            createPlatform("coordinator"),
+            new CoordinatorSettings(
+                "coordinator", ProcessHandle.current().pid(), url, /* resumesJobs= */ false));
+    coordinator.start();
+    if (routes != null) routes.attachControl(coordinator);
+  }
+
+  public ClusterControl getControl() {
+    return coordinator;
+  }
+
+  public ObjectStore getObjects() {
+    return objects;
+  }
+
+  public String getSnapshotLocation() {
+    return directory.getSnapshotDirectory().toString();
+  }
+
+  public ClusterStatus waitUntilLeader() throws InterruptedException {
+    return waitUntil(ClusterStatus::isLeader);
+  }
+
+  /** Starts the worker and waits until the coordinator sees it. */
+  void startWorker(WorkerOptions options) throws IOException, InterruptedException {
+    options.startWorker(createPlatform("worker"), "worker", directory.getLocalDirectory("worker"));
+    waitUntil(status -> !status.workers().isEmpty());
+  }
+
+  private ClusterStatus waitUntil(Predicate<ClusterStatus> condition) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      ClusterStatus status = coordinator.getStatus().join();
+      if (condition.test(status)) return status;
+      Thread.sleep(POLL_INTERVAL);
+    }
+    throw new CommandException(
+        ExitCode.UNAVAILABLE,
+        "The engine did not start in %s within %d s"
+            .formatted(directory.root(), READY_TIMEOUT.toSeconds()));
+  }
+
+  private String startServer(int port, ApiRoutes routes) throws IOException {
+    ApiTokens tokens =
+        new ApiTokens(ClusterCredentials.loadOrCreate(directory.getCredentialsDirectory()));
+    ApiServer.Binding binding = new ApiServer.Binding(LOOPBACK_HOST, LOOPBACK_HOST, port, null);
+    String url = new ApiServer(binding, tokens, routes).getUrl();
+    pidFile.writeUrl(url);
+    return url;
+  }
+
+  private Platform createPlatform(String address) {
+    return new Platform(
+        scheduler, network.createTransport(address), metadata, objects, ProtocolObserver.NONE);
+  }
+
+  /** Leaves the locks to the process's exit, so that no thread writes after their release. */
+  @Override
+  public void close() {
+    try {
+      coordinator.close();
+    } finally {
+      Reference.reachabilityFence(zooKeeper);
+    }
+  }
+}

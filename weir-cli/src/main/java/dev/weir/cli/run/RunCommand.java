@@ -1,0 +1,159 @@
+package dev.weir.cli.run;
+
+import dev.weir.cli.cluster.ClusterDirectory;
+import dev.weir.cli.console.CommandException;
+import dev.weir.cli.console.ExitCode;
+import dev.weir.cli.console.Failures;
+import dev.weir.cli.console.Ranges;
+import dev.weir.cli.job.JobJar;
+import dev.weir.cli.job.JobOptions;
+import dev.weir.cli.job.JobWatcher;
+import dev.weir.cli.node.WorkerOptions;
+import dev.weir.runtime.control.ClusterControl;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.JobSubmission;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code weir run}. */
+@Command(
+    description =
+        "Run a job in this process. The same command resumes it. Flags that are not listed here go"
+            + " to the job.")
+public final class RunCommand implements Callable<Integer> {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+
+  @Parameters(index = "0", paramLabel = "JOB", description = "meter, or a job in --jar.")
+  private String jobType = "";
+
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "STATE",
+      description = "Holds the job's checkpoints and metadata.")
+  private Path root = Path.of("");
+
+  @Mixin private final JobOptions options = new JobOptions();
+  @Mixin private final WorkerOptions resources = new WorkerOptions();
+
+  @Option(
+      names = "--upgrade",
+      description = "Accept changed parameters. The previous run must have ended by SIGTERM.")
+  private boolean isUpgrade;
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "PORT",
+      description = "Serve the API and dashboard on loopback, for commands with --cluster STATE.")
+  private @Nullable Integer httpPort;
+
+  private volatile boolean hasJobEnded;
+  private volatile boolean isTerminating;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (httpPort != null) Ranges.checkPort("--http-port", httpPort);
+    Optional<JobJar> jar = options.readJar();
+    JobDefinition definition = options.captureDefinition(jobType, jar);
+    JobSettings defaults = JobOptions.createDefaultSettings(resources.getCoreCount());
+    if (options.overrideSettings(defaults).minWorkerCount() > 1) {
+      throw new CommandException(
+          ExitCode.USAGE, "--min-workers is above 1, but weir run has one worker");
+    }
+    try (LocalEngine engine =
+        new LocalEngine(new ClusterDirectory(root), resources.getCoreCount(), httpPort)) {
+      List<JobStatus> jobs = engine.waitUntilLeader().jobs();
+      for (JobStatus job : jobs) {
+        if (!job.name().equals(jobType)) {
+          throw new CommandException(
+              ExitCode.REFUSED,
+              "--directory=%s holds the state of the job %s, not of %s"
+                  .formatted(root, job.name(), jobType));
+        }
+        // A decision on a record stands, also when the record is replayed in a later run.
+        defaults =
+            new JobSettings(
+                defaults.parallelism(),
+                defaults.checkpointIntervalMillis(),
+                1,
+                job.settings().clockJumpDecisions());
+      }
+      if (jar.isPresent()) {
+        engine.getObjects().putObject(jar.get().getObjectName(), jar.get().getContent());
+      }
+      engine.startWorker(resources);
+      JobSettings settings = options.overrideSettings(defaults);
+      runJob(
+          engine.getControl(), new JobSubmission(jobType, definition, settings, isUpgrade, null));
+    }
+    return 0;
+  }
+
+  private void runJob(ClusterControl control, JobSubmission submission)
+      throws IOException, InterruptedException {
+    control.submitJob(submission).join();
+    Thread terminationHook = new Thread(() -> stopJob(control), "weir-stop");
+    Runtime.getRuntime().addShutdownHook(terminationHook);
+    try {
+      deleteTerminationSavepoint(control);
+      JobStatus job = JobWatcher.waitUntilEnded(() -> getJob(control), POLL_INTERVAL, System.err);
+      if (isTerminating) terminationHook.join();
+      if (!isTerminating || job.state() != JobState.STOPPED) {
+        System.out.println(JobWatcher.checkFinished(job));
+      }
+    } finally {
+      hasJobEnded = true;
+    }
+  }
+
+  /** Runs on SIGTERM and SIGINT. */
+  private void stopJob(ClusterControl control) {
+    if (hasJobEnded) return;
+    isTerminating = true;
+    try {
+      long savepoint = control.stopJob(jobType).get(STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      Files.writeString(getSavepointFile(), Long.toString(savepoint));
+      System.err.printf("Stopped at checkpoint %d. The same command resumes the job.%n", savepoint);
+    } catch (ExecutionException | TimeoutException | InterruptedException | IOException failure) {
+      System.err.printf(
+          "weir: No last checkpoint was taken (%s). The same command resumes from the previous one.%n",
+          Failures.describeFailure(failure));
+    }
+  }
+
+  /** Otherwise each SIGTERM would keep a copy of the state forever. */
+  private void deleteTerminationSavepoint(ClusterControl control) throws IOException {
+    if (!Files.exists(getSavepointFile())) return;
+    String number = Files.readString(getSavepointFile());
+    for (long savepoint : getJob(control).savepoints()) {
+      if (number.equals(Long.toString(savepoint)))
+        control.deleteSavepoint(jobType, savepoint).join();
+    }
+    Files.delete(getSavepointFile());
+  }
+
+  private Path getSavepointFile() {
+    return root.resolve("termination-savepoint");
+  }
+
+  private JobStatus getJob(ClusterControl control) {
+    return JobWatcher.findJob(control.getStatus().join(), jobType);
+  }
+}

@@ -1,0 +1,105 @@
+package dev.weir.cli.state;
+
+import dev.weir.cli.client.ClusterOptions;
+import dev.weir.cli.client.OutputOptions;
+import dev.weir.cli.client.Result;
+import dev.weir.cli.cluster.ClusterDirectory;
+import dev.weir.cli.console.CommandException;
+import dev.weir.cli.console.ExitCode;
+import dev.weir.cli.http.ApiClient;
+import dev.weir.cli.http.ApiMessages.LatestCheckpoint;
+import dev.weir.cli.run.LocalEngine;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.control.CheckpointLocation;
+import dev.weir.runtime.control.ClusterControl;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.storage.ObjectStores;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** A command that reads a job's latest saved checkpoint. No state passes through a coordinator. */
+abstract class CheckpointCommand implements Callable<Integer> {
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** {@code objects} is the whole store, and {@code jobObjects} the job's view of it. */
+  record SavedCheckpoint(
+      JobDefinition definition,
+      CheckpointManifest manifest,
+      ObjectStore objects,
+      ObjectStore jobObjects) {}
+
+  @Parameters(index = "0", paramLabel = "JOB")
+  private String jobName = "";
+
+  @Option(
+      names = "--directory",
+      paramLabel = "STATE",
+      description = "The directory of a weir run that has ended, instead of a cluster.")
+  private @Nullable Path runDirectory;
+
+  @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Mixin private final OutputOptions output = new OutputOptions();
+
+  abstract Result readCheckpoint(SavedCheckpoint checkpoint) throws IOException;
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    output.printResult(runDirectory == null ? readFromCluster() : readFromDirectory(runDirectory));
+    return 0;
+  }
+
+  private Result readFromDirectory(Path root) throws IOException, InterruptedException {
+    ClusterDirectory directory = new ClusterDirectory(root);
+    if (!Files.isDirectory(directory.getZooKeeperDirectory())) {
+      throw new CommandException(ExitCode.NOT_FOUND, root + " holds no state of weir run");
+    }
+    try (LocalEngine engine = new LocalEngine(directory, /* taskThreadCount= */ 1, null)) {
+      engine.waitUntilLeader();
+      ClusterControl control = engine.getControl();
+      return readLocation(
+          control.getSubmission(jobName).join().definition(),
+          engine.getObjects(),
+          control.locateLatestCheckpoint(jobName).join());
+    }
+  }
+
+  /** A running job deletes a checkpoint's objects once it has a later one, so a read may repeat. */
+  private Result readFromCluster() throws IOException {
+    try (ApiClient client = cluster.connectClient();
+        ObjectStore objects =
+            ObjectStores.open(client.locateLatestCheckpoint(jobName).snapshots())) {
+      for (int attempt = 1; ; attempt++) {
+        JobDefinition definition = client.getSubmission(jobName).definition();
+        LatestCheckpoint latest = client.locateLatestCheckpoint(jobName);
+        try {
+          return readLocation(definition, objects, latest.location());
+        } catch (IOException | UncheckedIOException exception) {
+          if (client.locateLatestCheckpoint(jobName).equals(latest)) throw exception;
+          if (attempt == MAX_ATTEMPT_COUNT) {
+            throw new IOException(
+                "Reading failed on %d checkpoints, which the job replaced meanwhile; stop the job and try again: %s"
+                    .formatted(attempt, exception.getMessage()),
+                exception);
+          }
+        }
+      }
+    }
+  }
+
+  private Result readLocation(
+      JobDefinition definition, ObjectStore store, CheckpointLocation location) throws IOException {
+    ObjectStore objects = new ReadOnlyObjectStore(store);
+    ObjectStore jobObjects = objects.withPrefix(location.jobPrefix());
+    CheckpointManifest manifest =
+        CheckpointManifest.FORMAT.readDocument(jobObjects, location.manifestObject());
+    return readCheckpoint(new SavedCheckpoint(definition, manifest, objects, jobObjects));
+  }
+}

@@ -1,0 +1,146 @@
+package dev.weir.cli.state;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.graph.JobGraph;
+import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.graph.Node;
+import dev.weir.cli.client.Result;
+import dev.weir.cli.job.JarJobLoader;
+import dev.weir.cli.node.TemporaryDirectory;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.state.KeyGroupRange;
+import dev.weir.state.KeyGroups;
+import dev.weir.state.KeyedStore;
+import dev.weir.state.StateBackend;
+import dev.weir.state.StateHandle;
+import dev.weir.state.StateSettings;
+import dev.weir.state.StoreSpec;
+import dev.weir.state.TieredStateBackend;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code weir state get}: restores only the key's key group, into a private store. */
+@Command(name = "get", description = "Print one key's state at the latest saved checkpoint.")
+final class GetCommand extends CheckpointCommand {
+  private static final int MAX_TIME_COUNT = 100_000;
+
+  private record KeyState(long checkpoint, String function, String key, JsonNode states) {}
+
+  @Option(
+      names = "--function",
+      required = true,
+      paramLabel = "NAME",
+      description = "A keyed function.")
+  private String functionName = "";
+
+  @Option(
+      names = "--key",
+      required = true,
+      paramLabel = "KEY",
+      description = "A number, a string, or a JSON object.")
+  private String keyText = "";
+
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
+      description = "The first time to read from time maps, such as 2027-01-04T00:00:00Z.")
+  private @Nullable Instant firstTime;
+
+  @Option(names = "--to", paramLabel = "TIME", description = "The last time to read, inclusive.")
+  private @Nullable Instant lastTime;
+
+  @Option(
+      names = "--step",
+      paramLabel = "DURATION",
+      description = "Time maps are read at the multiples of this. Default: 1m.")
+  private Duration step = Duration.ofMinutes(1);
+
+  @Override
+  Result readCheckpoint(SavedCheckpoint checkpoint) throws IOException {
+    List<Long> times = listTimes();
+    try (TemporaryDirectory directory = TemporaryDirectory.createDirectory("weir-state")) {
+      JobGraph graph =
+          new JarJobLoader(checkpoint.objects()::getObject, directory.path())
+              .loadPipeline(checkpoint.definition(), checkpoint.definition().createArguments())
+              .buildGraph();
+      KeyedNode<?, ?, ?> node = findFunction(graph);
+      byte[] key = KeyStateReader.encodeKey(node.partitioning().keyCodec(), keyText);
+      try (StateBackend backend = createBackend();
+          KeyedStore store = backend.openStore(createSpec(checkpoint, key))) {
+        JsonNode states =
+            StateJson.convertValue(KeyStateReader.readStates(node, store, key, times));
+        long number = checkpoint.manifest().checkpoint();
+        return new Result(
+            new KeyState(number, functionName, keyText, states),
+            "Key %s of %s at checkpoint %d:%n%s"
+                .formatted(keyText, functionName, number, states.toPrettyString()));
+      }
+    }
+  }
+
+  private static StateBackend createBackend() throws IOException {
+    return new TieredStateBackend(
+        new StateSettings(
+            /* cacheDirectory= */ null, Runtime.getRuntime().maxMemory(), /* diskBudgetBytes= */ 0),
+        action -> Thread.ofPlatform().daemon().start(action));
+  }
+
+  private StoreSpec createSpec(SavedCheckpoint checkpoint, byte[] key) {
+    CheckpointManifest manifest = checkpoint.manifest();
+    int keyGroup = KeyGroups.getKeyGroup(KeyGroups.hashKey(key, 0, key.length));
+    KeyGroupRange range = new KeyGroupRange(keyGroup, keyGroup + 1);
+    List<StateHandle> handles =
+        manifest.operators().stream()
+            .filter(operator -> operator.name().equals(functionName))
+            .flatMap(operator -> operator.findHandles(range).stream())
+            .toList();
+    return new StoreSpec(
+        manifest.jobId(),
+        checkpoint.jobObjects(),
+        "inspection",
+        range,
+        /* epoch= */ 0,
+        manifest.checkpoint() + 1,
+        handles);
+  }
+
+  private KeyedNode<?, ?, ?> findFunction(JobGraph graph) {
+    Map<String, KeyedNode<?, ?, ?>> nodesByName = new LinkedHashMap<>();
+    for (Node node : graph.nodes()) {
+      if (node instanceof KeyedNode<?, ?, ?> keyed) nodesByName.put(keyed.name(), keyed);
+    }
+    KeyedNode<?, ?, ?> node = nodesByName.get(functionName);
+    if (node != null) return node;
+    throw new ConfigurationException(
+        "Unknown --function=%s: the job's keyed functions are %s"
+            .formatted(functionName, nodesByName.keySet()));
+  }
+
+  private List<Long> listTimes() {
+    if (firstTime == null && lastTime == null) return List.of();
+    if (firstTime == null || lastTime == null || lastTime.isBefore(firstTime) || step.isZero()) {
+      throw new ConfigurationException(
+          "A time range needs --from, a --to that is not earlier, and a --step above 0");
+    }
+    long stepMillis = step.toMillis();
+    long firstIndex = Math.ceilDiv(firstTime.toEpochMilli(), stepMillis);
+    long lastIndex = Math.floorDiv(lastTime.toEpochMilli(), stepMillis);
+    if (lastIndex - firstIndex >= MAX_TIME_COUNT) {
+      throw new ConfigurationException(
+          "The range has %d steps, which exceeds the limit of %d; pass a larger --step"
+              .formatted(lastIndex - firstIndex + 1, MAX_TIME_COUNT));
+    }
+    return LongStream.rangeClosed(firstIndex, lastIndex)
+        .mapToObj(index -> index * stepMillis)
+        .toList();
+  }
+}
