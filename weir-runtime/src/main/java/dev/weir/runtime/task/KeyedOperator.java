@@ -72,7 +72,7 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
         entry != null;
         entry = deferred.peekRecord(key)) {
       position.moveTo(entry.partition(), entry.offset(), entry.watermark());
-      store.selectKey(key.array(), 0, key.limit());
+      store.selectKey(key.array(), key.arrayOffset(), key.limit());
       if (!isLoaded) {
         function.prefetchState(entry.record(), this);
         CompletableFuture<?> load = store.takePendingLoad();

@@ -101,7 +101,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   public boolean acceptInvalidRecord(long offset, String detail) {
     if (!outputs.hasSideConsumer()) {
       haltMessage =
-          ("Job halted before partition=%s offset=%d: the record is invalid (%s). To continue, resume with a job that consumes getInvalidRecords().")
+          "Job halted before partition=%s offset=%d: the record is invalid (%s). To continue, resume with a job that consumes getInvalidRecords()."
               .formatted(partitionName, offset, detail);
       return false;
     }

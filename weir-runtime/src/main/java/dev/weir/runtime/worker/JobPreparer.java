@@ -37,7 +37,6 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,7 +175,7 @@ final class JobPreparer {
   private SourceSnapshot discoverPartitions(SourceNode<?> node, @Nullable CheckpointManifest saved)
       throws IOException {
     Optional<SourceSnapshot> savedSource =
-        Stream.ofNullable(saved)
+        Optional.ofNullable(saved).stream()
             .flatMap(manifest -> manifest.sources().stream())
             .filter(source -> source.name().equals(node.name()))
             .findFirst();
@@ -195,7 +194,7 @@ final class JobPreparer {
             .map(SourceSnapshot::computeWatermark)
             .orElseGet(
                 () ->
-                    Stream.ofNullable(saved)
+                    Optional.ofNullable(saved).stream()
                         .flatMap(manifest -> manifest.operators().stream())
                         .mapToLong(OperatorSnapshot::watermark)
                         .max()
@@ -220,7 +219,7 @@ final class JobPreparer {
   }
 
   private static OperatorSnapshot findOperator(@Nullable CheckpointManifest saved, String name) {
-    return Stream.ofNullable(saved)
+    return Optional.ofNullable(saved).stream()
         .flatMap(manifest -> manifest.operators().stream())
         .filter(operator -> operator.name().equals(name))
         .findFirst()
