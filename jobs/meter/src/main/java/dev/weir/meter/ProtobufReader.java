@@ -8,6 +8,8 @@ import dev.weir.api.source.InvalidRecordException;
  * allocates nothing for them.
  */
 final class ProtobufReader {
+  static final long NO_MATCH = -1;
+
   private static final int VARINT = 0;
   private static final int FIXED64 = 1;
   private static final int LENGTH_DELIMITED = 2;
@@ -44,31 +46,29 @@ final class ProtobufReader {
   }
 
   int readTag() throws InvalidRecordException {
-    int tag =
-        position < end && bytes[position] >= 0 ? bytes[position++] : (int) readVarintByBytes();
+    int tag = (int) readVarint();
     if (getFieldNumber(tag) == 0) throw createException("a tag has field number 0");
     return tag;
   }
 
-  /** Decodes a varint of up to 8 bytes from one word, with no branch on its length. */
-  long readVarint() throws InvalidRecordException {
-    if (position > bytes.length - Long.BYTES) return readVarintByBytes();
-    long word = LittleEndian.getLong(bytes, position);
+  /**
+   * Reads the next field if it is the varint {@code fieldNumber}, at most 15, and has at most 8
+   * bytes; otherwise returns {@link #NO_MATCH}. It calls nothing and has no branch on the length.
+   */
+  long readShortVarintField(int fieldNumber) {
+    int start = position + 1;
+    if (start >= end || bytes.length < Long.BYTES || bytes[position] != fieldNumber << 3)
+      return NO_MATCH;
+    int wordStart = Math.min(start, bytes.length - Long.BYTES);
+    long word = LittleEndian.getLong(bytes, wordStart) >>> ((start - wordStart) * Byte.SIZE);
     long lastByteBits = ~word & CONTINUATION_BITS;
-    int length = Long.numberOfTrailingZeros(lastByteBits) / Byte.SIZE + 1;
-    if (lastByteBits == 0 || length > end - position) return readVarintByBytes();
-    position += length;
-    long value = word & (lastByteBits ^ (lastByteBits - 1));
-    value = (value & 0x007F_007F_007F_007FL) | (value & 0x7F00_7F00_7F00_7F00L) >>> 1;
-    value = (value & 0x0000_3FFF_0000_3FFFL) | (value & 0x3FFF_0000_3FFF_0000L) >>> 2;
-    return (value & 0x0000_0000_0FFF_FFFFL) | (value & 0x0FFF_FFFF_0000_0000L) >>> 4;
+    int length = (Long.numberOfTrailingZeros(lastByteBits) >>> 3) + 1;
+    if (lastByteBits == 0 || length > end - start) return NO_MATCH;
+    position = start + length;
+    return Long.compress(word & (lastByteBits ^ (lastByteBits - 1)), ~CONTINUATION_BITS);
   }
 
-  void skipField(int tag) throws InvalidRecordException {
-    skipField(tag, 0);
-  }
-
-  private long readVarintByBytes() throws InvalidRecordException {
+  long readVarint() throws InvalidRecordException {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       if (position == end) throw createException("the message ends inside a field");
@@ -79,11 +79,15 @@ final class ProtobufReader {
     throw createException("a varint is longer than 10 bytes");
   }
 
+  void skipField(int tag) throws InvalidRecordException {
+    skipField(tag, 0);
+  }
+
   private void skipField(int tag, int groupDepth) throws InvalidRecordException {
     switch (tag & 7) {
-      case VARINT -> readVarintByBytes();
+      case VARINT -> readVarint();
       case FIXED64 -> skipBytes(Long.BYTES);
-      case LENGTH_DELIMITED -> skipBytes((int) readVarintByBytes());
+      case LENGTH_DELIMITED -> skipBytes((int) readVarint());
       case START_GROUP -> skipGroup(tag - START_GROUP + END_GROUP, groupDepth + 1);
       case FIXED32 -> skipBytes(Integer.BYTES);
       default -> throw createException("a tag has the unexpected wire type " + (tag & 7));

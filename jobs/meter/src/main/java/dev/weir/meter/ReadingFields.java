@@ -58,22 +58,35 @@ final class ReadingFields {
     return new InvalidRecordException(detail.toString());
   }
 
-  private @Nullable String findViolation() {
-    boolean isHeartbeat = presenceMask == 1 << RECEIVED_AT;
-    if (!isHeartbeat && presenceMask != ALL_PRESENT) {
-      return NAMES.get(Integer.numberOfTrailingZeros(~presenceMask)) + " is absent";
-    }
-    if (!isTimeInRange(values[RECEIVED_AT])) return "received_at is outside the years 2000 to 2099";
-    if (isHeartbeat) return null;
-    if (values[METER_ID] <= 0) return "meter_id is not positive";
-    if (values[FEEDER_ID] <= 0) return "feeder_id is not positive";
-    if (!isTimeInRange(values[TIMESTAMP])) return "timestamp is outside the years 2000 to 2099";
-    if (values[TIMESTAMP] % Intervals.READING_MILLIS != 0)
-      return "timestamp is not a multiple of 15000";
-    if (values[ENERGY] < -MAX_ENERGY_MILLIWH || values[ENERGY] > MAX_ENERGY_MILLIWH) {
+  /** Returns why a reading with these fields is invalid, or null. */
+  static @Nullable String findRangeViolation(
+      long meterId, long feederId, long timestamp, long receivedAt, long energyMilliwh) {
+    if (meterId <= 0) return "meter_id is not positive";
+    if (feederId <= 0) return "feeder_id is not positive";
+    if (!isTimeInRange(timestamp)) return "timestamp is outside the years 2000 to 2099";
+    if (timestamp % Intervals.READING_MILLIS != 0) return "timestamp is not a multiple of 15000";
+    if (energyMilliwh < -MAX_ENERGY_MILLIWH || energyMilliwh > MAX_ENERGY_MILLIWH) {
       return "the magnitude of energy_milliwh exceeds " + MAX_ENERGY_MILLIWH;
     }
-    return null;
+    return findClockViolation(receivedAt);
+  }
+
+  private @Nullable String findViolation() {
+    boolean isHeartbeat = presenceMask == 1 << RECEIVED_AT;
+    if (isHeartbeat) return findClockViolation(values[RECEIVED_AT]);
+    if (presenceMask != ALL_PRESENT) {
+      return NAMES.get(Integer.numberOfTrailingZeros(~presenceMask)) + " is absent";
+    }
+    return findRangeViolation(
+        values[METER_ID],
+        values[FEEDER_ID],
+        values[TIMESTAMP],
+        values[RECEIVED_AT],
+        values[ENERGY]);
+  }
+
+  private static @Nullable String findClockViolation(long receivedAt) {
+    return isTimeInRange(receivedAt) ? null : "received_at is outside the years 2000 to 2099";
   }
 
   private static boolean isTimeInRange(long time) {
