@@ -9,7 +9,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.util.List;
 
 /**
  * Mutual TLS 1.3 for both ends of a connection. BoringSSL is used where its native library loads,
@@ -46,7 +45,6 @@ final class TlsContexts {
         .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
         .trustManager(identity.createTrustManager())
         .protocols("TLSv1.3")
-        .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
         .build();
   }
 }
