@@ -1,6 +1,5 @@
 package dev.weir.cli.node;
 
-import dev.weir.api.ConfigurationException;
 import dev.weir.cli.console.ByteCount;
 import dev.weir.cli.console.Formats;
 import dev.weir.cli.console.Ranges;
@@ -32,7 +31,7 @@ public final class WorkerOptions {
   @Option(
       names = "--state-memory",
       paramLabel = "SIZE",
-      description = "Memory for state. Default: 40%% of the memory, at most 4 times the heap.")
+      description = "Memory for state, at most 4 times the heap. Default: 40%% of the memory.")
   private @Nullable ByteCount stateMemory;
 
   @Option(
@@ -49,9 +48,8 @@ public final class WorkerOptions {
     long limit = Runtime.getRuntime().maxMemory() * STATE_BYTES_PER_HEAP_BYTE;
     if (stateMemory == null) return Math.min(limit, Machine.getMemoryBytes() * 2 / 5);
     if (stateMemory.value() <= limit) return stateMemory.value();
-    throw new ConfigurationException(
-        "--state-memory exceeds the limit of %s, which is %d times the heap; raise -Xmx in WEIR_JAVA_OPTIONS"
-            .formatted(Formats.formatBytes(limit), STATE_BYTES_PER_HEAP_BYTE));
+    System.err.printf("The state memory is limited to %s, which is %d times the heap; for more, raise -Xmx in WEIR_JAVA_OPTIONS%n", Formats.formatBytes(limit), STATE_BYTES_PER_HEAP_BYTE);
+    return limit;
   }
 
   /** Starts a worker whose caches are in {@code localDirectory}. */
