@@ -1,0 +1,71 @@
+package dev.weir.testkit.simulation;
+
+import dev.weir.state.storage.CorruptObjectException;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNotFoundException;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The content of the simulated snapshot store. Calls take no time and never fail at random. */
+public final class MemoryObjectStore implements ObjectStore {
+  private final SortedMap<String, byte[]> objects = new TreeMap<>();
+  private Consumer<String> deletionObserver = _ -> {};
+
+  /** Sets who is told the name of each object that a deletion removes. */
+  public void setDeletionObserver(Consumer<String> observer) {
+    deletionObserver = observer;
+  }
+
+  public boolean containsObject(String name) {
+    return objects.containsKey(name);
+  }
+
+  @Override
+  public void putObject(String name, byte[] bytes, int offset, int length) {
+    byte[] content = Arrays.copyOfRange(bytes, offset, offset + length);
+    byte[] previous = objects.put(name, content);
+    if (previous != null && !Arrays.equals(previous, content)) {
+      throw new AssertionError("The immutable object " + name + " was written with other bytes");
+    }
+  }
+
+  @Override
+  public byte[] getObject(String name) throws IOException {
+    return findContent(name).clone();
+  }
+
+  @Override
+  public byte[] getRange(String name, long offset, int length) throws IOException {
+    byte[] content = findContent(name);
+    if (offset + length > content.length) {
+      throw new CorruptObjectException(name, "it ends before byte " + (offset + length));
+    }
+    return Arrays.copyOfRange(content, (int) offset, (int) offset + length);
+  }
+
+  private byte[] findContent(String name) throws ObjectNotFoundException {
+    byte[] content = objects.get(name);
+    if (content == null) throw new ObjectNotFoundException(name);
+    return content;
+  }
+
+  @Override
+  public List<ObjectInfo> listObjects(String prefix) {
+    return objects.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream()
+        .map(entry -> new ObjectInfo(entry.getKey(), entry.getValue().length))
+        .toList();
+  }
+
+  @Override
+  public void deleteObjects(Collection<String> names) {
+    for (String name : names) {
+      if (objects.remove(name) != null) deletionObserver.accept(name);
+    }
+  }
+}

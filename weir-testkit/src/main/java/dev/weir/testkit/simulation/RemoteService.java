@@ -1,0 +1,145 @@
+package dev.weir.testkit.simulation;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The path of blocking calls to one server. A call's effect is an event of the environment, so it
+ * happens even if the caller has crashed, been paused or timed out since it sent the request.
+ */
+public final class RemoteService {
+  private static final long MIN_LATENCY_NANOS = 50_000;
+  private static final long BASE_MAX_LATENCY_NANOS = 2_000_000;
+
+  /** What the server does for one call, atomically. */
+  @FunctionalInterface
+  interface Effect<T> {
+    T applyEffect() throws IOException;
+  }
+
+  private final String name;
+  private final EventLoop loop;
+  private final Map<String, Long> outageEndNanosByNode = new HashMap<>();
+  private Runnable callObserver = () -> {};
+  private double faultProbability;
+  private long slowdownEndNanos;
+  private long slowdownMaxLatencyNanos;
+
+  RemoteService(String name, EventLoop loop) {
+    this.name = name;
+    this.loop = loop;
+  }
+
+  /** Sets what runs in the caller before each request and after each reply; it may stop there. */
+  void setCallObserver(Runnable observer) {
+    callObserver = observer;
+  }
+
+  /** Sets the probability of a lost request, a lost reply or a late effect in each call. */
+  void setFaultProbability(double probability) {
+    faultProbability = probability;
+  }
+
+  /** Returns whether to inject a fault that is specific to this server, and counts it. */
+  boolean drawFault(String kind) {
+    if (!loop.getRandom().drawChance(faultProbability)) return false;
+    loop.getTrace().countEvent(kind, name);
+    return true;
+  }
+
+  void startOutage(String nodeName, long durationNanos) {
+    outageEndNanosByNode.merge(nodeName, loop.getNanos() + durationNanos, Math::max);
+  }
+
+  void startSlowdown(long maxLatencyNanos, long durationNanos) {
+    slowdownMaxLatencyNanos = Math.max(BASE_MAX_LATENCY_NANOS, maxLatencyNanos);
+    slowdownEndNanos = loop.getNanos() + durationNanos;
+  }
+
+  long getRemainingOutageNanos(SimulatedProcess process) {
+    return Math.max(
+        0, outageEndNanosByNode.getOrDefault(process.getNodeName(), 0L) - loop.getNanos());
+  }
+
+  long drawLatencyNanos() {
+    boolean isSlow = loop.getNanos() < slowdownEndNanos;
+    return loop.getRandom()
+        .nextLong(MIN_LATENCY_NANOS, isSlow ? slowdownMaxLatencyNanos : BASE_MAX_LATENCY_NANOS);
+  }
+
+  /** Blocks the running action for one call. {@code operation} and {@code subject} are logged. */
+  <T> T callServer(String operation, Object subject, Effect<T> effect) throws IOException {
+    callObserver.run();
+    Call<T> call = new Call<>(operation, subject, effect);
+    SeededRandom random = loop.getRandom();
+    if (getRemainingOutageNanos(call.caller) > 0 || random.drawChance(faultProbability)) {
+      long timeoutNanos = random.drawNanos(1, 3000);
+      switch (random.nextInt(3)) {
+        case 0 -> loop.getTrace().countEvent("lost request", call);
+        case 1 -> {
+          loop.getTrace().countEvent("lost reply", call);
+          loop.scheduleAction(random.nextLong(timeoutNanos), call::applyEffect);
+        }
+        default -> {
+          loop.getTrace().countEvent("late effect", call);
+          loop.scheduleAction(timeoutNanos + random.drawNanos(1, 10_000), call::applyEffect);
+        }
+      }
+      loop.sleepFor(timeoutNanos);
+      throw new IOException("Simulated timeout of " + call);
+    }
+    Thread thread = Thread.currentThread();
+    loop.scheduleAction(
+        drawLatencyNanos(),
+        () -> {
+          call.applyEffect();
+          loop.scheduleResumption(call.caller, thread, drawLatencyNanos());
+        });
+    loop.suspendAction();
+    callObserver.run();
+    return call.getResult();
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  private final class Call<T> {
+    private final SimulatedProcess caller = loop.getCurrentProcess();
+    private final String operation;
+    private final Object subject;
+    private final Effect<T> effect;
+    private @Nullable T result;
+    private @Nullable IOException refusal;
+
+    Call(String operation, Object subject, Effect<T> effect) {
+      this.operation = operation;
+      this.subject = subject;
+      this.effect = effect;
+    }
+
+    void applyEffect() {
+      loop.getTrace().logEvent("%s from %s", this, caller);
+      try {
+        result = effect.applyEffect();
+      } catch (IOException exception) {
+        loop.getTrace().logEvent("refuses: %s", exception);
+        refusal = exception;
+      }
+    }
+
+    T getResult() throws IOException {
+      if (refusal != null) throw refusal;
+      return Objects.requireNonNull(result);
+    }
+
+    @Override
+    public String toString() {
+      return name + " " + operation + " " + subject;
+    }
+  }
+}

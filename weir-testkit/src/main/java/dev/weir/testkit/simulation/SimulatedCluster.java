@@ -1,0 +1,207 @@
+package dev.weir.testkit.simulation;
+
+import dev.weir.runtime.control.JobLoader;
+import dev.weir.runtime.coordinator.Coordinator;
+import dev.weir.runtime.coordinator.CoordinatorSettings;
+import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.platform.ProtocolObserver;
+import dev.weir.runtime.worker.Worker;
+import dev.weir.runtime.worker.WorkerSettings;
+import dev.weir.state.StateBackend;
+import dev.weir.state.StateSettings;
+import dev.weir.state.TieredStateBackend;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Production coordinators and workers on simulated machines, with the servers that they use. */
+public final class SimulatedCluster implements AutoCloseable {
+  private final EventLoop loop;
+  private final ClusterSettings settings;
+  private final SimulatedNetwork network;
+  private final List<RemoteService> services = new ArrayList<>();
+  private final SimulatedMetadataStore metadata;
+  private final SimulatedObjectStore objects;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<StateBackend> stateBackends = new ArrayList<>();
+  private final List<ProtocolObserver> observers = new ArrayList<>();
+  private final @Nullable Path diskDirectory;
+  private @Nullable JobLoader jobLoader;
+  private int processCount;
+
+  public SimulatedCluster(EventLoop loop, ClusterSettings settings) {
+    this.loop = loop;
+    this.settings = settings;
+    network = new SimulatedNetwork(loop);
+    metadata = new SimulatedMetadataStore(loop, addService("metadata"));
+    objects = new SimulatedObjectStore(addService("objects"), new MemoryObjectStore());
+    diskDirectory = settings.diskBudgetBytes() == 0 ? null : createTemporaryDirectory();
+    for (int index = 0; index < settings.coordinatorCount(); index++) {
+      nodes.add(new SimulatedNode("coordinator" + index, true, null));
+    }
+    for (int index = 0; index < settings.workerCount(); index++) {
+      String name = "worker" + index;
+      LocalDisk disk =
+          diskDirectory == null
+              ? null
+              : new LocalDisk(loop.getRandom(), diskDirectory.resolve(name));
+      nodes.add(new SimulatedNode(name, false, disk));
+    }
+  }
+
+  private static Path createTemporaryDirectory() {
+    try {
+      return Files.createTempDirectory("weir-simulation");
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private RemoteService addService(String name) {
+    RemoteService service = new RemoteService(name, loop);
+    services.add(service);
+    return service;
+  }
+
+  public <T> SimulatedSource<T> addSource(boolean isBounded) {
+    return new SimulatedSource<>(loop, addService("source"), isBounded);
+  }
+
+  public SimulatedSink addSink(SimulatedSink.Settings sinkSettings) {
+    return new SimulatedSink(loop, addService("sink"), sinkSettings);
+  }
+
+  /** Adds an observer, which runs in the process that takes the step. */
+  public void addObserver(ProtocolObserver observer) {
+    observers.add(observer);
+  }
+
+  /** Sets who is told of each frame that a process sends, whether or not it arrives. */
+  public void setFrameObserver(BiConsumer<SimulatedProcess, byte[]> observer) {
+    network.setFrameObserver(observer);
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  public SimulatedMetadataStore getMetadata() {
+    return metadata;
+  }
+
+  public MemoryObjectStore getStoredObjects() {
+    return objects.content();
+  }
+
+  SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  List<RemoteService> getServices() {
+    return services;
+  }
+
+  List<SimulatedNode> getNodes() {
+    return nodes;
+  }
+
+  /** Starts every machine; workers build their pipelines with {@code loader}. */
+  public void startNodes(JobLoader loader) {
+    jobLoader = loader;
+    for (SimulatedNode node : nodes) {
+      loop.scheduleAction(loop.getRandom().drawNanos(1, 200), () -> startProcess(node));
+    }
+  }
+
+  /**
+   * Kills the node's process, if it has one, and starts another after {@code downtimeNanos}.
+   *
+   * @param silenceNanos the time until peers notice that their connections are closed
+   */
+  void crashNode(
+      SimulatedNode node,
+      long silenceNanos,
+      long downtimeNanos,
+      LocalDisk.Condition diskCondition) {
+    SimulatedProcess process = node.process;
+    if (process == null) return;
+    process.markCrashed();
+    node.process = null;
+    node.control = null;
+    network.dropConnections(process, silenceNanos);
+    loop.scheduleAction(
+        downtimeNanos,
+        () -> {
+          if (node.disk != null) {
+            loop.getTrace().countEvent("restart with disk " + diskCondition, node);
+            node.disk.remountDisk(diskCondition);
+          }
+          startProcess(node);
+        });
+  }
+
+  private void startProcess(SimulatedNode node) {
+    SimulatedProcess process = new SimulatedProcess(loop, node.name, ++processCount);
+    node.process = process;
+    // A process listens on the port of its predecessor, or on another one.
+    String address = node.name + ":" + loop.getRandom().nextInt(7000, 7002);
+    Platform platform =
+        new Platform(
+            process,
+            network.createTransport(process, address),
+            metadata,
+            objects,
+            step -> {
+              loop.getTrace().logEvent("reaches %s", step);
+              observers.forEach(observer -> observer.observeStep(step));
+            });
+    loop.scheduleAction(
+        process,
+        0,
+        () -> {
+          loop.getTrace().logEvent("starts at %s", address);
+          if (node.isCoordinator) startCoordinator(node, process, platform);
+          else startWorker(node, process, platform);
+        });
+  }
+
+  private void startCoordinator(SimulatedNode node, SimulatedProcess process, Platform platform) {
+    Coordinator coordinator =
+        new Coordinator(platform, new CoordinatorSettings(node.name, process.getPid(), "", true));
+    coordinator.start();
+    node.control = coordinator;
+  }
+
+  private void startWorker(SimulatedNode node, SimulatedProcess process, Platform platform) {
+    StateSettings stateSettings =
+        new StateSettings(
+            node.disk == null ? null : node.disk.getDirectory(),
+            settings.memoryBudgetBytes(),
+            settings.diskBudgetBytes());
+    StateBackend backend =
+        new OwningStateBackend(
+            new TieredStateBackend(stateSettings, process.getBlockingExecutor()));
+    stateBackends.add(backend);
+    WorkerSettings workerSettings =
+        new WorkerSettings(
+            node.name, process.getPid(), settings.coreCount(), settings.stagedOutputLimitBytes());
+    new Worker(platform, workerSettings, backend, Objects.requireNonNull(jobLoader)).start();
+  }
+
+  /** Releases memory and files. Call it after {@link EventLoop#runScenario} has returned. */
+  @Override
+  public void close() {
+    stateBackends.forEach(StateBackend::close);
+    try {
+      if (diskDirectory != null) LocalDisk.deleteDirectory(diskDirectory);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.weir.testkit.simulation;
+
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNotFoundException;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+
+/** A remote snapshot store. Besides the faults of every service, it reports false 404s. */
+record SimulatedObjectStore(RemoteService service, MemoryObjectStore content)
+    implements ObjectStore {
+  @Override
+  public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
+    byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
+    service.callServer(
+        "put",
+        name,
+        () -> {
+          content.putObject(name, copy);
+          return true;
+        });
+  }
+
+  @Override
+  public byte[] getObject(String name) throws IOException {
+    return readBytes(name, () -> content.getObject(name));
+  }
+
+  @Override
+  public byte[] getRange(String name, long offset, int length) throws IOException {
+    return readBytes(name, () -> content.getRange(name, offset, length));
+  }
+
+  private byte[] readBytes(String name, RemoteService.Effect<byte[]> read) throws IOException {
+    return service.callServer(
+        "get",
+        name,
+        () -> {
+          if (service.drawFault("false 404")) throw new ObjectNotFoundException(name);
+          return read.applyEffect();
+        });
+  }
+
+  @Override
+  public List<ObjectInfo> listObjects(String prefix) throws IOException {
+    return service.callServer("list", prefix, () -> content.listObjects(prefix));
+  }
+
+  @Override
+  public void deleteObjects(Collection<String> names) throws IOException {
+    List<String> copy = List.copyOf(names);
+    service.callServer(
+        "delete",
+        copy,
+        () -> {
+          content.deleteObjects(copy);
+          return true;
+        });
+  }
+}

@@ -1,0 +1,116 @@
+package dev.weir.testkit.simulation;
+
+import dev.weir.runtime.platform.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/** One run of a coordinator or worker, from its start to its crash, with its own clocks. */
+public final class SimulatedProcess implements Scheduler {
+  private static final long BASE_EPOCH_MILLIS = 1_800_000_000_000L;
+  private static final long MAX_CLOCK_SKEW_MILLIS = 3_600_000;
+  private static final long MAX_DISPATCH_NANOS = 200_000;
+
+  private final EventLoop loop;
+  private final String nodeName;
+  private final int pid;
+  private final long nanosOrigin;
+  private final long clockSkewMillis;
+  private boolean isAlive = true;
+  private long pauseEndNanos;
+  private long maxTaskDelayNanos = MAX_DISPATCH_NANOS;
+  private long maxBlockingDelayNanos = MAX_DISPATCH_NANOS;
+  private int uniqueIdCount;
+
+  SimulatedProcess(EventLoop loop, String nodeName, int pid) {
+    this.loop = loop;
+    this.nodeName = nodeName;
+    this.pid = pid;
+    // Like System.nanoTime, the monotonic clock has an arbitrary origin, which may be negative.
+    nanosOrigin = loop.getRandom().nextLong(-1L << 50, 1L << 50);
+    clockSkewMillis = loop.getRandom().nextLong(-MAX_CLOCK_SKEW_MILLIS, MAX_CLOCK_SKEW_MILLIS);
+  }
+
+  /** Returns the name of the machine, which later processes share. */
+  public String getNodeName() {
+    return nodeName;
+  }
+
+  int getPid() {
+    return pid;
+  }
+
+  public boolean isAlive() {
+    return isAlive;
+  }
+
+  void markCrashed() {
+    isAlive = false;
+  }
+
+  long getPauseEndNanos() {
+    return pauseEndNanos;
+  }
+
+  void pauseFor(long durationNanos) {
+    pauseEndNanos = Math.max(pauseEndNanos, loop.getNanos() + durationNanos);
+  }
+
+  /** Sets how long an action may wait for a task thread and for a blocking thread. */
+  void setExecutorDelays(long taskNanos, long blockingNanos) {
+    maxTaskDelayNanos = Math.max(MAX_DISPATCH_NANOS, taskNanos);
+    maxBlockingDelayNanos = Math.max(MAX_DISPATCH_NANOS, blockingNanos);
+  }
+
+  long drawDispatchNanos() {
+    return loop.getRandom().nextLong(1, MAX_DISPATCH_NANOS);
+  }
+
+  @Override
+  public long getNanos() {
+    return nanosOrigin + loop.getNanos();
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return BASE_EPOCH_MILLIS + clockSkewMillis + loop.getNanos() / 1_000_000;
+  }
+
+  @Override
+  public String createUniqueId() {
+    return "p" + pid + "u" + uniqueIdCount++;
+  }
+
+  @Override
+  public Executor getControlExecutor() {
+    return action -> dispatchAction(MAX_DISPATCH_NANOS, action);
+  }
+
+  @Override
+  public Executor getTaskExecutor() {
+    return action -> dispatchAction(maxTaskDelayNanos, action);
+  }
+
+  @Override
+  public Executor getBlockingExecutor() {
+    return action -> dispatchAction(maxBlockingDelayNanos, action);
+  }
+
+  private void dispatchAction(long maxDelayNanos, Runnable action) {
+    loop.scheduleAction(this, loop.getRandom().nextLong(1, maxDelayNanos), action);
+  }
+
+  @Override
+  public void scheduleAction(Duration delay, Runnable action) {
+    loop.scheduleAction(this, delay.toNanos() + drawDispatchNanos(), action);
+  }
+
+  @Override
+  public void sleepFor(Duration delay) {
+    loop.sleepFor(delay.toNanos() + drawDispatchNanos());
+  }
+
+  @Override
+  public String toString() {
+    return nodeName + "#" + pid;
+  }
+}

@@ -1,0 +1,225 @@
+package dev.weir.testkit.simulation;
+
+import dev.weir.api.codec.ByteArrayInput;
+import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.sink.ChunkEncoder;
+import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.FencedException;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.SessionContext;
+import dev.weir.api.sink.Shard;
+import dev.weir.api.sink.ShardWriter;
+import dev.weir.api.sink.Sink;
+import dev.weir.api.sink.SinkSession;
+import dev.weir.api.sink.SinkTransaction;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * A transactional sink with the semantics of Kafka. The last caller of {@link #openSession} wins,
+ * whatever its epoch, and aborts the open transaction. The sink does not inspect what it commits: a
+ * shard that is written twice has its rows twice.
+ */
+public final class SimulatedSink implements Sink {
+  private static final Comparator<Shard> SHARD_ORDER =
+      Comparator.comparing(Shard::stream).thenComparingInt(Shard::index);
+
+  /**
+   * The capabilities of the sink.
+   *
+   * @param compressionRatio multiplies the size that an encoder reports, so that a few rows fill a
+   *     chunk
+   */
+  public record Settings(int shardCount, boolean hasSharedTransactions, int compressionRatio) {}
+
+  private final EventLoop loop;
+  private final RemoteService service;
+  private final Settings settings;
+  private final Map<String, OutputSchema<?>> schemas = new LinkedHashMap<>();
+  private final List<Transaction> transactions = new ArrayList<>();
+  private final List<Publication> publications = new ArrayList<>();
+  private Consumer<Publication> publicationObserver = _ -> {};
+  private int sessionCount;
+
+  SimulatedSink(EventLoop loop, RemoteService service, Settings settings) {
+    this.loop = loop;
+    this.service = service;
+    this.settings = settings;
+  }
+
+  /** Sets who is told of each publication at the moment at which it becomes visible. */
+  public void setPublicationObserver(Consumer<Publication> observer) {
+    publicationObserver = observer;
+  }
+
+  public RemoteService getService() {
+    return service;
+  }
+
+  public List<Publication> getPublications() {
+    return Collections.unmodifiableList(publications);
+  }
+
+  public Collection<OutputSchema<?>> getSchemas() {
+    return Collections.unmodifiableCollection(schemas.values());
+  }
+
+  @Override
+  public String describeLocation() {
+    return "the simulated output";
+  }
+
+  @Override
+  public Map<String, Integer> prepareStreams(List<OutputSchema<?>> streams, int parallelism)
+      throws IOException {
+    return service.callServer(
+        "prepare",
+        "streams",
+        () -> {
+          Map<String, Integer> shardCounts = new TreeMap<>();
+          for (OutputSchema<?> stream : streams) {
+            schemas.put(stream.name(), stream);
+            shardCounts.put(stream.name(), settings.shardCount());
+          }
+          return shardCounts;
+        });
+  }
+
+  @Override
+  public Optional<CommitRecord> readLastCommit() throws IOException {
+    return service.callServer("read", "last commit", this::findLastCommit);
+  }
+
+  private Optional<CommitRecord> findLastCommit() {
+    return publications.isEmpty() ? Optional.empty() : Optional.of(publications.getLast().commit());
+  }
+
+  @Override
+  public <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint) {
+    return RowChunks.createEncoder(stream, settings.compressionRatio());
+  }
+
+  @Override
+  public SinkSession openSession(SessionContext context) throws IOException {
+    return service.callServer("open session in epoch", context.getEpoch(), Session::new);
+  }
+
+  @Override
+  public ShardWriter openWriter(byte[] sharedHandle) throws IOException {
+    int index = new ByteArrayInput(sharedHandle).readInt();
+    return service.callServer("open writer", index, () -> transactions.get(index));
+  }
+
+  private final class Session implements SinkSession {
+    private final int number = ++sessionCount;
+    private final long openNanos = loop.getNanos();
+    private final Optional<CommitRecord> lastCommit = findLastCommit();
+
+    @Override
+    public Optional<CommitRecord> getLastCommit() {
+      return lastCommit;
+    }
+
+    @Override
+    public SinkTransaction beginTransaction(CommitRecord commit, List<Shard> shards)
+        throws IOException {
+      return service.callServer(
+          "begin",
+          commit,
+          () -> {
+            checkNotFenced();
+            Transaction transaction = new Transaction(this, transactions.size(), commit);
+            transactions.add(transaction);
+            return transaction;
+          });
+    }
+
+    void checkNotFenced() throws FencedException {
+      if (number == sessionCount) return;
+      loop.getTrace().countEvent("fenced sink write", number);
+      throw new FencedException("Session %d was fenced by %d".formatted(number, sessionCount));
+    }
+
+    /** Does nothing: a commit that was already sent may still take effect. */
+    @Override
+    public void close() {}
+  }
+
+  private final class Transaction implements SinkTransaction {
+    private final Session session;
+    private final int index;
+    private final CommitRecord commit;
+    private final Map<Shard, List<List<Object>>> rowsByShard = new TreeMap<>(SHARD_ORDER);
+    private boolean isOpen = true;
+
+    Transaction(Session session, int index, CommitRecord commit) {
+      this.session = session;
+      this.index = index;
+      this.commit = commit;
+    }
+
+    @Override
+    public Optional<byte[]> getSharedHandle() {
+      if (!settings.hasSharedTransactions()) return Optional.empty();
+      ByteArrayOutput handle = new ByteArrayOutput(Integer.BYTES);
+      handle.writeInt(index);
+      return Optional.of(handle.toByteArray());
+    }
+
+    @Override
+    public int getMaxConcurrency() {
+      return settings.shardCount();
+    }
+
+    @Override
+    public void writeShard(Shard shard, ChunkIterator chunks) throws IOException {
+      OutputSchema<?> schema = Objects.requireNonNull(schemas.get(shard.stream()));
+      for (byte[] chunk = chunks.readChunk(); chunk != null; chunk = chunks.readChunk()) {
+        List<List<Object>> rows = RowChunks.decodeRows(schema, chunk);
+        Arrays.fill(chunk, (byte) 0); // A sink may change a chunk, so the engine must not reuse it.
+        service.callServer(
+            "write",
+            shard,
+            () -> {
+              checkOpen();
+              return rowsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).addAll(rows);
+            });
+      }
+    }
+
+    @Override
+    public void commitTransaction() throws IOException {
+      service.callServer(
+          "commit",
+          commit,
+          () -> {
+            if (service.drawFault("transaction timeout")) isOpen = false;
+            checkOpen();
+            isOpen = false;
+            Publication publication = new Publication(commit, rowsByShard, session.openNanos);
+            loop.getTrace().mixValue(rowsByShard.values().stream().toList().hashCode());
+            loop.getTrace().countEvent("publication", commit.checkpoint());
+            publications.add(publication);
+            publicationObserver.accept(publication);
+            return true;
+          });
+    }
+
+    private void checkOpen() throws IOException {
+      session.checkNotFenced();
+      if (!isOpen) throw new IOException("Transaction " + index + " has ended");
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package dev.weir.testkit.verification;
+
+import static dev.weir.testkit.verification.Checks.checkThat;
+
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.LeaderRecord;
+import dev.weir.runtime.protocol.MessageCodec;
+import dev.weir.runtime.protocol.Placement;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.state.StateHandle;
+import dev.weir.testkit.simulation.EventLoop;
+import dev.weir.testkit.simulation.Publication;
+import dev.weir.testkit.simulation.SimulatedCluster;
+import dev.weir.testkit.simulation.SimulatedProcess;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Checks P1, the order of save and publication of P2, and fencing. It sees only what crosses a
+ * process boundary: frames, metadata writes and sink commits.
+ */
+final class ProtocolChecker {
+  private static final int MAX_UNPUBLISHED_COUNT = 2;
+  private static final byte[] DEPLOY = "1 Deploy\n".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] TRIGGER = "1 Trigger\n".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] ACKNOWLEDGED = "1 Acknowledged\n".getBytes(StandardCharsets.UTF_8);
+
+  /** One epoch, from the metadata write that began it. */
+  private static final class Attempt {
+    long startNanos;
+    CheckpointManifest restorePoint;
+    Placement placement;
+    final Map<Long, Set<String>> acknowledgingNodesByCheckpoint = new HashMap<>();
+  }
+
+  private final EventLoop loop;
+  private final StorageChecker storage;
+  private final Map<Long, SimulatedProcess> leadersByTerm = new HashMap<>();
+  private final Map<Long, Attempt> attemptsByEpoch = new HashMap<>();
+  private final Map<Long, Long> epochsByCheckpoint = new HashMap<>();
+
+  /** The saved checkpoints that the sink does not have, oldest first. */
+  private final Queue<CheckpointManifest> unpublished = new ArrayDeque<>();
+
+  private JobRecord job;
+  private long publishedCheckpoint;
+
+  ProtocolChecker(SimulatedCluster cluster) {
+    loop = cluster.getLoop();
+    storage = new StorageChecker(cluster.getStoredObjects());
+    cluster.getMetadata().setWriteObserver(this::checkMetadataWrite);
+    cluster.setFrameObserver(
+        (sender, frame) -> {
+          try {
+            checkFrame(sender, frame);
+          } catch (AssertionError failure) {
+            loop.failSimulation(failure); // The sender might catch it.
+          }
+        });
+  }
+
+  private void checkMetadataWrite(SimulatedProcess writer, String key, byte[] value) {
+    try {
+      if (key.equals(LeaderRecord.KEY)) {
+        long term = LeaderRecord.FORMAT.decodeDocument(key, value).term();
+        SimulatedProcess leader = leadersByTerm.computeIfAbsent(term, _ -> writer);
+        checkThat(leader.equals(writer), "Fencing: %s and %s lead term %d", leader, writer, term);
+      } else if (key.startsWith(JobRecord.PARENT_KEY + "/")) {
+        JobRecord next = JobRecord.FORMAT.decodeDocument(key, value);
+        checkThat(
+            writer.equals(leadersByTerm.get(next.term())),
+            "Fencing: %s wrote the job's record in term %d, which it does not lead",
+            writer,
+            next.term());
+        storage.checkRecord(next);
+        if (job != null) checkTransition(job, next);
+        if (job == null || next.epoch() > job.epoch()) beginAttempt(next);
+        job = next;
+      }
+    } catch (IOException exception) {
+      throw new AssertionError("Cannot decode the metadata of " + key, exception);
+    }
+  }
+
+  private void checkTransition(JobRecord previous, JobRecord next) {
+    checkThat(
+        next.id().equals(previous.id())
+            && next.term() >= previous.term()
+            && next.epoch() >= previous.epoch(),
+        "Fencing: %s replaced %s",
+        next,
+        previous);
+    CheckpointRef before = previous.checkpoints().saved();
+    CheckpointRef after = next.checkpoints().saved();
+    if (before != null && !before.equals(after)) {
+      checkThat(
+          after != null && after.checkpoint() >= before.checkpoint(),
+          "P1: %s replaced %s",
+          after,
+          before);
+      CheckpointManifest manifest = storage.readManifest(next, after);
+      if (after.checkpoint() > before.checkpoint()) checkSave(previous.epoch(), manifest);
+      else checkRestorePoint(storage.readManifest(previous, before), manifest);
+    }
+    checkThat(
+        next.checkpoints().getPublishedNumber() <= publishedCheckpoint,
+        "P2: %s is recorded as published, but the sink has checkpoint %d",
+        next.checkpoints().published(),
+        publishedCheckpoint);
+  }
+
+  private void checkSave(long epoch, CheckpointManifest manifest) {
+    long checkpoint = manifest.checkpoint();
+    Attempt attempt = attemptsByEpoch.get(epoch);
+    Set<String> nodes = attempt.acknowledgingNodesByCheckpoint.getOrDefault(checkpoint, Set.of());
+    checkThat(
+        attempt.placement != null && nodes.size() == attempt.placement.workers().size(),
+        "P1: checkpoint %d was saved in epoch %d with acknowledgements of %s, expected %s",
+        checkpoint,
+        epoch,
+        nodes,
+        attempt.placement);
+    unpublished.add(manifest);
+    checkThat(
+        unpublished.size() <= MAX_UNPUBLISHED_COUNT,
+        "P4: %d checkpoints are unpublished",
+        unpublished.size());
+  }
+
+  /** Checks that a manifest that replaces the saved one only adds partitions. */
+  private static void checkRestorePoint(CheckpointManifest before, CheckpointManifest after) {
+    checkThat(
+        listPartitions(after.sources()).containsAll(listPartitions(before.sources()))
+            && after.streamHandles().toList().equals(before.streamHandles().toList()),
+        "P1: %s replaced the saved %s",
+        after,
+        before);
+  }
+
+  private void beginAttempt(JobRecord record) {
+    Attempt attempt = new Attempt();
+    attempt.startNanos = loop.getNanos();
+    CheckpointRef saved = record.checkpoints().saved();
+    attempt.restorePoint = saved == null ? null : storage.readManifest(record, saved);
+    attemptsByEpoch.put(record.epoch(), attempt);
+  }
+
+  private void checkFrame(SimulatedProcess sender, byte[] frame) {
+    if (hasPrefix(frame, DEPLOY)) {
+      checkDeployment((Command.Deploy) MessageCodec.COMMANDS.decodeMessage(frame));
+    } else if (hasPrefix(frame, TRIGGER)) {
+      Command.Trigger trigger = (Command.Trigger) MessageCodec.COMMANDS.decodeMessage(frame);
+      long epoch = trigger.attempt().epoch();
+      long firstEpoch = epochsByCheckpoint.computeIfAbsent(trigger.checkpoint(), _ -> epoch);
+      checkThat(
+          firstEpoch == epoch, "Fencing: %s reuses a number of epoch %d", trigger, firstEpoch);
+    } else if (hasPrefix(frame, ACKNOWLEDGED)) {
+      Report.Acknowledged report = (Report.Acknowledged) MessageCodec.REPORTS.decodeMessage(frame);
+      attemptsByEpoch
+          .get(report.attempt().epoch())
+          .acknowledgingNodesByCheckpoint
+          .computeIfAbsent(report.checkpoint(), _ -> new TreeSet<>())
+          .add(sender.getNodeName());
+    }
+  }
+
+  private void checkDeployment(Command.Deploy deployment) {
+    Attempt attempt = attemptsByEpoch.get(deployment.attempt().epoch());
+    checkThat(
+        attempt != null,
+        "Fencing: %s is deployed before its epoch is durable",
+        deployment.attempt());
+    if (attempt.placement == null) attempt.placement = deployment.placement();
+    checkThat(
+        attempt.placement.equals(deployment.placement()),
+        "Fencing: %s has two placements",
+        deployment.attempt());
+    List<StateHandle> handles =
+        deployment.operators().stream().flatMap(operator -> operator.handles().stream()).toList();
+    checkThat(
+        listPartitions(attempt.restorePoint.sources())
+                .containsAll(listPartitions(deployment.sources()))
+            && attempt.restorePoint.streamHandles().toList().containsAll(handles),
+        "P1: %s does not start from the latest saved checkpoint, %s",
+        deployment,
+        attempt.restorePoint);
+  }
+
+  void checkPublication(Publication publication) {
+    CommitRecord commit = publication.commit();
+    CheckpointManifest expected = unpublished.poll();
+    checkThat(
+        expected != null && expected.createCommitRecord(commit.epoch()).equals(commit),
+        "P2: %s is visible, but the next saved checkpoint is %s",
+        commit,
+        expected == null ? "none" : expected.checkpoint());
+    Attempt successor = attemptsByEpoch.get(commit.epoch() + 1);
+    checkThat(
+        successor == null || successor.startNanos >= publication.sessionOpenNanos(),
+        "Fencing: %s was committed by a session that opened after its epoch had ended",
+        commit);
+    publishedCheckpoint = commit.checkpoint();
+  }
+
+  private static List<Map.Entry<String, PartitionState>> listPartitions(
+      List<SourceSnapshot> sources) {
+    return sources.stream()
+        .flatMap(
+            source ->
+                source.partitions().stream().map(partition -> Map.entry(source.name(), partition)))
+        .toList();
+  }
+
+  private static boolean hasPrefix(byte[] frame, byte[] prefix) {
+    return frame.length >= prefix.length
+        && Arrays.equals(frame, 0, prefix.length, prefix, 0, prefix.length);
+  }
+}

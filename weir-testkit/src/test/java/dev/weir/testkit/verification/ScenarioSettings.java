@@ -1,0 +1,74 @@
+package dev.weir.testkit.verification;
+
+import dev.weir.testkit.simulation.ClusterSettings;
+import dev.weir.testkit.simulation.SeededRandom;
+import dev.weir.testkit.simulation.SimulatedSink;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The cluster, job and load of one seed.
+ *
+ * @param duration how long input arrives and faults are injected
+ * @param entryCount the entries of each partition
+ */
+record ScenarioSettings(
+    ClusterSettings cluster,
+    LedgerJob.Options job,
+    int parallelism,
+    int minWorkerCount,
+    long checkpointIntervalMillis,
+    Duration duration,
+    boolean isBounded,
+    int sourceCount,
+    int partitionCount,
+    int addedPartitionCount,
+    int entryCount,
+    int accountCount,
+    SimulatedSink.Settings sink,
+    boolean hasFaults,
+    boolean hasOperations) {
+  static final int MAX_PARALLELISM = 5;
+
+  static ScenarioSettings drawSettings(SeededRandom random) {
+    int workerCount = random.drawElement(List.of(1, 2, 2, 2, 3, 3, 3, 4));
+    boolean isBounded = random.drawChance(0.3);
+    boolean isHeavy = random.drawChance(0.05);
+    ClusterSettings cluster =
+        new ClusterSettings(
+            random.drawElement(List.of(1, 2, 2, 3)),
+            workerCount,
+            random.nextInt(1, 4),
+            random.drawChance(0.4) ? (long) random.drawLogUniform(8 << 10, 1 << 20) : 16 << 20,
+            random.drawChance(0.15) ? (long) random.drawLogUniform(4 << 10, 16 << 20) : 0,
+            random.drawChance(0.3) ? (long) random.drawLogUniform(1 << 10, 64 << 10) : 64 << 20);
+    LedgerJob.Options job =
+        new LedgerJob.Options(
+            random.drawChance(0.2) ? (int) random.drawLogUniform(500, 20_000) : 0,
+            random.drawChance(0.2) ? (int) random.drawLogUniform(50, 2000) : 0,
+            random.nextBoolean(),
+            random.drawChance(0.7),
+            random.nextBoolean(),
+            random.drawChance(0.3) ? random.nextLong(100, 3000) : 600_000);
+    return new ScenarioSettings(
+        cluster,
+        job,
+        random.nextInt(1, MAX_PARALLELISM + 1),
+        random.drawChance(0.8) ? 1 : random.nextInt(1, workerCount + 1),
+        (long) random.drawLogUniform(400, 5000),
+        Duration.ofSeconds(random.nextInt(6, 24)),
+        isBounded,
+        // A commit record says which partitions are finished only for the first source.
+        !isBounded && random.drawChance(0.2) ? 2 : 1,
+        random.nextInt(1, 5),
+        !isBounded && random.drawChance(0.3) ? random.nextInt(1, 3) : 0,
+        isHeavy ? random.nextInt(500, 3000) : random.nextInt(10, 120),
+        (int) random.drawLogUniform(3, isHeavy ? 2000 : 100),
+        new SimulatedSink.Settings(
+            random.nextInt(1, 4),
+            random.drawChance(0.6),
+            random.drawElement(List.of(1, 1, 100, 1000))),
+        random.drawChance(0.95),
+        random.drawChance(0.4));
+  }
+}

@@ -1,0 +1,53 @@
+package dev.weir.testkit.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.runtime.platform.ProtocolStep;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+final class SimulationTest {
+  @Test
+  void keepsPromisesInFixedSeeds() {
+    SeedRunner.Report report = SeedRunner.runSeeds(0, 1000, 5);
+
+    assertThat(report.failures()).as("failed seeds; see scripts/simulate --trace SEED").isEmpty();
+    // The seeds prove little unless they reach every step, fault and operation.
+    for (ProtocolStep step : ProtocolStep.values()) {
+      assertThat(report.eventCounts()).containsKeys("crash at " + step, "pause at " + step);
+    }
+    assertThat(report.eventCounts())
+        .containsKeys(
+            "cluster power-off",
+            "one-way cut",
+            "connection reset",
+            "late effect",
+            "lost reply",
+            "false 404",
+            "fenced sink write",
+            "metadata version conflict",
+            "restart with disk CORRUPT",
+            "restart with disk OLD",
+            "new partition",
+            "completed savepoint",
+            "completed stop",
+            "completed resume",
+            "completed rescale",
+            "completed drain");
+  }
+
+  @Test
+  void reproducesSeedExactly() {
+    long[] hashes = computeTraceHashes();
+
+    assertThat(hashes).doesNotHaveDuplicates();
+    assertThat(computeTraceHashes()).isEqualTo(hashes);
+  }
+
+  private static long[] computeTraceHashes() {
+    return LongStream.range(0, 50)
+        .parallel()
+        .map(seed -> Scenario.runSeed(seed, false).getHash())
+        .toArray();
+  }
+}

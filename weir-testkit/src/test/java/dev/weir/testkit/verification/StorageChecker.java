@@ -1,0 +1,91 @@
+package dev.weir.testkit.verification;
+
+import static dev.weir.testkit.verification.Checks.checkThat;
+
+import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.state.Snapshots;
+import dev.weir.state.StateHandle;
+import dev.weir.state.snapshot.SnapshotRoot;
+import dev.weir.state.storage.ObjectStore;
+import dev.weir.testkit.simulation.MemoryObjectStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks that each object that the job's record needs exists, for as long as it needs it. */
+final class StorageChecker {
+  private final MemoryObjectStore objects;
+  private final Map<String, CheckpointManifest> manifestsByName = new HashMap<>();
+  private final Map<String, Set<String>> stateObjectsByRoot = new HashMap<>();
+  private final Set<String> neededNames = new HashSet<>();
+
+  StorageChecker(MemoryObjectStore objects) {
+    this.objects = objects;
+    objects.setDeletionObserver(
+        name ->
+            checkThat(
+                !neededNames.contains(name), "P1: the referenced object %s was deleted", name));
+  }
+
+  void checkRecord(JobRecord job) {
+    List<String> names = new ArrayList<>();
+    if (job.configuration() != null) names.add(job.configuration().definitionObject());
+    CheckpointLog log = job.checkpoints();
+    List<CheckpointRef> restorable = new ArrayList<>(log.savepoints());
+    if (log.saved() != null) restorable.add(log.saved());
+    for (CheckpointRef checkpoint : restorable) {
+      names.add(checkpoint.manifestObject());
+      readManifest(job, checkpoint)
+          .streamHandles()
+          .forEach(handle -> names.addAll(listStateObjects(job, handle)));
+    }
+    for (CheckpointRef checkpoint : log.unpublished()) {
+      names.add(checkpoint.manifestObject());
+      readManifest(job, checkpoint).output().forEach(part -> names.add(part.object()));
+    }
+    neededNames.clear();
+    for (String relativeName : names) {
+      String name = JobRecord.getPrefix(job.id()) + relativeName;
+      checkThat(objects.containsObject(name), "P1: the referenced object %s is missing", name);
+      neededNames.add(name);
+    }
+  }
+
+  CheckpointManifest readManifest(JobRecord job, CheckpointRef checkpoint) {
+    return manifestsByName.computeIfAbsent(
+        checkpoint.manifestObject(),
+        name -> {
+          try {
+            return CheckpointManifest.FORMAT.readDocument(getJobObjects(job), name);
+          } catch (IOException exception) {
+            throw new AssertionError("P1: cannot read the saved manifest " + name, exception);
+          }
+        });
+  }
+
+  private Set<String> listStateObjects(JobRecord job, StateHandle handle) {
+    if (handle.rootObject() == null) return Set.of();
+    return stateObjectsByRoot.computeIfAbsent(
+        handle.rootObject(),
+        root -> {
+          try {
+            Set<String> names = Snapshots.listReferencedObjects(getJobObjects(job), handle);
+            SnapshotRoot.loadRoot(getJobObjects(job), root).reservedNames().forEach(names::remove);
+            return names;
+          } catch (IOException exception) {
+            throw new AssertionError("P1: cannot read the saved snapshot " + root, exception);
+          }
+        });
+  }
+
+  private ObjectStore getJobObjects(JobRecord job) {
+    return objects.withPrefix(JobRecord.getPrefix(job.id()));
+  }
+}
