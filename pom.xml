@@ -28,6 +28,7 @@
     <module>weir-testkit</module>
     <module>examples</module>
     <module>benchmarks</module>
+    <module>benchmarks/state</module>
     <module>system-tests</module>
   </modules>
 

@@ -85,11 +85,7 @@ public final class RowArena {
     return pagesByAge;
   }
 
-  public long getAllocatedBytes() {
-    return allocatedBytes;
-  }
-
-  long getLiveBytes() {
+  public long getLiveBytes() {
     return liveBytes;
   }
 

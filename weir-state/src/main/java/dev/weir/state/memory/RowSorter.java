@@ -1,5 +1,6 @@
 package dev.weir.state.memory;
 
+import dev.weir.state.table.EntryKey;
 import java.util.Arrays;
 
 /**
@@ -35,6 +36,10 @@ public final class RowSorter {
 
   public long getAddress(int index) {
     return arena.getAddress((int) items[index]);
+  }
+
+  public boolean hasKeyAt(int index, EntryKey key) {
+    return index >= 0 && index < rowCount && RowTable.hasKey(getAddress(index), key);
   }
 
   /** Returns {@link #getAddress} during a scan, and loads the following rows into the CPU cache. */

@@ -7,6 +7,7 @@ import static dev.weir.state.memory.Rows.TOMBSTONE;
 import dev.weir.api.codec.LittleEndian;
 import dev.weir.state.memory.RowArena.Page;
 import dev.weir.state.table.EntryKey;
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
 
@@ -31,6 +32,7 @@ public final class RowTable {
   private final EntryKey scratchKey = new EntryKey();
   private long dirtyBytes;
   private long markedBytes;
+  private long freedPageCount;
   private int markScanPageIndex;
   private int markScanBitIndex;
 
@@ -78,9 +80,16 @@ public final class RowTable {
     arena.setExpectedBytes(byteCount);
   }
 
-  /** Loads the index slots and rows of {@code hashes} in two passes, so that misses overlap. */
-  public void prefetchRows(long[] hashes, int count) {
-    if (index.getRowCount() == 0) return;
+  /**
+   * Loads the index slots and rows of {@code hashes} into the CPU cache, and stores each probable
+   * row in {@code rows}. The passes that miss the cache have no unpredictable branch, so that their
+   * misses overlap.
+   */
+  public void prefetchRows(long[] hashes, int[] rows, int count) {
+    if (index.getRowCount() == 0) {
+      Arrays.fill(rows, 0, count, NO_ROW);
+      return;
+    }
     long sink = 0;
     for (int i = 0; i < count; i++) sink += index.getSlot((int) hashes[i]);
     for (int i = 0; i < count; i++) {
@@ -89,27 +98,21 @@ public final class RowTable {
       for (int position = hash + 1; slot != 0 && RowIndex.getSlotHash(slot) != hash; position++) {
         slot = index.getSlot(position);
       }
-      if (slot == 0) continue;
-      long address = arena.getAddress((int) slot);
-      sink += NativeMemory.getLong(address) + NativeMemory.getLong(address + 64);
-      sink += NativeMemory.getLong(address + RowArena.PADDING_BYTES - 16);
+      rows[i] = (int) slot;
+    }
+    long lastOffset = Math.min(getLiveBytes() / getRowCount(), RowArena.PADDING_BYTES) - Long.BYTES;
+    for (int i = 0; i < count; i++) {
+      if (rows[i] == NO_ROW) continue;
+      long address = arena.getAddress(rows[i]);
+      sink += NativeMemory.getLong(address) + NativeMemory.getLong(address + lastOffset / 2);
+      sink += NativeMemory.getLong(address + lastOffset);
     }
     prefetchSink = sink;
   }
 
-  /** Returns the row of the 8-byte entry key that encodes {@code keyHash}, or {@link #NO_ROW}. */
-  public int findLongKeyRow(long keyHash) {
-    if (index.getRowCount() == 0) return NO_ROW;
-    long slot;
-    for (int position = (int) keyHash; (slot = index.getSlot(position)) != 0; position++) {
-      if (RowIndex.getSlotHash(slot) != (int) keyHash) continue;
-      long address = arena.getAddress((int) slot);
-      if (NativeMemory.getLong(Rows.getKeyAddress(address)) == Long.reverseBytes(keyHash)
-          && Rows.getKeyLength(address) == Long.BYTES) {
-        return (int) slot;
-      }
-    }
-    return NO_ROW;
+  /** Returns a number that changes when a page is freed, which invalidates prefetched rows. */
+  public long getFreedPageCount() {
+    return freedPageCount;
   }
 
   public int findRow(EntryKey key) {
@@ -124,7 +127,7 @@ public final class RowTable {
     return NO_ROW;
   }
 
-  private static boolean hasKey(long address, EntryKey key) {
+  static boolean hasKey(long address, EntryKey key) {
     int length = key.getLength();
     if (Rows.getKeyLength(address) != length) return false;
     long keyAddress = Rows.getKeyAddress(address);
@@ -271,35 +274,53 @@ public final class RowTable {
     return NO_ROW;
   }
 
+  /** Returns an empty arena for a snapshot's rows. */
+  public RowArena createArena() {
+    return new RowArena(account, 0);
+  }
+
+  /** Removes {@code row}, and appends a dirty tombstone for its key to {@code target}. */
+  public void moveTombstone(int row, RowArena target) {
+    long address = arena.getAddress(row);
+    int rowBytes = Rows.computeRowBytes(Rows.getKeyLength(address), TOMBSTONE);
+    long copyAddress = target.getAddress(target.copyRow(address, rowBytes));
+    Rows.setValueLength(copyAddress, TOMBSTONE);
+    Rows.setFlags(copyAddress, DIRTY);
+    removeRow(row);
+  }
+
   /**
-   * Copies the dirty rows to a new arena, and makes them clean rows of {@code sequence}.
+   * Appends the dirty rows to {@code copy}, and makes them clean rows of {@code sequence}.
    *
    * @param copiesTombstones false if no run is left in which a tombstone could hide a value
    * @param removesTombstones whether a missing row means that the entry does not exist
    */
-  public RowArena freezeDirtyRows(
-      int sequence, boolean copiesTombstones, boolean removesTombstones) {
-    RowArena copy = new RowArena(account, dirtyBytes);
+  public void freezeDirtyRows(
+      RowArena copy, int sequence, boolean copiesTombstones, boolean removesTombstones) {
+    copy.setExpectedBytes(dirtyBytes);
     for (Page page : arena.getPagesByAge()) {
       for (int bit = page.dirtyRows.nextSetBit(0);
           bit >= 0;
           bit = page.dirtyRows.nextSetBit(bit + 1)) {
-        int row = page.getRow(bit);
-        long address = arena.getAddress(row);
-        int flags = Rows.getFlags(address);
-        int valueLength = Rows.getValueLength(address);
-        boolean exists = valueLength != TOMBSTONE;
-        if (exists || (copiesTombstones && (flags & Rows.STORED) != 0)) {
-          copy.copyRow(address, Rows.computeRowBytes(Rows.getKeyLength(address), valueLength));
-        }
-        Rows.setSequence(address, sequence);
-        Rows.setFlags(address, (flags & ~(DIRTY | Rows.STORED)) | (exists ? Rows.STORED : 0));
-        if (!exists && removesTombstones) removeRow(row);
+        freezeRow(page.getRow(bit), copy, sequence, copiesTombstones, removesTombstones);
       }
       page.dirtyRows.clear();
     }
     dirtyBytes = 0;
-    return copy;
+  }
+
+  private void freezeRow(
+      int row, RowArena copy, int sequence, boolean copiesTombstones, boolean removesTombstones) {
+    long address = arena.getAddress(row);
+    int flags = Rows.getFlags(address);
+    int valueLength = Rows.getValueLength(address);
+    boolean exists = valueLength != TOMBSTONE;
+    if (exists || (copiesTombstones && (flags & Rows.STORED) != 0)) {
+      copy.copyRow(address, Rows.computeRowBytes(Rows.getKeyLength(address), valueLength));
+    }
+    Rows.setSequence(address, sequence);
+    Rows.setFlags(address, (flags & ~(DIRTY | Rows.STORED)) | (exists ? Rows.STORED : 0));
+    if (!exists && removesTombstones) removeRow(row);
   }
 
   /** Frees a few of the pages with the most dead rows, if a third of the arena is dead. */
@@ -337,6 +358,7 @@ public final class RowTable {
           }
         };
     arena.evacuatePage(page, evacuateRow);
+    freedPageCount++;
   }
 
   public void closeTable() {

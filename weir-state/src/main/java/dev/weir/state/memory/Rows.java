@@ -90,6 +90,13 @@ public final class Rows {
     setFlags(address, getFlags(address) & ~flag);
   }
 
+  /** Returns whether the row is live and has the 8-byte entry key that encodes {@code keyHash}. */
+  public static boolean hasLongKey(long address, long keyHash) {
+    int lengthAndFlags = NativeMemory.getInt(address + KEY_LENGTH_OFFSET);
+    return (lengthAndFlags & (0xFFFF | DEAD << Short.SIZE)) == Long.BYTES
+        && NativeMemory.getLong(address + HEADER_BYTES) == Long.reverseBytes(keyHash);
+  }
+
   public static long getKeyAddress(long address) {
     return address + HEADER_BYTES;
   }

@@ -80,6 +80,9 @@ public record FrozenTree(int treeId, RowArena rows, long changedBytes, int retir
       long address = sorter.scanAddress(i);
       RowTable.readKey(address, key);
       int length = Rows.getValueLength(address);
+      // A timer that was deleted and registered again has a tombstone too, which is void.
+      if (length == Rows.TOMBSTONE && (sorter.hasKeyAt(i - 1, key) || sorter.hasKeyAt(i + 1, key)))
+        continue;
       int offset = writer.addEntry(key, sequence, length);
       if (length > 0) {
         NativeMemory.readBytes(

@@ -28,6 +28,10 @@ final class HotTree {
   private final MemoryBudget.Account account;
   private final ColdReader coldReader;
   private final RowTable table;
+
+  /** Tombstones of timers, which the next snapshot takes without visiting the index again. */
+  private RowArena deletedRows;
+
   private boolean isResident = true;
   private int frozenSequence;
   private long frozenBytes;
@@ -37,6 +41,7 @@ final class HotTree {
     this.account = account;
     this.coldReader = coldReader;
     table = new RowTable(account);
+    deletedRows = table.createArena();
   }
 
   RowTable getTable() {
@@ -99,6 +104,10 @@ final class HotTree {
       table.removeRow(row);
       return NO_ROW;
     }
+    if (treeId == Run.TIMER_TREE) {
+      table.moveTombstone(row, deletedRows);
+      return NO_ROW;
+    }
     int tombstone = table.resizeValue(row, Rows.TOMBSTONE);
     table.setDirty(tombstone);
     return tombstone;
@@ -106,7 +115,7 @@ final class HotTree {
 
   /** Returns the bytes that only a checkpoint can make evictable. */
   long getChangedBytes() {
-    return Math.max(table.getDirtyBytes(), table.getMarkedBytes());
+    return Math.max(table.getDirtyBytes(), table.getMarkedBytes()) + deletedRows.getLiveBytes();
   }
 
   /** Does a bounded amount of eviction and garbage collection, which moves rows. */
@@ -135,8 +144,19 @@ final class HotTree {
     boolean keepsRuns = !runs.isEmpty() && runs.getFirst().getMaxSequence() > retiredSequence;
     frozenSequence = sequence;
     frozenBytes = table.getDirtyBytes();
-    RowArena rows = table.freezeDirtyRows(sequence, keepsRuns, isResident);
-    return new FrozenTree(treeId, rows, frozenBytes, retiredSequence);
+    RowArena rows = deletedRows;
+    deletedRows = table.createArena();
+    if (!keepsRuns) {
+      rows.releaseReference();
+      rows = table.createArena();
+    }
+    table.freezeDirtyRows(rows, sequence, keepsRuns, isResident);
+    return new FrozenTree(treeId, rows, rows.getLiveBytes(), retiredSequence);
+  }
+
+  void closeTree() {
+    table.closeTable();
+    deletedRows.releaseReference();
   }
 
   /**
@@ -145,10 +165,10 @@ final class HotTree {
    * the snapshot. Returns the highest sequence number that is dropped.
    */
   private int retireRuns(List<Run> runs) {
-    long dirtyBytes = table.getDirtyBytes();
+    long dirtyBytes = getChangedBytes();
     // The scans below cost time in proportion to the whole table.
     if (runs.isEmpty() || dirtyBytes < table.getLiveBytes() / 8) return 0;
-    if (dirtyBytes == table.getLiveBytes()) return runs.getFirst().getMaxSequence();
+    if (table.getDirtyBytes() == table.getLiveBytes()) return runs.getFirst().getMaxSequence();
     int[] boundaries =
         runs.reversed().stream()
             .mapToInt(Run::getMaxSequence)

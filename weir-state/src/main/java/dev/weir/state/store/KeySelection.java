@@ -2,10 +2,12 @@ package dev.weir.state.store;
 
 import static dev.weir.state.memory.RowTable.NO_ROW;
 
+import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.LittleEndian;
 import dev.weir.state.KeyGroups;
+import dev.weir.state.memory.NativeInput;
 import dev.weir.state.memory.NativeMemory;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.memory.Rows;
@@ -27,15 +29,26 @@ final class KeySelection {
   private final EntryKey scratchKey = new EntryKey();
   private final byte[] longKeyBuffer = new byte[Long.BYTES];
   private final ByteArrayInput input = new ByteArrayInput(NO_BYTES);
-  private byte[] slotBuffer = NO_BYTES;
+  private final NativeInput slotInput = new NativeInput();
 
   /** The selected key's row, or {@code NO_ROW} if it has none or must be looked up again. */
   private int row;
+
+  /** The address of {@link #row}, or 0. */
+  private long rowAddress;
+
+  /** The slot that {@link #findSlot} found last, or 0, which no slot has. */
+  private int foundSlotId;
+
+  private long foundSlot;
+  private int foundLength;
 
   private byte[] batchBytes = NO_BYTES;
   private int[] batchOffsets = {};
   private int[] batchLengths = {};
   private long[] batchHashes = {};
+  private int[] batchRows = {};
+  private long batchFreedPageCount;
 
   KeySelection(HotTree tree) {
     this.tree = tree;
@@ -46,12 +59,14 @@ final class KeySelection {
     return key;
   }
 
-  /** Only warms the CPU cache: no row is remembered, so rows may move before they are selected. */
   void prefetchKeys(byte[] bytes, int[] offsets, int[] lengths, int count) {
     batchBytes = bytes;
     batchOffsets = offsets;
     batchLengths = lengths;
-    if (batchHashes.length < count) batchHashes = new long[count];
+    if (batchHashes.length < count) {
+      batchHashes = new long[count];
+      batchRows = new int[count];
+    }
     long[] hashes = batchHashes;
     for (int i = 0; i < count; i++) {
       if (lengths[i] == Long.BYTES) {
@@ -61,14 +76,18 @@ final class KeySelection {
         hashes[i] = scratchKey.computeHash();
       }
     }
-    table.prefetchRows(hashes, count);
+    table.prefetchRows(hashes, batchRows, count);
+    batchFreedPageCount = table.getFreedPageCount();
   }
 
   void selectPrefetchedKey(int index) {
     if (batchLengths[index] == Long.BYTES) {
       long keyHash = batchHashes[index];
       key.setLongKeyHash(keyHash);
-      row = tree.isResident() ? table.findLongKeyRow(keyHash) : NO_ROW;
+      // The row may have moved since the prefetch, or belong to a key with a similar hash.
+      boolean isPrefetched = batchFreedPageCount == table.getFreedPageCount() && tree.isResident();
+      setRow(isPrefetched ? batchRows[index] : NO_ROW);
+      if (rowAddress != 0 && !Rows.hasLongKey(rowAddress, keyHash)) forgetRow();
     } else {
       selectKey(batchBytes, batchOffsets[index], batchLengths[index]);
     }
@@ -76,24 +95,31 @@ final class KeySelection {
 
   void selectKey(byte[] bytes, int offset, int length) {
     key.setRecordKey(bytes, offset, length);
-    row = NO_ROW;
+    forgetRow();
   }
 
   /** Must follow anything that moves rows or changes {@link #getKey}. */
   void forgetRow() {
-    row = NO_ROW;
+    setRow(NO_ROW);
+  }
+
+  private void setRow(int newRow) {
+    row = newRow;
+    rowAddress = newRow == NO_ROW ? 0 : table.getAddress(newRow);
+    foundSlotId = 0;
   }
 
   boolean selectMarkedKey() {
-    row = table.takeMarkedRow();
+    setRow(table.takeMarkedRow());
     if (row == NO_ROW) return false;
-    RowTable.readKey(table.getAddress(row), key);
-    if (tree.isResident() && !tree.hasValue(row)) row = tree.deleteEntry(row);
+    RowTable.readKey(rowAddress, key);
+    if (tree.isResident() && !tree.hasValue(row)) setRow(tree.deleteEntry(row));
     return true;
   }
 
   boolean markSelectedKey() {
-    return table.setMarked(getOrInsertRow());
+    if (getRow() == NO_ROW) setRow(table.insertRow(key, Rows.TOMBSTONE));
+    return !Rows.hasAnyFlag(rowAddress, Rows.MARKED) && table.setMarked(row);
   }
 
   <K> K decodeKey(Codec<K> codec) {
@@ -104,52 +130,47 @@ final class KeySelection {
   /** Returns whether the key's row is in memory, and otherwise starts to load it. */
   boolean prefetchRow() {
     if (row != NO_ROW || tree.isResident()) return true;
-    row = tree.loadRow(key, false);
+    setRow(tree.loadRow(key, false));
     return row != NO_ROW;
   }
 
   private int getRow() {
-    if (row == NO_ROW) row = tree.loadRow(key, true);
+    if (row == NO_ROW) setRow(tree.loadRow(key, true));
     return row;
   }
 
-  private int getOrInsertRow() {
-    if (getRow() == NO_ROW) row = table.insertRow(key, Rows.TOMBSTONE);
-    return row;
-  }
-
-  /** Returns the address of a slot's header, or 0. */
+  /** Returns the address of a slot's header and sets {@link #foundLength}, or returns 0. */
   private long findSlot(int slotId) {
+    if (slotId == foundSlotId) return foundSlot;
     if (getRow() == NO_ROW) return 0;
-    long address = table.getAddress(row);
-    long slot = Rows.getValueAddress(address);
-    long end = slot + Rows.getValueLength(address);
+    long slot = Rows.getKeyAddress(rowAddress) + key.getLength();
+    long end = slot + Rows.getValueLength(rowAddress);
     while (slot < end) {
-      if (NativeMemory.getInt(slot) == slotId) return slot;
-      slot += SLOT_HEADER_BYTES + getSlotLength(slot);
+      long header = NativeMemory.getLong(slot);
+      int length = (int) (header >>> Integer.SIZE);
+      if ((int) header == slotId) {
+        foundSlotId = slotId;
+        foundSlot = slot;
+        foundLength = length;
+        return slot;
+      }
+      slot += SLOT_HEADER_BYTES + length;
     }
     return 0;
   }
 
-  private static int getSlotLength(long slot) {
-    return NativeMemory.getInt(slot + Integer.BYTES);
-  }
-
-  /** Returns an input over a slot's content, valid until the next read, or null. */
-  @Nullable ByteArrayInput readSlot(int slotId) {
+  /** Returns an input over a slot's content, valid until the next call, or null. */
+  @Nullable BinaryInput readSlot(int slotId) {
     long slot = findSlot(slotId);
     if (slot == 0) return null;
-    int length = getSlotLength(slot);
-    if (slotBuffer.length < length) slotBuffer = new byte[length + length / 2];
-    NativeMemory.readBytes(slot + SLOT_HEADER_BYTES, slotBuffer, 0, length);
-    input.resetTo(slotBuffer, 0);
-    return input;
+    slotInput.resetTo(slot + SLOT_HEADER_BYTES, foundLength);
+    return slotInput;
   }
 
   /** Returns a copy of a slot's content, which is empty if the slot does not exist. */
   byte[] copySlot(int slotId) {
     long slot = findSlot(slotId);
-    return slot == 0 ? NO_BYTES : copyBytes(slot + SLOT_HEADER_BYTES, getSlotLength(slot));
+    return slot == 0 ? NO_BYTES : copyBytes(slot + SLOT_HEADER_BYTES, foundLength);
   }
 
   private static byte[] copyBytes(long address, int length) {
@@ -160,42 +181,45 @@ final class KeySelection {
 
   void writeSlot(int slotId, byte[] bytes, int length) {
     long slot = findSlot(slotId);
-    if (slot == 0 || getSlotLength(slot) != length) {
+    if (slot == 0 || foundLength != length) {
       slot = resizeSlot(slot, SLOT_HEADER_BYTES + length);
       NativeMemory.putInt(slot, slotId);
       NativeMemory.putInt(slot + Integer.BYTES, length);
     }
     NativeMemory.writeBytes(slot + SLOT_HEADER_BYTES, bytes, 0, length);
-    table.setDirty(row);
+    if (!Rows.hasAnyFlag(rowAddress, Rows.DIRTY)) table.setDirty(row);
   }
 
   void removeSlot(int slotId) {
     long slot = findSlot(slotId);
     if (slot == 0) return;
-    if (SLOT_HEADER_BYTES + getSlotLength(slot) == Rows.getValueLength(table.getAddress(row))) {
-      row = tree.deleteEntry(row);
+    if (SLOT_HEADER_BYTES + foundLength == Rows.getValueLength(rowAddress)) {
+      setRow(tree.deleteEntry(row));
     } else {
       resizeSlot(slot, 0);
       table.setDirty(row);
     }
   }
 
-  /** Gives {@code slot}, or a new last slot if it is 0, {@code newBytes}. Returns its address. */
+  /**
+   * Gives the found {@code slot}, or a new last slot if it is 0, {@code newBytes}. Returns its
+   * address.
+   */
   private long resizeSlot(long slot, int newBytes) {
     if (row == NO_ROW) {
-      row = table.insertRow(key, newBytes);
-      return Rows.getValueAddress(table.getAddress(row));
+      setRow(table.insertRow(key, newBytes));
+      return Rows.getValueAddress(rowAddress);
     }
-    long value = Rows.getValueAddress(table.getAddress(row));
-    int oldLength = Math.max(0, Rows.getValueLength(table.getAddress(row)));
+    long value = Rows.getValueAddress(rowAddress);
+    int oldLength = Math.max(0, Rows.getValueLength(rowAddress));
     int offset = slot == 0 ? oldLength : (int) (slot - value);
-    int oldBytes = slot == 0 ? 0 : SLOT_HEADER_BYTES + getSlotLength(slot);
+    int oldBytes = slot == 0 ? 0 : SLOT_HEADER_BYTES + foundLength;
     int tailBytes = oldLength - offset - oldBytes;
     if (tailBytes > 0 && newBytes < oldBytes) {
       NativeMemory.moveBytes(slot + oldBytes, slot + newBytes, tailBytes);
     }
-    row = table.resizeValue(row, oldLength - oldBytes + newBytes);
-    long newSlot = Rows.getValueAddress(table.getAddress(row)) + offset;
+    setRow(table.resizeValue(row, oldLength - oldBytes + newBytes));
+    long newSlot = Rows.getValueAddress(rowAddress) + offset;
     if (tailBytes > 0 && newBytes > oldBytes) {
       NativeMemory.moveBytes(newSlot + oldBytes, newSlot + newBytes, tailBytes);
     }

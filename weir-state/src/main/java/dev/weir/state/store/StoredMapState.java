@@ -1,6 +1,6 @@
 package dev.weir.state.store;
 
-import dev.weir.api.codec.ByteArrayInput;
+import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.state.MapState;
@@ -23,7 +23,7 @@ final class StoredMapState<K, V> implements MapState<K, V> {
 
   /** The totals of a map; stored as three varints. */
   record Header(int bucketCount, long entryCount, long byteCount) {
-    static Header readHeader(ByteArrayInput input) {
+    static Header readHeader(BinaryInput input) {
       return new Header((int) input.readVarLong(), input.readVarLong(), input.readVarLong());
     }
   }
@@ -87,7 +87,7 @@ final class StoredMapState<K, V> implements MapState<K, V> {
   }
 
   private @Nullable Header readHeader() {
-    ByteArrayInput input = selection.readSlot(stateId);
+    BinaryInput input = selection.readSlot(stateId);
     return input == null ? null : Header.readHeader(input);
   }
 

@@ -1,6 +1,6 @@
 package dev.weir.state.store;
 
-import dev.weir.api.codec.ByteArrayInput;
+import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.state.ValueState;
@@ -21,7 +21,7 @@ final class StoredValueState<V> implements ValueState<V> {
 
   @Override
   public @Nullable V getValue() {
-    ByteArrayInput input = selection.readSlot(stateId);
+    BinaryInput input = selection.readSlot(stateId);
     return input == null ? null : codec.readValue(input);
   }
 

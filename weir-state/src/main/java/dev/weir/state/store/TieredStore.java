@@ -260,8 +260,8 @@ public final class TieredStore implements KeyedStore {
     isClosed = true;
     selection.forgetRow();
     writer.closeWriter();
-    keyTable.closeTable();
-    timerTree.getTable().closeTable();
+    keyTree.closeTree();
+    timerTree.closeTree();
     timeMaps.forEach(StoredTimeMapState::closeTables);
     account.closeAccount();
   }

@@ -4,7 +4,6 @@ import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.state.memory.RowArena;
 import dev.weir.state.memory.RowTable;
-import dev.weir.state.memory.Rows;
 import dev.weir.state.table.EntryKey;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,6 +36,7 @@ final class TimerQueue {
   private final ByteArrayInput input = new ByteArrayInput(NO_BYTES);
   private long[] keyHashes = {};
   private long[] timerHashes = {};
+  private int[] prefetchedRows = {};
   private long listedCount;
   private long removedTimestamp;
 
@@ -49,7 +49,7 @@ final class TimerQueue {
   void registerTimer(long timestamp, EntryKey recordKey) {
     timerKey.setTimeKey(timestamp, recordKey);
     int row = table.findRow(timerKey);
-    if (tree.hasValue(row)) return;
+    if (row != RowTable.NO_ROW) return;
     table.setDirty(table.writeRow(row, timerKey, NO_BYTES, 0, 0));
     listTimer(timerKey);
     if (table.hasGrown()) table.collectGarbage();
@@ -60,7 +60,7 @@ final class TimerQueue {
   boolean deleteTimer(long timestamp, EntryKey recordKey) {
     timerKey.setTimeKey(timestamp, recordKey);
     int row = table.findRow(timerKey);
-    if (!tree.hasValue(row)) return false;
+    if (row == RowTable.NO_ROW) return false;
     tree.deleteEntry(row);
     return true;
   }
@@ -78,7 +78,6 @@ final class TimerQueue {
     RowArena arena = table.getArena();
     arena.forEachRow(
         row -> {
-          if (Rows.getValueLength(arena.getAddress(row)) == Rows.TOMBSTONE) return;
           RowTable.readKey(arena.getAddress(row), scratchKey);
           listTimer(scratchKey);
         });
@@ -119,6 +118,7 @@ final class TimerQueue {
     if (keyHashes.length == 0) {
       keyHashes = new long[PREFETCH_COUNT];
       timerHashes = new long[PREFETCH_COUNT];
+      prefetchedRows = new int[PREFETCH_COUNT];
     }
     int count = 0;
     for (; count < PREFETCH_COUNT && group.prefetchOffset < group.keys.getLength(); count++) {
@@ -127,7 +127,7 @@ final class TimerQueue {
       keyHashes[count] = scratchKey.computeHash();
       timerHashes[count] = timerKey.computeHash();
     }
-    table.prefetchRows(timerHashes, count);
-    keyTable.prefetchRows(keyHashes, count);
+    table.prefetchRows(timerHashes, prefetchedRows, count);
+    keyTable.prefetchRows(keyHashes, prefetchedRows, count);
   }
 }
