@@ -3,6 +3,7 @@ package dev.weir.connectors.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.RowFormat;
@@ -16,53 +17,50 @@ import java.util.List;
  * "Infinity"} and {@code "-Infinity"}. UTF-8 has no unpaired surrogates, so those become {@code ?}.
  */
 public final class JsonRowEncoder<T> {
+  private static final int MAX_LONG_BYTES = 20;
   private static final byte[] TRUE = "true".getBytes(UTF_8);
   private static final byte[] FALSE = "false".getBytes(UTF_8);
 
   private final Column<T>[] columns;
-  private final byte[][] delimiters;
+
+  /** For each column, the bytes between the previous value and its value. */
+  private final byte[][] prefixes;
 
   @SuppressWarnings("unchecked")
   public JsonRowEncoder(RowFormat<T> format) {
     List<Column<T>> columnList = format.columns();
     columns = columnList.toArray(Column[]::new);
-    delimiters = new byte[columns.length + 1][];
+    prefixes = new byte[columns.length][];
     for (int index = 0; index < columns.length; index++) {
-      String separator = index == 0 ? "{" : ",";
-      delimiters[index] = (separator + quoteString(columns[index].name()) + ":").getBytes(UTF_8);
+      String separator = index == 0 ? "" : ",";
+      prefixes[index] = (separator + quoteString(columns[index].name()) + ":").getBytes(UTF_8);
     }
-    delimiters[columns.length] = (columns.length == 0 ? "{}" : "}").getBytes(UTF_8);
   }
 
   /** Appends {@code row} to {@code output}. */
   public void writeRow(T row, ByteArrayOutput output) {
+    output.writeByte('{');
     for (int index = 0; index < columns.length; index++) {
-      writeBytes(delimiters[index], output);
-      writeValue(row, index, output);
+      writeBytes(prefixes[index], output);
+      Column<T> column = columns[index];
+
+      if (column instanceof Column.OfLong<T> longColumn) {
+        writeLong(longColumn.getter().applyAsLong(row), output);
+      } else if (column instanceof Column.OfString<T> stringColumn) {
+        writeString(stringColumn.getter().apply(row), output);
+      } else if (column instanceof Column.OfDouble<T> doubleColumn) {
+        writeDouble(doubleColumn.getter().applyAsDouble(row), output);
+      } else {
+        writeBytes(((Column.OfBoolean<T>) column).getter().test(row) ? TRUE : FALSE, output);
+      }
     }
-    writeBytes(delimiters[columns.length], output);
+    output.writeByte('}');
   }
 
-  /**
-   * Returns the bytes that precede each column's value, and then those that follow the last value.
-   * They are the same in every row. The caller must not change them.
-   */
-  public List<byte[]> getDelimiters() {
-    return List.of(delimiters);
-  }
-
-  /** Appends the JSON value of one column of {@code row} to {@code output}. */
-  public void writeValue(T row, int columnIndex, ByteArrayOutput output) {
-    Column<T> column = columns[columnIndex];
-    if (column instanceof Column.OfLong<T> longColumn) {
-      DecimalDigits.writeLong(longColumn.getter().applyAsLong(row), output);
-    } else if (column instanceof Column.OfString<T> stringColumn) {
-      writeString(stringColumn.getter().apply(row), output);
-    } else if (column instanceof Column.OfDouble<T> doubleColumn) {
-      writeDouble(doubleColumn.getter().applyAsDouble(row), output);
-    } else {
-      writeBytes(((Column.OfBoolean<T>) column).getter().test(row) ? TRUE : FALSE, output);
-    }
+  /** Appends the decimal digits of {@code value} to {@code output}. */
+  public static void writeLong(long value, ByteArrayOutput output) {
+    int offset = output.reserveBytes(MAX_LONG_BYTES);
+    output.truncateTo(NumberOutput.outputLong(value, output.getArray(), offset));
   }
 
   private static void writeDouble(double value, ByteArrayOutput output) {

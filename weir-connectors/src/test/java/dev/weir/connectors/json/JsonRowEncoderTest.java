@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.sink.RowFormat;
 import java.io.IOException;
-import java.util.stream.LongStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -44,18 +43,6 @@ class JsonRowEncoderTest {
             """
             {"count":-9223372036854775808,"ratio":"NaN","is \\"valid\\"":true,"label":"😀?"}\
             """);
-  }
-
-  @Example
-  void formatsIntegersOfEveryLengthAndEveryDigitGroup() {
-    RowFormat<Long> format = new RowFormat<Long>().withLong("n", value -> value);
-    LongStream everyGroup = LongStream.range(0, 10_000).map(value -> value * 1_0001_0001_0001L);
-    LongStream everyLength =
-        LongStream.iterate(1, power -> power * 10)
-            .limit(19)
-            .flatMap(power -> LongStream.of(power - 1, power, power + 1, -power));
-    LongStream.concat(everyGroup, everyLength)
-        .forEach(value -> assertThat(encodeRow(format, value)).isEqualTo("{\"n\":" + value + "}"));
   }
 
   @Example

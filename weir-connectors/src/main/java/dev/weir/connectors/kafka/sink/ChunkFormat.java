@@ -21,9 +21,6 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * timestamp delta is 0, so the batch header alone determines all timestamps.
  */
 final class ChunkFormat {
-  /** The limit of one LZ4 block, before and after compression. */
-  static final int MAX_BLOCK_BYTES = 64 << 10;
-
   private static final byte VERSION = 1;
   private static final int UNCOMPRESSED_SIZE_OFFSET = 1;
   private static final int BATCH_OFFSET = 5;
@@ -43,6 +40,7 @@ final class ChunkFormat {
   private static final byte[] FRAME_HEADER = {0x04, 0x22, 0x4d, 0x18, 0x60, 0x40, (byte) 0x82};
 
   private static final int HEADER_BYTES = FRAME_OFFSET + FRAME_HEADER.length;
+  private static final int MAX_BLOCK_BYTES = 64 << 10;
   private static final int UNCOMPRESSED_BLOCK_FLAG = Integer.MIN_VALUE;
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR =
@@ -71,24 +69,6 @@ final class ChunkFormat {
         chunk.writeInt(byteCount | UNCOMPRESSED_BLOCK_FLAG);
         chunk.writeBytes(records.getArray(), start, byteCount);
       }
-    }
-  }
-
-  /**
-   * Like {@link #appendBlocks}, for one LZ4 block that is already compressed. It is compressed anew
-   * if it has more than half of its {@code uncompressedSize}, as rows with long strings may.
-   */
-  static void appendCompressedBlock(
-      byte[] block, int blockSize, int uncompressedSize, ByteArrayOutput chunk) {
-    if (blockSize > uncompressedSize / 2) {
-      ByteArrayOutput records = new ByteArrayOutput(uncompressedSize);
-      DECOMPRESSOR.decompress(
-          block, 0, blockSize, records.getArray(), records.reserveBytes(uncompressedSize));
-      appendBlocks(records, chunk);
-    } else {
-      if (chunk.getLength() == 0) chunk.reserveBytes(HEADER_BYTES);
-      chunk.writeInt(blockSize);
-      chunk.writeBytes(block, 0, blockSize);
     }
   }
 

@@ -6,7 +6,6 @@ import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
-import dev.weir.connectors.json.DecimalDigits;
 import dev.weir.connectors.json.JsonRowEncoder;
 import org.jspecify.annotations.Nullable;
 
@@ -17,81 +16,55 @@ import org.jspecify.annotations.Nullable;
 final class RowBatchEncoder<T> implements ChunkEncoder<T> {
   private static final int USUAL_KEY_LENGTH_SIZE = 1;
 
-  /** The varint size of a length from 64 to 8,191. */
-  private static final int USUAL_RECORD_LENGTH_SIZE = 2;
-
+  private final ChunkBuilder builder = new ChunkBuilder();
   private final JsonRowEncoder<T> valueEncoder;
   private final @Nullable Column<T> keyColumn;
-  private final int columnCount;
-  private final int headerByteCount;
-
-  /**
-   * Field 0 is the record up to its value, and the other fields are the column values. The
-   * constants are the JSON delimiters, the last one with the headers.
-   */
-  private final TemplateCompressor compressor;
+  private final byte[] headers;
 
   RowBatchEncoder(OutputSchema<T> stream, JsonRowEncoder<T> valueEncoder, long checkpoint) {
     this.valueEncoder = valueEncoder;
     keyColumn = stream.keyColumns().isEmpty() ? null : stream.keyColumns().getFirst();
-    columnCount = stream.format().columns().size();
-    byte[][] constants = valueEncoder.getDelimiters().toArray(byte[][]::new);
-    byte[] lastDelimiter = constants[columnCount];
-    ByteArrayOutput lastConstant = new ByteArrayOutput(32);
-    lastConstant.writeBytes(lastDelimiter, 0, lastDelimiter.length);
-    Varints.writeVarint(/* headerCount */ 1, lastConstant);
-    writeText("checkpoint", lastConstant);
-    writeText(Long.toString(checkpoint), lastConstant);
-    constants[columnCount] = lastConstant.toByteArray();
-    headerByteCount = lastConstant.getLength() - lastDelimiter.length;
-    compressor = new TemplateCompressor(constants);
+    ByteArrayOutput output = new ByteArrayOutput(32);
+    Varints.writeVarint(/* headerCount */ 1, output);
+    writeText("checkpoint", output);
+    writeText(Long.toString(checkpoint), output);
+    headers = output.toByteArray();
   }
 
   @Override
   public void appendRow(T row) {
-    RecordFields fields = compressor.beginRecord();
-    ByteArrayOutput output = fields.bytes;
-    for (int index = 0; index < columnCount; index++) {
-      int offset = output.getLength();
-      valueEncoder.writeValue(row, index, output);
-      fields.endField(index + 1, offset);
-    }
-    int valueLength = output.getLength() + compressor.getConstantByteCount() - headerByteCount;
-    int lengthOffset = output.reserveBytes(USUAL_RECORD_LENGTH_SIZE);
-    ChunkBuilder.writeRecordPosition(compressor.getRecordCount(), output);
+    ByteArrayOutput output = builder.beginRecord();
     writeKey(row, output);
-    Varints.writeVarint(valueLength, output);
-    int recordLength =
-        output.getLength() - USUAL_RECORD_LENGTH_SIZE + compressor.getConstantByteCount();
-    Varints.fillReservedVarint(recordLength, output, lengthOffset, USUAL_RECORD_LENGTH_SIZE);
-    fields.endField(0, lengthOffset);
-    compressor.endRecord();
+    int lengthOffset = output.reserveBytes(ChunkBuilder.USUAL_LENGTH_SIZE);
+    valueEncoder.writeRow(row, output);
+    Varints.fillLengthPrefix(output, lengthOffset, ChunkBuilder.USUAL_LENGTH_SIZE);
+    output.writeBytes(headers, 0, headers.length);
+    builder.endRecord();
   }
 
   @Override
   public int getBufferedByteCount() {
-    return compressor.getByteCount();
+    return builder.getByteCount();
   }
 
   @Override
   public byte[] finishChunk() {
-    return compressor.finishChunk();
+    return builder.finishChunk();
   }
 
   private void writeKey(T row, ByteArrayOutput output) {
     switch (keyColumn) {
       case Column.OfLong<T> column -> {
         int lengthOffset = output.reserveBytes(USUAL_KEY_LENGTH_SIZE);
-        DecimalDigits.writeLong(column.getter().applyAsLong(row), output);
-        int keyLength = output.getLength() - lengthOffset - USUAL_KEY_LENGTH_SIZE;
-        Varints.fillReservedVarint(keyLength, output, lengthOffset, USUAL_KEY_LENGTH_SIZE);
+        JsonRowEncoder.writeLong(column.getter().applyAsLong(row), output);
+        Varints.fillLengthPrefix(output, lengthOffset, USUAL_KEY_LENGTH_SIZE);
       }
       case Column.OfString<T> column -> writeText(column.getter().apply(row), output);
       case Column.OfDouble<T> column ->
           writeText(Double.toString(column.getter().applyAsDouble(row)), output);
       case Column.OfBoolean<T> column ->
           writeText(Boolean.toString(column.getter().test(row)), output);
-      case null -> Varints.writeNullLength(output);
+      case null -> ChunkBuilder.writeNullKey(output);
     }
   }
 

@@ -7,33 +7,28 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
 final class Varints {
   private Varints() {}
 
-  /** Writes -1, which is the length of a null key. */
-  static void writeNullLength(ByteArrayOutput output) {
-    output.writeByte(1);
-  }
-
   static void writeVarint(int value, ByteArrayOutput output) {
     int offset = output.reserveBytes(getVarintSize(value));
     putVarint(value, output.getArray(), offset);
   }
 
   /**
-   * Replaces the {@code reservedSize} bytes at {@code offset} with {@code value}. The bytes after
-   * them move if the varint has another size.
+   * Replaces the {@code reservedSize} bytes at {@code offset} with the number of bytes after them.
+   * Those bytes move if the varint has another size.
    */
-  static void fillReservedVarint(int value, ByteArrayOutput output, int offset, int reservedSize) {
-    int size = getVarintSize(value);
+  static void fillLengthPrefix(ByteArrayOutput output, int offset, int reservedSize) {
+    int length = output.getLength() - offset - reservedSize;
+    int size = getVarintSize(length);
     if (size != reservedSize) {
-      int movedCount = output.getLength() - offset - reservedSize;
       output.reserveBytes(size);
       System.arraycopy(
-          output.getArray(), offset + reservedSize, output.getArray(), offset + size, movedCount);
-      output.truncateTo(offset + size + movedCount);
+          output.getArray(), offset + reservedSize, output.getArray(), offset + size, length);
+      output.truncateTo(offset + size + length);
     }
-    putVarint(value, output.getArray(), offset);
+    putVarint(length, output.getArray(), offset);
   }
 
-  static int getVarintSize(int value) {
+  private static int getVarintSize(int value) {
     return ByteUtils.sizeOfUnsignedVarint(value << 1);
   }
 

@@ -1,11 +1,9 @@
 package dev.weir.connectors.kafka.sink;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.JobHaltedException;
-import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Column;
@@ -16,10 +14,8 @@ import dev.weir.connectors.kafka.sink.TestOutput.Row;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -69,52 +65,6 @@ class ChunkFormatTest {
       records.addAll(sealAndDescribeRecords(chunk));
     }
     assertThat(records).isEqualTo(expectedRecords);
-  }
-
-  /** Repeated values, common prefixes and extreme lengths exercise every kind of LZ4 sequence. */
-  @Property(seed = "2", tries = 300)
-  void compressesRowsOfAnyFormatWithoutLoss(
-      @ForAll long seed, @ForAll @IntRange(max = 9) int columnCount) {
-    Random random = new Random(seed);
-    RowFormat<String[]> format = new RowFormat<>();
-    for (int index : IntStream.range(0, columnCount).toArray()) {
-      format =
-          format.withString(
-              Integer.toString(index)
-                  .repeat(index == 0 ? random.nextInt(3) : 1 + random.nextInt(1 << index)),
-              row -> row[index]);
-    }
-    JsonRowEncoder<String[]> jsonEncoder = new JsonRowEncoder<>(format);
-    ChunkEncoder<String[]> encoder =
-        new RowBatchEncoder<>(new OutputSchema<>("rows", format, List.of(), false), jsonEncoder, 1);
-    String[] row = new String[columnCount];
-    Arrays.fill(row, "");
-    int lengthBitCount = 1 + random.nextInt(14);
-    for (int chunkIndex = 0; chunkIndex < 3; chunkIndex++) {
-      List<String> expectedRecords = new ArrayList<>();
-      for (int rowCount = 1 + random.nextInt(1 << random.nextInt(11)); rowCount > 0; rowCount--) {
-        for (int index = 0; index < columnCount; index++) {
-          if (random.nextBoolean()) continue;
-          String prefix = row[index].substring(0, random.nextInt(row[index].length() + 1));
-          row[index] =
-              prefix
-                  + TestOutput.generateText(
-                      random, random.nextInt(2 << random.nextInt(lengthBitCount)));
-        }
-        encoder.appendRow(row);
-        ByteArrayOutput json = new ByteArrayOutput(0);
-        jsonEncoder.writeRow(row, json);
-        expectedRecords.add("null " + new String(json.toByteArray(), UTF_8) + " checkpoint=1");
-      }
-      assertThat(sealAndDescribeRecords(encoder.finishChunk())).isEqualTo(expectedRecords);
-    }
-  }
-
-  @Example
-  void compressesRepetitionWithinLongStrings() {
-    ChunkEncoder<Row> encoder = createEncoder(List.of());
-    for (int id = 0; id < 100; id++) encoder.appendRow(new Row(id, id + "abc".repeat(300)));
-    assertThat(encoder.getBufferedByteCount() / 10).isGreaterThan(encoder.finishChunk().length);
   }
 
   @Example
