@@ -1,0 +1,91 @@
+package dev.weir.benchmarks.meter;
+
+import dev.weir.cli.cluster.ClusterDirectory;
+import dev.weir.cli.http.ApiClient;
+import dev.weir.runtime.control.JobStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+
+/** The processes of {@code weir cluster start}, and the CPU time that they have used. */
+final class EngineCluster implements AutoCloseable {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final Testbed testbed;
+  private final ClusterDirectory directory;
+  private final Collection<ProcessHandle> processes;
+  private final Map<Long, Duration> cpuTimesByPid = new HashMap<>();
+  private final ApiClient client;
+
+  EngineCluster(Testbed testbed, int workerCount, List<String> flags)
+      throws IOException, InterruptedException {
+    this.testbed = testbed;
+    directory = new ClusterDirectory(testbed.getEngineDirectory());
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "cluster", "start", "--directory=" + directory.root(), "--workers=" + workerCount));
+    arguments.addAll(flags);
+    testbed.runEngineCommand(arguments);
+    processes = directory.findProcesses().values();
+    client = directory.connectClient(Duration.ofSeconds(30));
+    testbed.addResource(this);
+  }
+
+  ApiClient getClient() {
+    return client;
+  }
+
+  void submitJob(List<String> flags) throws IOException, InterruptedException {
+    testbed.runClientCommand(
+        Stream.concat(Stream.of("submit", "meter", "--cluster=" + directory.root()), flags.stream())
+            .toList());
+  }
+
+  /**
+   * Returns the first status that satisfies {@code condition}; fails if the job ends without one.
+   */
+  JobStatus waitUntil(String jobName, Predicate<JobStatus> condition)
+      throws IOException, InterruptedException {
+    while (true) {
+      JobStatus job = client.getJob(jobName);
+      if (condition.test(job)) return job;
+      if (!job.state().isActive())
+        throw new IOException(
+            "The job %s is %s: %s".formatted(jobName, job.state(), job.message()));
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  void deleteDisk(String workerName) throws IOException {
+    PathUtils.deleteDirectory(directory.getLocalDirectory(workerName));
+  }
+
+  /**
+   * Sums all processes since their start. One that has ended counts with its value at the last
+   * call.
+   */
+  double sampleCpuSeconds() {
+    for (ProcessHandle process : processes) {
+      process
+          .info()
+          .totalCpuDuration()
+          .ifPresent(cpuTime -> cpuTimesByPid.put(process.pid(), cpuTime));
+    }
+    return cpuTimesByPid.values().stream().mapToLong(Duration::toMillis).sum() / 1e3;
+  }
+
+  /** Sends SIGKILL, which also ends a paused worker. */
+  @Override
+  public void close() {
+    client.close();
+    processes.forEach(ProcessHandle::destroyForcibly);
+  }
+}

@@ -1,0 +1,335 @@
+package dev.weir.benchmarks.meter;
+
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.JobStatus.RecoveryStatus;
+import dev.weir.tools.DurationConverter;
+import dev.weir.tools.io.KafkaLocation;
+import dev.weir.tools.io.OutputReader;
+import dev.weir.tools.lag.LagMonitor;
+import dev.weir.tools.load.Fleet;
+import dev.weir.tools.load.History;
+import dev.weir.tools.load.LoadGenerator;
+import dev.weir.tools.load.LoadTarget;
+import dev.weir.tools.load.Schedule;
+import dev.weir.tools.load.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Measures lag under a paced load, before and through the loss of a worker and its disk. The worker
+ * is lost when it has uploaded a checkpoint and not yet acknowledged it, so a whole interval is
+ * replayed.
+ */
+@Command(
+    name = "failure",
+    description = "Hold a live load on a cluster with MinIO, and lose a worker just before a save.")
+final class FailureBenchmark extends Scenario {
+  private static final String JOB_NAME = "meter";
+  private static final String HISTORY_JOB_NAME = "history";
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(5);
+  private static final long WINDOW_MILLIS = 900_000;
+
+  /**
+   * The load starts this many rounds before a window ends, so that all meters' windows close in the
+   * run.
+   */
+  private static final int ROUNDS_BEFORE_WINDOW_END = 3;
+
+  /** How the worker is lost. */
+  enum Fault {
+    NONE,
+    KILL,
+    STOP
+  }
+
+  @Option(names = "--meters", description = "Default: ${DEFAULT-VALUE}.")
+  int meterCount = 3_000_000;
+
+  @Option(names = "--rate", description = "Readings per second. Default: ${DEFAULT-VALUE}.")
+  int rate = 200_000;
+
+  @Option(
+      names = "--duration",
+      converter = DurationConverter.class,
+      description = "The length of the load. Default: 5m.")
+  Duration duration = Duration.ofMinutes(5);
+
+  @Option(
+      names = "--warmup",
+      converter = DurationConverter.class,
+      description = "Left out of the steady figures. Default: 30s.")
+  Duration warmup = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--cores",
+      description = "The cores of all engine processes. Default: ${DEFAULT-VALUE}.")
+  int coreCount = 16;
+
+  @Option(names = "--workers", description = "Default: ${DEFAULT-VALUE}.")
+  int workerCount = 4;
+
+  @Option(names = "--worker-memory", description = "Default: ${DEFAULT-VALUE}.")
+  String workerMemory = "8g";
+
+  @Option(names = "--fault", description = "none, kill (SIGKILL; the default) or stop (SIGSTOP).")
+  Fault fault = Fault.KILL;
+
+  @Option(
+      names = "--fault-after",
+      converter = DurationConverter.class,
+      description = "Default: two thirds of --duration.")
+  @Nullable Duration faultDelay;
+
+  @Option(names = "--fault-worker", description = "Default: ${DEFAULT-VALUE}.")
+  String faultWorkerName = "worker-1";
+
+  @Option(
+      names = "--aged-windows",
+      description = "First age the state by this many windows of each meter.")
+  int agedWindowCount;
+
+  @Option(
+      names = "--late",
+      description = "The fraction of extra readings that are late, spread over the aged windows.")
+  double lateFraction;
+
+  /**
+   * The samples of a run. {@code faultSeconds} is on their clock, and infinite if there was no
+   * fault.
+   */
+  private record Measurement(
+      List<LagMonitor.Sample> samples,
+      long startEpochMillis,
+      double faultSeconds,
+      long eventCount,
+      double cpuSeconds) {
+    List<LagMonitor.Sample> selectSamples(double fromSeconds, double toSeconds) {
+      return samples.stream()
+          .filter(sample -> sample.seconds() >= fromSeconds && sample.seconds() < toSeconds)
+          .toList();
+    }
+
+    double toSeconds(long epochMillis) {
+      return (epochMillis - startEpochMillis) / 1e3;
+    }
+  }
+
+  @Override
+  int getEngineCoreCount() {
+    return coreCount;
+  }
+
+  @Override
+  void runScenario(Testbed testbed, KafkaLocation kafka, Report report) throws Exception {
+    KafkaLocation input = resolveTopic(kafka, testbed.getRunName() + "-readings");
+    KafkaLocation output = resolveTopic(kafka, testbed.getRunName());
+    Fleet fleet = new Fleet(meterCount, partitionCount, seed, skew);
+    Instant start = Instant.parse(Schedule.DEFAULT_START);
+    List<String> jobFlags =
+        new ArrayList<>(addEngineFlags("--input=" + input, "--output=" + output));
+    List<String> verifyFlags = new ArrayList<>(List.of("--input=" + input, "--output=" + output));
+    report
+        .addValue("scenario", "failure")
+        .addValue("meters", meterCount)
+        .addValue("rate", rate)
+        .addValue("workers", workerCount);
+    report
+        .addValue("fault", fault)
+        .addValue("aged_windows", (long) agedWindowCount * meterCount)
+        .addValue("late", lateFraction);
+
+    try (EngineCluster cluster = startCluster(testbed)) {
+      Workload workload =
+          new Workload(
+              fleet,
+              new Schedule(start, Duration.ofSeconds(15)),
+              dirtyFraction,
+              lateFraction,
+              Duration.ofDays(30));
+      if (agedWindowCount > 0) {
+        History history =
+            new History(
+                fleet, new Schedule(start, Duration.ofMillis(WINDOW_MILLIS)), agedWindowCount);
+        jobFlags.addAll(
+            List.of(
+                "--from-savepoint=" + ageState(testbed, cluster, history, report),
+                "--replace-input"));
+        verifyFlags.add("--history=" + history);
+        workload = Workload.continueHistory(history, dirtyFraction, lateFraction);
+      }
+      LoadTarget.openTarget(input.toString(), null, null).createPartitions(partitionCount);
+      cluster.submitJob(jobFlags);
+      cluster.waitUntil(JOB_NAME, job -> job.state() == JobState.RUNNING);
+      Measurement measurement = applyLoad(testbed, cluster, workload, input, output);
+      reportFigures(measurement, cluster.getClient().getJob(JOB_NAME), report);
+    }
+    testbed.verifyOutput(verifyFlags, secondChecker);
+  }
+
+  private EngineCluster startCluster(Testbed testbed) throws IOException, InterruptedException {
+    List<String> flags = new ArrayList<>(clusterFlags);
+    flags.addAll(
+        List.of(
+            "--coordinators=2",
+            "--snapshots=" + testbed.startMinio(),
+            "--worker-memory=" + workerMemory,
+            "--fault-trigger=" + testbed.getRunDirectory().resolve("fault")));
+    return new EngineCluster(testbed, workerCount, flags);
+  }
+
+  /** Runs {@code history} through a job of its own, and returns that job's savepoint. */
+  private String ageState(Testbed testbed, EngineCluster cluster, History history, Report report)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    cluster.submitJob(
+        addEngineFlags(
+            "--name=" + HISTORY_JOB_NAME,
+            "--input=" + history,
+            "--output=discard://" + testbed.getRunDirectory().resolve("history-commit.json")));
+    cluster.waitUntil(HISTORY_JOB_NAME, job -> job.consumedOffsetCount() >= history.countRecords());
+    long savepoint = cluster.getClient().stopJob(HISTORY_JOB_NAME);
+    report.addValue("aging_seconds", (System.nanoTime() - startNanos) / 1e9);
+    return HISTORY_JOB_NAME + ":" + savepoint;
+  }
+
+  /** Samples the lag until the whole load is written and published. */
+  private Measurement applyLoad(
+      Testbed testbed,
+      EngineCluster cluster,
+      Workload workload,
+      KafkaLocation input,
+      KafkaLocation output)
+      throws Exception {
+    Schedule schedule = workload.schedule();
+    long windowEnd = (schedule.computeTimestamp(0) / WINDOW_MILLIS + 1) * WINDOW_MILLIS;
+    LoadGenerator generator =
+        new LoadGenerator(
+            workload,
+            schedule.findFirstRound(windowEnd) - ROUNDS_BEFORE_WINDOW_END,
+            Math.ceilDiv(duration.toSeconds() * rate, meterCount),
+            rate);
+    FutureTask<Long> load =
+        new FutureTask<>(
+            () ->
+                generator.writeLoad(
+                    LoadTarget.openTarget(input.toString(), null, null),
+                    0,
+                    1,
+                    Math.ceilDiv(rate, 100_000)));
+    FaultInjector injector =
+        new FaultInjector(testbed.getRunDirectory().resolve("fault." + faultWorkerName), cluster);
+    List<LagMonitor.Sample> samples = new ArrayList<>();
+    try (LagMonitor monitor =
+        new LagMonitor(input, OutputReader.openOutput(output.toString(), null))) {
+      long startEpochMillis =
+          System.currentTimeMillis() - (long) (monitor.getElapsedSeconds() * 1e3);
+      double startCpuSeconds = cluster.sampleCpuSeconds();
+      Thread.ofPlatform().daemon().name("load").start(load);
+      while (true) {
+        boolean isLoadWritten = load.isDone();
+        LagMonitor.Sample sample = monitor.takeSample();
+        if (!samples.isEmpty() && sample.checkpoint() != samples.getLast().checkpoint()) {
+          System.out.printf(
+              Locale.ROOT,
+              "t=%.1f checkpoint=%d lag_before=%.1f%n",
+              sample.seconds(),
+              sample.checkpoint(),
+              samples.getLast().lagSeconds());
+        }
+        samples.add(sample);
+        double cpuSeconds = cluster.sampleCpuSeconds() - startCpuSeconds;
+        injector.advanceTo(sample.seconds());
+        if (isLoadWritten && sample.lagSeconds() == 0)
+          return new Measurement(
+              samples, startEpochMillis, injector.faultSeconds, load.get(), cpuSeconds);
+        if (sample.lagSeconds() > CATCH_UP_TIMEOUT.toSeconds()) {
+          throw new IOException(
+              "The lag exceeds %d s: %s"
+                  .formatted(
+                      CATCH_UP_TIMEOUT.toSeconds(),
+                      cluster.getClient().getJob(JOB_NAME).message()));
+        }
+      }
+    }
+  }
+
+  private void reportFigures(Measurement measurement, JobStatus job, Report report)
+      throws IOException {
+    double faultSeconds = measurement.faultSeconds();
+    double warmupSeconds = (double) warmup.toSeconds();
+    LagMonitor.Summary steady =
+        LagMonitor.Summary.fromSamples(measurement.selectSamples(warmupSeconds, faultSeconds));
+    report.addThroughput(
+        measurement.eventCount(),
+        measurement.samples().getLast().seconds(),
+        measurement.cpuSeconds());
+    report.addCheckpoints(
+        job.checkpoints().stream()
+            .filter(
+                checkpoint ->
+                    measurement.toSeconds(checkpoint.triggerEpochMillis()) >= warmupSeconds
+                        && measurement.toSeconds(checkpoint.triggerEpochMillis()) < faultSeconds)
+            .toList());
+    List<RecoveryStatus> recoveries =
+        job.recoveries().stream()
+            .filter(recovery -> measurement.toSeconds(recovery.epochMillis()) > 0)
+            .toList();
+    recoveries.forEach(System.out::println);
+    report
+        .addValue("recoveries", recoveries.size())
+        .addValue("steady_lag_p50", steady.p50())
+        .addValue("steady_lag_max", steady.max());
+    if (fault == Fault.NONE) return;
+    if (Double.isInfinite(faultSeconds) || recoveries.isEmpty())
+      throw new IOException("The fault caused no recovery before the load ended");
+    RecoveryStatus recovery = recoveries.getLast();
+    report.addValue(
+        "fault_to_running_seconds",
+        measurement.toSeconds(recovery.epochMillis() + recovery.durationMillis()) - faultSeconds);
+    report.addValue(
+        "fault_lag_max",
+        LagMonitor.Summary.fromSamples(
+                measurement.selectSamples(faultSeconds, Double.POSITIVE_INFINITY))
+            .max());
+  }
+
+  /** Writes the worker's trigger file. The worker deletes it just before it signals itself. */
+  private final class FaultInjector {
+    private final Path triggerFile;
+    private final EngineCluster cluster;
+    private final long armingSeconds =
+        faultDelay == null ? duration.toSeconds() * 2 / 3 : faultDelay.toSeconds();
+    private boolean isArmed;
+    private double faultSeconds = Double.POSITIVE_INFINITY;
+
+    FaultInjector(Path triggerFile, EngineCluster cluster) {
+      this.triggerFile = triggerFile;
+      this.cluster = cluster;
+    }
+
+    void advanceTo(double seconds) throws IOException {
+      if (fault == Fault.NONE || seconds < armingSeconds || Double.isFinite(faultSeconds)) return;
+      if (!isArmed) {
+        Files.writeString(
+            triggerFile, "SNAPSHOTS_UPLOADED " + (fault == Fault.KILL ? "kill" : "pause"));
+        isArmed = true;
+      } else if (!Files.exists(triggerFile)) {
+        // The fault happened since the previous sample; assume the earliest moment.
+        faultSeconds = seconds - LagMonitor.SAMPLE_INTERVAL.toMillis() / 1e3;
+        System.out.printf(Locale.ROOT, "t=%.1f %s %s%n", seconds, fault, faultWorkerName);
+        cluster.deleteDisk(faultWorkerName);
+      }
+    }
+  }
+}

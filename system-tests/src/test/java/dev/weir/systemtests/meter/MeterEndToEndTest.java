@@ -1,0 +1,387 @@
+package dev.weir.systemtests.meter;
+
+import static dev.weir.systemtests.meter.MeterCommands.countPublishedRecords;
+import static dev.weir.systemtests.meter.MeterCommands.generateLoad;
+import static dev.weir.systemtests.meter.MeterCommands.readRows;
+import static dev.weir.systemtests.meter.MeterCommands.runTool;
+import static dev.weir.systemtests.meter.MeterCommands.runWeir;
+import static dev.weir.systemtests.meter.MeterCommands.startWeir;
+import static dev.weir.systemtests.meter.MeterCommands.startWeirWithEnvironment;
+import static dev.weir.systemtests.meter.MeterCommands.verifyOutput;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.servers.KafkaCluster;
+import dev.weir.servers.PostgresServer;
+import dev.weir.systemtests.meter.MeterCommands.Result;
+import dev.weir.systemtests.meter.MeterCommands.WeirProcess;
+import dev.weir.tools.LagCommand;
+import dev.weir.tools.io.KafkaLocation;
+import dev.weir.tools.io.Reading;
+import dev.weir.tools.io.RowStream;
+import dev.weir.tools.load.History;
+import dev.weir.tools.load.RecordEncoding;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Dirty, skewed loads through each connector, verified at every commit record. */
+class MeterEndToEndTest {
+  /** The load crosses a month end, so that late readings change an earlier billing period. */
+  private static final List<Object> LOAD =
+      List.of(
+          "--meters",
+          3000,
+          "--rounds",
+          150,
+          "--partitions",
+          9,
+          "--dirty",
+          0.02,
+          "--skew",
+          0.3,
+          "--late",
+          0.002,
+          "--start",
+          "2027-01-31T23:40:00Z");
+
+  private static final String LIMIT = "--feeder-limit-w=1000000";
+
+  @TempDir static Path sharedDirectory;
+  @AutoClose static KafkaCluster kafka;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void generateLoads() throws IOException {
+    kafka = KafkaCluster.start(sharedDirectory.resolve("kafka"));
+    generateLoad(LOAD, "--output", sharedDirectory.resolve("json"));
+    generateLoad(LOAD, "--output", sharedDirectory.resolve("csv"), "--format", "csv");
+    generateLoad(LOAD, "--output", resolveTopic("protobuf"));
+    generateLoad(LOAD, "--output", resolveTopic("json"), "--format", "json");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"json, 1", "csv, 7", "json, 64"})
+  void filesToDirectory(String format, int parallelism) throws Exception {
+    Path output = directory.resolve("output");
+    runAndVerifyJob(
+        List.of("--input", sharedDirectory.resolve(format), "--output", output),
+        "--parallelism",
+        parallelism);
+
+    for (RowStream stream : RowStream.values())
+      assertThat(readRows(output, stream)).as(stream.getName()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"protobuf, 1", "json, 7", "protobuf, 64"})
+  void kafkaToKafka(String format, int parallelism) throws Exception {
+    runAndVerifyJob(
+        List.of(
+            "--input",
+            resolveTopic(format),
+            "--input-format",
+            format,
+            "--output",
+            resolveTopic("output-" + parallelism)),
+        "--bounded",
+        "--parallelism",
+        parallelism);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 64})
+  void kafkaToDirectory(int parallelism) throws Exception {
+    runAndVerifyJob(
+        List.of("--input", resolveTopic("protobuf"), "--output", directory.resolve("output")),
+        "--bounded",
+        "--parallelism",
+        parallelism);
+  }
+
+  @Test
+  void filesToPostgres() throws Exception {
+    try (PostgresServer postgres = PostgresServer.start()) {
+      String address = "127.0.0.1:" + postgres.getPort();
+      Path passwordFile =
+          Files.writeString(
+              directory.resolve("pgpass"), address + ":*:*:" + postgres.getPassword());
+      Map<String, String> environment = Map.of("PGPASSFILE", passwordFile.toString());
+      List<Object> flags =
+          List.of(
+              "--input",
+              sharedDirectory.resolve("csv"),
+              "--output",
+              "postgresql://%s@%s/postgres".formatted(postgres.getUser(), address),
+              LIMIT);
+      try (WeirProcess job =
+          startWeirWithEnvironment(
+              environment,
+              "run",
+              "meter",
+              flags,
+              "--directory",
+              directory.resolve("state"),
+              "--checkpoint-interval=100ms")) {
+        job.waitForExit().assertSuccess();
+      }
+      try (WeirProcess verifier = startWeirWithEnvironment(environment, "verify", flags)) {
+        verifier.waitForExit().assertSuccess();
+      }
+    }
+  }
+
+  @Test
+  void outputIsExactAfterTwentyKills() throws Exception {
+    Path output = directory.resolve("output");
+    List<Object> flags = List.of("--input", resolveTopic("killed"), "--output", output, LIMIT);
+    List<Object> command =
+        List.of(
+            "run",
+            "meter",
+            flags,
+            "--directory",
+            directory.resolve("state"),
+            "--checkpoint-interval=20ms");
+    Random random = new Random(1);
+    int roundCount = 8;
+    for (int kill = 0; kill < 20; kill++) {
+      // Each run gets new input, so that it has work in progress however fast the machine is.
+      generateLoad(
+          "--output",
+          resolveTopic("killed"),
+          "--meters",
+          3000,
+          "--partitions",
+          5,
+          "--dirty",
+          0.02,
+          "--skew",
+          0.3,
+          "--first-round",
+          kill * roundCount,
+          "--rounds",
+          roundCount);
+      long publishedCount = countPublishedRecords(output);
+      try (WeirProcess job = startWeir(command, "--parallelism", 1 + random.nextInt(7))) {
+        boolean isKilledAtStart = random.nextInt(3) == 0;
+        if (!isKilledAtStart) job.waitUntil(() -> countPublishedRecords(output) > publishedCount);
+        Thread.sleep(random.nextInt(isKilledAtStart ? 2000 : 60));
+      }
+    }
+
+    try (WeirProcess job = startWeir(command)) {
+      job.waitUntil(() -> countPublishedRecords(output) == countRecords("killed"));
+    }
+    verifyOutput(flags);
+  }
+
+  @Test
+  void newPartitionStartsAtJobWatermark() throws Exception {
+    String output = resolveTopic("grown-output");
+    List<Object> flags = List.of("--input", resolveTopic("grown"), "--output", output);
+    generateLoad(
+        "--output",
+        resolveTopic("grown"),
+        "--meters",
+        50,
+        "--partitions",
+        2,
+        "--rounds",
+        60,
+        "--start",
+        "2027-01-04T10:00:00Z");
+    long start = Instant.parse("2027-01-04T10:00:00Z").toEpochMilli();
+    KafkaLocation topic = KafkaLocation.parseLocation(resolveTopic("grown"), null);
+    try (WeirProcess job =
+            startWeir(
+                "run",
+                "meter",
+                flags,
+                "--directory",
+                directory.resolve("state"),
+                "--checkpoint-interval=100ms");
+        Admin admin = Admin.create(topic.createConfig(Map.of()))) {
+      sendReading(topic, 0, Reading.createHeartbeat(start + 1_800_000));
+      sendReading(topic, 1, Reading.createHeartbeat(start + 1_800_000));
+      job.waitUntil(() -> countPublishedRecords(output) == countRecords("grown"));
+
+      admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(3))).all().get();
+      sendReading(topic, 2, new Reading(1, 1, start, start, 5)); // On time by its own clock.
+      job.waitUntil(() -> countPublishedRecords(output) == 50 * 60 + 3);
+
+      Result lag = runTool(new LagCommand(), flags, "--duration=3s", "--warmup=2s");
+      assertThat(lag.output()).contains("lag_seconds p50=");
+    }
+
+    verifyOutput(flags);
+    assertThat(readRows(output, RowStream.USAGE))
+        .anyMatch(row -> row.startsWith("meter_id=1 window_start=" + start + " revision=1 "));
+  }
+
+  @Test
+  void windowsStayOpenWhilePartitionHasNoClock() throws Exception {
+    Path output = directory.resolve("output");
+    List<Object> flags = List.of("--input", resolveTopic("stalled"), "--output", output);
+    List<Object> load =
+        List.of(
+            "--output",
+            resolveTopic("stalled"),
+            "--meters",
+            200,
+            "--partitions",
+            2,
+            "--rounds",
+            200,
+            "--step",
+            "5m",
+            "--dirty",
+            0.1,
+            "--shards",
+            2);
+    generateLoad(load, "--shard", 0);
+    try (WeirProcess job =
+        startWeir(
+            "run",
+            "meter",
+            flags,
+            "--directory",
+            directory.resolve("state"),
+            "--checkpoint-interval=100ms")) {
+      job.waitUntil(() -> countPublishedRecords(output) == countRecords("stalled"));
+      verifyOutput(flags);
+      generateLoad(load, "--shard", 1);
+      job.waitUntil(() -> countPublishedRecords(output) == countRecords("stalled"));
+    }
+    verifyOutput(flags);
+  }
+
+  @Test
+  void agedStateContinuesOnKafka() throws Exception {
+    String history =
+        "generate://?meters=2000&rounds=300&partitions=4&skew=0.3&start=2027-01-30T00:00:00Z";
+    String cluster = "--cluster=" + directory.resolve("cluster");
+    String limit = "--feeder-limit-w=200000";
+    List<Object> flags =
+        List.of("--input", resolveTopic("aged"), "--output", resolveTopic("aged-output"), limit);
+    generateLoad(
+        "--output",
+        resolveTopic("aged"),
+        "--history",
+        history,
+        "--rounds",
+        70,
+        "--dirty",
+        0.02,
+        "--late",
+        0.1);
+    try {
+      runWeir(
+              "cluster",
+              "start",
+              "--directory",
+              directory.resolve("cluster"),
+              "--workers=2",
+              "--worker-memory=1g")
+          .assertSuccess();
+      Path commitFile = directory.resolve("commit.json");
+      try (WeirProcess aging =
+          startWeir(
+              "submit",
+              "meter",
+              cluster,
+              "--name=history",
+              "--input",
+              history,
+              "--output=discard://" + commitFile,
+              limit,
+              "--checkpoint-interval=200ms",
+              "--wait")) {
+        aging.waitUntil(
+            () ->
+                runWeir("status", cluster, "--json")
+                    .output()
+                    .contains(
+                        "\"consumed_offset_count\":" + History.parseUri(history).countRecords()));
+      }
+      String savepoint =
+          runWeir("stop", "history", cluster).output().replaceFirst("(?s).*(history:\\d+).*", "$1");
+      runWeir(
+              "submit",
+              "meter",
+              cluster,
+              flags,
+              "--from-savepoint",
+              savepoint,
+              "--replace-input",
+              "--parallelism=5",
+              "--bounded",
+              "--wait")
+          .assertSuccess();
+    } finally {
+      runWeir("cluster", "stop", "--directory", directory.resolve("cluster")).assertSuccess();
+    }
+
+    verifyOutput(flags, "--history", history);
+  }
+
+  private void runAndVerifyJob(List<Object> sharedFlags, Object... runFlags) throws Exception {
+    runWeir(
+            "run",
+            "meter",
+            sharedFlags,
+            LIMIT,
+            "--directory",
+            directory.resolve("state"),
+            "--checkpoint-interval=50ms",
+            runFlags)
+        .assertSuccess();
+    verifyOutput(sharedFlags, LIMIT);
+  }
+
+  private static String resolveTopic(String name) {
+    return "kafka://" + kafka.getBootstrapServers() + "/" + name;
+  }
+
+  private static long countRecords(String topic) throws IOException {
+    try (KafkaConsumer<byte[], byte[]> consumer =
+        KafkaLocation.parseLocation(resolveTopic(topic), null).createConsumer()) {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(topic).stream()
+              .map(info -> new TopicPartition(topic, info.partition()))
+              .toList();
+      return consumer.endOffsets(partitions).values().stream().mapToLong(Long::longValue).sum();
+    }
+  }
+
+  private static void sendReading(KafkaLocation topic, int partition, Reading reading)
+      throws Exception {
+    try (KafkaProducer<byte[], byte[]> producer =
+        new KafkaProducer<>(
+            topic.createConfig(Map.of()), new ByteArraySerializer(), new ByteArraySerializer())) {
+      producer
+          .send(
+              new ProducerRecord<>(
+                  topic.topic(), partition, null, RecordEncoding.PROTOBUF.encodeReading(reading)))
+          .get();
+    }
+  }
+}
