@@ -3,13 +3,13 @@ package dev.weir.cli.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.cli.console.CommandException;
+import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.http.ApiMessages.LatestCheckpoint;
 import dev.weir.cli.http.ApiMessages.Rescale;
 import dev.weir.cli.http.ApiMessages.Savepoint;
-import dev.weir.cli.http.LeaderClient.OutcomeResolver;
 import dev.weir.cli.job.JobJar;
 import dev.weir.runtime.control.ClusterStatus;
-import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.security.ClusterCredentials;
@@ -18,13 +18,11 @@ import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * The operations of the HTTP API. Each blocks until it is complete, across failovers, and throws
- * {@link dev.weir.cli.console.CommandException} when it is refused. Not thread-safe.
+ * {@link CommandException} when it is refused. Not thread-safe.
  */
 public final class ApiClient implements AutoCloseable {
   private static final byte[] NO_BODY = {};
@@ -61,11 +59,11 @@ public final class ApiClient implements AutoCloseable {
   }
 
   public void uploadJar(JobJar jar) {
-    leader.sendRequest("PUT", "/" + jar.getObjectName(), jar.getContent(), OutcomeResolver.NONE);
+    leader.sendRequest("PUT", "/" + jar.getObjectName(), jar.getContent());
   }
 
   public byte[] fetchJar(String objectName) {
-    return leader.sendRequest("GET", "/" + objectName, NO_BODY, OutcomeResolver.NONE);
+    return leader.sendRequest("GET", "/" + objectName, NO_BODY);
   }
 
   public void submitJob(JobSubmission submission) {
@@ -73,53 +71,39 @@ public final class ApiClient implements AutoCloseable {
     if (body.length > ApiRoutes.MAX_JSON_BYTES) {
       throw new ConfigurationException("The job's flags and files exceed the limit of 32 MiB");
     }
-    Predicate<JobStatus> isSubmitted =
-        job ->
-            job.state().isActive()
-                && job.settings().equals(submission.settings())
-                && ApiJson.formatJson(getSubmission(job.name()).definition())
-                    .equals(ApiJson.formatJson(submission.definition()));
-    leader.sendRequest("POST", "/jobs", body, resolveByStatus(submission.name(), isSubmitted));
+    leader.sendRequest("POST", "/jobs", body);
   }
 
   /** After a failover the job may have two new savepoints; the later one is returned. */
   public long createSavepoint(String jobName) {
-    return parseSavepoint(postRequest(getJobPath(jobName) + "/savepoints", OutcomeResolver.NONE));
+    return parseSavepoint(postRequest(getJobPath(jobName) + "/savepoints"));
   }
 
   public void deleteSavepoint(String jobName, long savepoint) {
-    leader.sendRequest(
-        "DELETE",
-        getJobPath(jobName) + "/savepoints/" + savepoint,
-        NO_BODY,
-        resolveByStatus(jobName, job -> !job.savepoints().contains(savepoint)));
+    boolean existed = getJob(jobName).savepoints().contains(savepoint);
+    try {
+      leader.sendRequest("DELETE", getJobPath(jobName) + "/savepoints/" + savepoint, NO_BODY);
+    } catch (CommandException exception) {
+      // An attempt before a failover may have deleted it.
+      if (!existed || exception.getExitCode() != ExitCode.NOT_FOUND) throw exception;
+    }
   }
 
   public long stopJob(String jobName) {
-    OutcomeResolver resolver =
-        () ->
-            Optional.of(getJob(jobName))
-                .filter(job -> job.state() == JobState.STOPPED)
-                .map(job -> encodeJson(new Savepoint(job.latestCheckpoint())));
-    return parseSavepoint(postRequest(getJobPath(jobName) + "/stop", resolver));
+    return parseSavepoint(postRequest(getJobPath(jobName) + "/stop"));
   }
 
   public void cancelJob(String jobName) {
-    postRequest(
-        getJobPath(jobName) + "/cancel",
-        resolveByStatus(jobName, job -> job.state() == JobState.CANCELLED));
+    postRequest(getJobPath(jobName) + "/cancel");
   }
 
   public void rescaleJob(String jobName, int parallelism) {
     leader.sendRequest(
-        "POST",
-        getJobPath(jobName) + "/rescale",
-        encodeJson(new Rescale(parallelism)),
-        resolveByStatus(jobName, job -> job.settings().parallelism() == parallelism));
+        "POST", getJobPath(jobName) + "/rescale", encodeJson(new Rescale(parallelism)));
   }
 
   public void drainWorker(String workerName) {
-    postRequest("/workers/" + encodeSegment(workerName) + "/drain", OutcomeResolver.NONE);
+    postRequest("/workers/" + encodeSegment(workerName) + "/drain");
   }
 
   @Override
@@ -128,20 +112,11 @@ public final class ApiClient implements AutoCloseable {
   }
 
   private <T> T getResource(String path, Class<T> type) {
-    return ApiJson.parseResponse(
-        leader.sendRequest("GET", path, NO_BODY, OutcomeResolver.NONE), type);
+    return ApiJson.parseResponse(leader.sendRequest("GET", path, NO_BODY), type);
   }
 
-  private byte[] postRequest(String path, OutcomeResolver resolver) {
-    return leader.sendRequest("POST", path, NO_BODY, resolver);
-  }
-
-  private OutcomeResolver resolveByStatus(String jobName, Predicate<JobStatus> hasTakenEffect) {
-    return () ->
-        getStatus().jobs().stream()
-            .filter(job -> job.name().equals(jobName) && hasTakenEffect.test(job))
-            .findFirst()
-            .map(_ -> NO_BODY);
+  private byte[] postRequest(String path) {
+    return leader.sendRequest("POST", path, NO_BODY);
   }
 
   private static long parseSavepoint(byte[] json) {

@@ -2,6 +2,7 @@ package dev.weir.cli.http;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -44,7 +45,7 @@ public final class ApiJson {
   /** Parses a request or a file. An unknown field is an error. */
   public static <T> T parseStrictly(byte[] json, Class<T> type) throws IOException {
     T value = MAPPER.readValue(json, type);
-    if (value == null) throw new IOException("expected a JSON object, found null");
+    if (value == null) throw new JsonParseException("expected a JSON object, found null");
     return value;
   }
 

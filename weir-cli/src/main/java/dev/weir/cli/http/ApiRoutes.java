@@ -6,6 +6,7 @@ import static dev.weir.cli.http.ApiServer.Access.VIEWER;
 import dev.weir.api.ConfigurationException;
 import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
+import dev.weir.cli.console.Ranges;
 import dev.weir.cli.http.ApiMessages.LatestCheckpoint;
 import dev.weir.cli.http.ApiMessages.Leadership;
 import dev.weir.cli.http.ApiMessages.Rescale;
@@ -17,6 +18,7 @@ import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.ClusterStatus.CoordinatorStatus;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSubmission;
+import dev.weir.state.KeyGroups;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import io.javalin.config.RoutesConfig;
@@ -162,6 +164,7 @@ public final class ApiRoutes {
 
   private CompletableFuture<Void> rescaleJob(Context context) throws IOException {
     Rescale request = ApiJson.parseStrictly(readBody(context, MAX_JSON_BYTES), Rescale.class);
+    Ranges.checkRange("parallelism", request.parallelism(), 1, KeyGroups.COUNT);
     return getControl().rescaleJob(getJobName(context), request.parallelism());
   }
 

@@ -37,19 +37,12 @@ import org.jspecify.annotations.Nullable;
  * Sends requests to whichever coordinator leads. Not thread-safe.
  *
  * <p>A request may take as long as its leader stays the leader. It is sent again after a failover,
- * and fails once no leader has answered for {@code leaderTimeout}.
+ * which the coordinator's operations tolerate, and fails once no leader has answered for {@code
+ * leaderTimeout}.
  */
 final class LeaderClient implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
-
-  /** Tells whether an attempt whose outcome is unknown took effect, and returns its response. */
-  @FunctionalInterface
-  interface OutcomeResolver {
-    OutcomeResolver NONE = Optional::empty;
-
-    Optional<byte[]> findResponse();
-  }
 
   private final HttpClient http;
   private final Supplier<List<String>> urlSource;
@@ -90,7 +83,7 @@ final class LeaderClient implements AutoCloseable {
   }
 
   /** Returns the body of the leader's successful response, or throws {@link CommandException}. */
-  byte[] sendRequest(String method, String path, byte[] body, OutcomeResolver resolver) {
+  byte[] sendRequest(String method, String path, byte[] body) {
     long deadlineNanos = System.nanoTime() + leaderTimeout.toNanos();
     try {
       while (true) {
@@ -101,8 +94,6 @@ final class LeaderClient implements AutoCloseable {
           if (response.isPresent()) return response.get();
           deadlineNanos += System.nanoTime() - startNanos;
           leaderUrl = null;
-          response = resolver.findResponse();
-          if (response.isPresent()) return response.get();
         }
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new CommandException(

@@ -48,7 +48,9 @@ public final class WorkerOptions {
     long limit = Runtime.getRuntime().maxMemory() * STATE_BYTES_PER_HEAP_BYTE;
     if (stateMemory == null) return Math.min(limit, Machine.getMemoryBytes() * 2 / 5);
     if (stateMemory.value() <= limit) return stateMemory.value();
-    System.err.printf("The state memory is limited to %s, which is %d times the heap; for more, raise -Xmx in WEIR_JAVA_OPTIONS%n", Formats.formatBytes(limit), STATE_BYTES_PER_HEAP_BYTE);
+    System.err.printf(
+        "The state memory is limited to %s, which is %d times the heap; for more, raise -Xmx in WEIR_JAVA_OPTIONS%n",
+        Formats.formatBytes(limit), STATE_BYTES_PER_HEAP_BYTE);
     return limit;
   }
 

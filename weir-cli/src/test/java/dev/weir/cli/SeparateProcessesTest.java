@@ -1,0 +1,57 @@
+package dev.weir.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.cli.testing.ProcessTest;
+import dev.weir.servers.MinioServer;
+import dev.weir.servers.Ports;
+import dev.weir.servers.ZooKeeperEnsemble;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+
+/** The commands of docs/deployment.md, with an external ZooKeeper, S3, TLS and HTTPS. */
+class SeparateProcessesTest extends ProcessTest {
+  @Test
+  void runsMeterJobAndRefusesMismatchedProcesses() throws Exception {
+    try (ZooKeeperEnsemble zooKeeper =
+            ZooKeeperEnsemble.start(Files.createDirectory(directory.resolve("zookeeper")), 1);
+        MinioServer minio = MinioServer.start(Files.createDirectory(directory.resolve("minio")))) {
+      weir.addEnvironment(minio.getClientEnvironment());
+      weir.runCommand("credentials create --directory credentials");
+      Files.writeString(
+          directory.resolve("weir.conf"),
+          """
+          zookeeper = %s
+          snapshots = s3://%s/test
+          credentials = credentials
+          bind-host = 0.0.0.0
+          advertised-host = 127.0.0.1
+          encryption = always
+          port = 0
+          """
+              .formatted(zooKeeper.getConnectString(), MinioServer.BUCKET));
+      int httpPort = Ports.findFreePort();
+      weir.startCommand("coordinator --settings weir.conf --http-port " + httpPort);
+      weir.startCommand("worker --settings weir.conf --directory worker");
+      weir.runCommand(
+          "generate --output input --meters 50 --rounds 80 --partitions 2 --dirty 0.02");
+
+      String cluster =
+          " --coordinator https://127.0.0.1:%d --leader-timeout 3m --credentials credentials"
+              .formatted(httpPort);
+      assertThat(weir.runCommand("submit meter --input input --output output --wait" + cluster))
+          .contains("finished");
+      weir.runCommand("verify --input input --output output");
+      assertThat(weir.runCommand("state inspect meter" + cluster))
+          .contains("all checksums are correct");
+
+      weir.tryCommand("worker --settings weir.conf --directory other --snapshots s3://weir/other")
+          .assertFailure(3, "keeps its snapshots in s3://weir/test");
+      weir.tryCommand("worker --settings weir.conf --directory worker").assertFailure(3, "in use");
+      weir.runCommand("credentials create --directory credentials-2");
+      weir.tryCommand("status" + cluster.replace("3m", "1s") + "-2")
+          .assertFailure(5, "No leader answered");
+      weir.close();
+    }
+  }
+}

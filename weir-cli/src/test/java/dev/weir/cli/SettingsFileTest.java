@@ -1,0 +1,34 @@
+package dev.weir.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SettingsFileTest {
+  @TempDir Path directory;
+
+  @Test
+  void addsSettingsThatTheCommandLineLacks() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("a"), "\uFEFFport = 1\r\n\r\n# note\r\n name=a b=c \r\ncores=2\r\n");
+    assertThat(
+            SettingsFile.expandArguments(
+                List.of("worker", "--settings", file.toString(), "--cores=3")))
+        .containsExactly("worker", "--cores=3", "--port=1", "--name=a b=c");
+  }
+
+  @Test
+  void namesInvalidLineWithoutRepeatingIt() throws IOException {
+    Path file = Files.writeString(directory.resolve("a"), "port = 1\nhunter2\n");
+    assertThatThrownBy(() -> SettingsFile.expandArguments(List.of("--settings=" + file)))
+        .hasMessageStartingWith("Line 2 of")
+        .hasMessageNotContaining("hunter2");
+  }
+}

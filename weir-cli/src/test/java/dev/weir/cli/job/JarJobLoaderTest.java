@@ -1,0 +1,63 @@
+package dev.weir.cli.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.Job;
+import dev.weir.cli.testing.CountingJob;
+import dev.weir.cli.testing.CountingJobFiles;
+import dev.weir.state.storage.CorruptObjectException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JarJobLoaderTest {
+  @TempDir Path directory;
+  private JobJar jar;
+  private int fetchCount;
+
+  @BeforeEach
+  void createJar() throws IOException {
+    jar = JobJar.readJar(CountingJobFiles.writeJar(directory));
+  }
+
+  @Test
+  void prefersTheJarsClassesAndLoadsThemOnce() throws IOException {
+    JarJobLoader loader = createLoader(jar.getContent());
+    assertThat(loadClass(loader)).isNotEqualTo(CountingJob.class).isEqualTo(loadClass(loader));
+    assertThatThrownBy(() -> loader.applyToJob("meter", jar.getObjectName(), Job::getName))
+        .hasMessageContaining("lists [counting]");
+  }
+
+  @Test
+  void fetchesAgainOnlyIfTheCachedFileIsDamaged() throws IOException {
+    loadClass(createLoader(jar.getContent()));
+    loadClass(createLoader(jar.getContent()));
+    assertThat(fetchCount).isEqualTo(1);
+    Files.writeString(directory.resolve(jar.getObjectName()), "damaged");
+    loadClass(createLoader(jar.getContent()));
+    assertThat(fetchCount).isEqualTo(2);
+  }
+
+  @Test
+  void refusesDamagedObject() {
+    assertThatThrownBy(() -> loadClass(createLoader(new byte[1])))
+        .isInstanceOf(CorruptObjectException.class);
+  }
+
+  private JarJobLoader createLoader(byte[] storedContent) {
+    return new JarJobLoader(
+        _ -> {
+          fetchCount++;
+          return storedContent;
+        },
+        directory);
+  }
+
+  private Class<?> loadClass(JarJobLoader loader) throws IOException {
+    return loader.applyToJob("counting", jar.getObjectName(), Job::getClass);
+  }
+}
