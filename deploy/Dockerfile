@@ -6,6 +6,7 @@ RUN useradd --system --uid 10001 --create-home weir \
 COPY bin/weir /opt/weir/bin/
 COPY scripts /opt/weir/scripts
 COPY lib /opt/weir/lib
+RUN /opt/weir/scripts/create-startup-cache
 ENV PATH=/opt/weir/bin:$PATH
 USER 10001
 WORKDIR /home/weir
