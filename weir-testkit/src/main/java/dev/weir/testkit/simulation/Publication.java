@@ -5,13 +5,8 @@ import dev.weir.api.sink.Shard;
 import java.util.List;
 import java.util.Map;
 
-/**
- * What one transaction made visible. A row is the list of its column values.
- *
- * @param sessionOpenNanos when the sink opened the session that committed
- */
-public record Publication(
-    CommitRecord commit, Map<Shard, List<List<Object>>> rowsByShard, long sessionOpenNanos) {
+/** What one transaction made visible. A row is the list of its column values. */
+public record Publication(CommitRecord commit, Map<Shard, List<List<Object>>> rowsByShard) {
   /** Returns the rows of {@code stream}, shard by shard. */
   public List<List<Object>> getRows(String stream) {
     return rowsByShard.entrySet().stream()

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ public final class RemoteService {
   private final String name;
   private final EventLoop loop;
   private final Map<String, Long> outageEndNanosByNode = new HashMap<>();
-  private Runnable callObserver = () -> {};
+  private Consumer<String> callObserver = _ -> {};
   private double faultProbability;
   private long slowdownEndNanos;
   private long slowdownMaxLatencyNanos;
@@ -33,8 +34,8 @@ public final class RemoteService {
     this.loop = loop;
   }
 
-  /** Sets what runs in the caller before each request and after each reply; it may stop there. */
-  void setCallObserver(Runnable observer) {
+  /** Sets who is told, in the caller, the name of each request and reply; it may stop there. */
+  void setCallObserver(Consumer<String> observer) {
     callObserver = observer;
   }
 
@@ -72,7 +73,7 @@ public final class RemoteService {
 
   /** Blocks the running action for one call. {@code operation} and {@code subject} are logged. */
   <T> T callServer(String operation, Object subject, Effect<T> effect) throws IOException {
-    callObserver.run();
+    callObserver.accept(name + " " + operation + " request");
     Call<T> call = new Call<>(operation, subject, effect);
     SeededRandom random = loop.getRandom();
     if (getRemainingOutageNanos(call.caller) > 0 || random.drawChance(faultProbability)) {
@@ -99,7 +100,7 @@ public final class RemoteService {
           loop.scheduleResumption(call.caller, thread, drawLatencyNanos());
         });
     loop.suspendAction();
-    callObserver.run();
+    callObserver.accept(name + " " + operation + " reply");
     return call.getResult();
   }
 

@@ -25,6 +25,10 @@ public final class SimulatedMetadataStore implements MetadataStore {
     this.service = service;
   }
 
+  RemoteService getService() {
+    return service;
+  }
+
   public void setWriteObserver(WriteObserver observer) {
     writeObserver = observer;
   }

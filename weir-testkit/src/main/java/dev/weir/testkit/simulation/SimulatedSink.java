@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * A transactional sink with the semantics of Kafka. The last caller of {@link #openSession} wins,
@@ -51,6 +52,7 @@ public final class SimulatedSink implements Sink {
   private final List<Transaction> transactions = new ArrayList<>();
   private final List<Publication> publications = new ArrayList<>();
   private Consumer<Publication> publicationObserver = _ -> {};
+  private ObjLongConsumer<CommitRecord> transactionObserver = (_, _) -> {};
   private int sessionCount;
 
   SimulatedSink(EventLoop loop, RemoteService service, Settings settings) {
@@ -62,6 +64,13 @@ public final class SimulatedSink implements Sink {
   /** Sets who is told of each publication at the moment at which it becomes visible. */
   public void setPublicationObserver(Consumer<Publication> observer) {
     publicationObserver = observer;
+  }
+
+  /**
+   * Sets who is told of each transaction that begins, with the time at which its session opened.
+   */
+  public void setTransactionObserver(ObjLongConsumer<CommitRecord> observer) {
+    transactionObserver = observer;
   }
 
   public RemoteService getService() {
@@ -113,7 +122,7 @@ public final class SimulatedSink implements Sink {
 
   @Override
   public SinkSession openSession(SessionContext context) throws IOException {
-    return service.callServer("open session in epoch", context.getEpoch(), Session::new);
+    return service.callServer("open session", context.getEpoch(), Session::new);
   }
 
   @Override
@@ -142,6 +151,7 @@ public final class SimulatedSink implements Sink {
             checkNotFenced();
             Transaction transaction = new Transaction(this, transactions.size(), commit);
             transactions.add(transaction);
+            transactionObserver.accept(commit, openNanos);
             return transaction;
           });
     }
@@ -208,7 +218,7 @@ public final class SimulatedSink implements Sink {
             if (service.drawFault("transaction timeout")) isOpen = false;
             checkOpen();
             isOpen = false;
-            Publication publication = new Publication(commit, rowsByShard, session.openNanos);
+            Publication publication = new Publication(commit, rowsByShard);
             loop.getTrace().mixValue(rowsByShard.values().stream().toList().hashCode());
             loop.getTrace().countEvent("publication", commit.checkpoint());
             publications.add(publication);

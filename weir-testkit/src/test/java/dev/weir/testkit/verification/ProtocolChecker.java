@@ -208,12 +208,16 @@ final class ProtocolChecker {
         "P2: %s is visible, but the next saved checkpoint is %s",
         commit,
         expected == null ? "none" : expected.checkpoint());
+    publishedCheckpoint = commit.checkpoint();
+  }
+
+  /** Checks that a session that has fenced a later epoch's session writes nothing. */
+  void checkTransaction(CommitRecord commit, long sessionOpenNanos) {
     Attempt successor = attemptsByEpoch.get(commit.epoch() + 1);
     checkThat(
-        successor == null || successor.startNanos >= publication.sessionOpenNanos(),
-        "Fencing: %s was committed by a session that opened after its epoch had ended",
+        successor == null || successor.startNanos >= sessionOpenNanos,
+        "Fencing: %s was begun by a session that opened after its epoch had ended",
         commit);
-    publishedCheckpoint = commit.checkpoint();
   }
 
   private static List<Map.Entry<String, PartitionState>> listPartitions(

@@ -61,6 +61,7 @@ final class Scenario {
     protocolChecker = new ProtocolChecker(cluster);
     OutputChecker outputChecker =
         new OutputChecker(new LedgerModel(sources, settings.job().hasBypass()));
+    sink.setTransactionObserver(protocolChecker::checkTransaction);
     sink.setPublicationObserver(
         publication -> {
           protocolChecker.checkPublication(publication);
@@ -89,7 +90,7 @@ final class Scenario {
     }
 
     long deadlineNanos =
-        durationNanos + FaultInjector.MAX_FAULT_DURATION.plus(PROGRESS_TIMEOUT).toNanos();
+        durationNanos + FaultInjector.getMaxFaultDuration().plus(PROGRESS_TIMEOUT).toNanos();
     while (true) {
       loop.sleepFor(SUPERVISION_INTERVAL.toNanos());
       Optional<JobStatus> status = operator.superviseJob();

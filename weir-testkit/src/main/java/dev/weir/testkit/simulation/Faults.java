@@ -1,0 +1,129 @@
+package dev.weir.testkit.simulation;
+
+import java.time.Duration;
+import java.util.List;
+
+/** The faults that can strike a cluster. Each one ends by itself after a random time. */
+final class Faults {
+  static final Duration MAX_DURATION = Duration.ofSeconds(12);
+
+  private final SimulatedCluster cluster;
+  private final EventLoop loop;
+  private final SeededRandom random;
+
+  Faults(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    loop = cluster.getLoop();
+    random = loop.getRandom();
+  }
+
+  /** Returns one action for each kind of fault; it chooses its own target. */
+  List<Runnable> listFaults() {
+    return List.of(
+        () -> crashNode(drawNode(), "crash"),
+        () -> pauseNode(drawNode(), "pause"),
+        () -> isolateNode(drawNode(), "isolation"),
+        this::switchOffCluster,
+        this::cutRoute,
+        this::splitCluster,
+        cluster.getNetwork()::resetRandomConnection,
+        this::startOutage,
+        this::startSlowdown,
+        this::slowDownExecutors);
+  }
+
+  private SimulatedNode drawNode() {
+    return random.drawElement(cluster.getNodes());
+  }
+
+  /** Counts a fault, and returns a duration that exceeds the failure detector's timeout or not. */
+  long beginFault(String kind, Object subject) {
+    long durationNanos =
+        random.nextBoolean()
+            ? random.drawNanos(10, 3000)
+            : random.drawNanos(3000, (double) MAX_DURATION.toMillis());
+    loop.getTrace().countEvent(kind, subject + " for " + Duration.ofNanos(durationNanos));
+    return durationNanos;
+  }
+
+  void crashNode(SimulatedNode node, String kind) {
+    if (node.process == null) return;
+    long downtimeNanos = beginFault(kind, node);
+    // A killed process closes its connections. A lost machine is silent until it returns.
+    long silenceNanos = random.nextBoolean() ? 0 : downtimeNanos;
+    cluster.crashNode(
+        node,
+        silenceNanos,
+        downtimeNanos,
+        random.drawElement(List.of(LocalDisk.Condition.values())));
+  }
+
+  void pauseNode(SimulatedNode node, String kind) {
+    if (node.process != null) node.process.pauseFor(beginFault(kind, node));
+  }
+
+  /**
+   * Cuts what a node sends to the others, what it receives, or both. It still reaches the servers.
+   */
+  void isolateNode(SimulatedNode node, String kind) {
+    int directions = random.nextInt(3);
+    long durationNanos =
+        beginFault(kind, node + List.of(" outbound", " inbound", "").get(directions));
+    for (SimulatedNode other : cluster.getNodes()) {
+      if (directions != 1) cluster.getNetwork().cutRoute(node.name, other.name, durationNanos);
+      if (directions != 0) cluster.getNetwork().cutRoute(other.name, node.name, durationNanos);
+    }
+  }
+
+  private void switchOffCluster() {
+    loop.getTrace().countEvent("cluster power-off", "all nodes");
+    for (SimulatedNode node : cluster.getNodes()) {
+      cluster.crashNode(
+          node, 0, random.drawNanos(100, 4000), LocalDisk.Condition.UNSYNCED_WRITES_LOST);
+    }
+  }
+
+  private void cutRoute() {
+    SimulatedNode sender = drawNode();
+    SimulatedNode receiver = drawNode();
+    cluster
+        .getNetwork()
+        .cutRoute(
+            sender.name, receiver.name, beginFault("one-way cut", sender + " to " + receiver));
+  }
+
+  /** Separates some nodes from the others and from the metadata store, so two attempts may run. */
+  private void splitCluster() {
+    List<SimulatedNode> side =
+        cluster.getNodes().stream().filter(_ -> random.nextBoolean()).toList();
+    long durationNanos = beginFault("split", side);
+    for (SimulatedNode node : side) {
+      cluster.getMetadata().getService().startOutage(node.name, durationNanos);
+      for (SimulatedNode other : cluster.getNodes()) {
+        if (side.contains(other)) continue;
+        cluster.getNetwork().cutRoute(node.name, other.name, durationNanos);
+        cluster.getNetwork().cutRoute(other.name, node.name, durationNanos);
+      }
+    }
+  }
+
+  private void startOutage() {
+    RemoteService service = random.drawElement(cluster.getServices());
+    List<SimulatedNode> nodes = random.nextBoolean() ? cluster.getNodes() : List.of(drawNode());
+    long durationNanos = beginFault(service + " outage", nodes);
+    nodes.forEach(node -> service.startOutage(node.name, durationNanos));
+  }
+
+  private void startSlowdown() {
+    RemoteService service = random.drawElement(cluster.getServices());
+    service.startSlowdown(random.drawNanos(20, 1500), beginFault("slowdown", service));
+  }
+
+  private void slowDownExecutors() {
+    SimulatedProcess process = drawNode().process;
+    if (process == null) return;
+    process.setExecutorDelays(random.drawNanos(1, 500), random.drawNanos(1, 500));
+    loop.scheduleAction(
+        beginFault("executor slowdown", process), () -> process.setExecutorDelays(0, 0));
+  }
+}
