@@ -90,8 +90,8 @@ public final class RowTable {
       Arrays.fill(rows, 0, count, NO_ROW);
       return;
     }
+    prefetchSlots(hashes, count);
     long sink = 0;
-    for (int i = 0; i < count; i++) sink += index.getSlot((int) hashes[i]);
     for (int i = 0; i < count; i++) {
       int hash = (int) hashes[i];
       long slot = index.getSlot(hash);
@@ -107,6 +107,14 @@ public final class RowTable {
       sink += NativeMemory.getLong(address) + NativeMemory.getLong(address + lastOffset / 2);
       sink += NativeMemory.getLong(address + lastOffset);
     }
+    prefetchSink += sink;
+  }
+
+  /** Loads the index slots of {@code hashes} into the CPU cache. */
+  public void prefetchSlots(long[] hashes, int count) {
+    if (index.getRowCount() == 0) return;
+    long sink = 0;
+    for (int i = 0; i < count; i++) sink += index.getSlot((int) hashes[i]);
     prefetchSink = sink;
   }
 
@@ -216,7 +224,12 @@ public final class RowTable {
     if (length == Long.BYTES) {
       key.setLongKeyHash(Long.reverseBytes(NativeMemory.getLong(Rows.getKeyAddress(address))));
     } else {
-      NativeMemory.readBytes(Rows.getKeyAddress(address), key.resizeTo(length), 0, length);
+      byte[] bytes = key.resizeTo(length);
+      // Words, because the caller reads words at once; see EntryKey#copyBytes.
+      for (int offset = 0; offset < length; offset += Long.BYTES) {
+        LittleEndian.putLong(
+            bytes, offset, NativeMemory.getLong(Rows.getKeyAddress(address) + offset));
+      }
     }
   }
 

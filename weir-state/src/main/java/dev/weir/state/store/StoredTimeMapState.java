@@ -3,11 +3,10 @@ package dev.weir.state.store;
 import static dev.weir.state.memory.RowTable.NO_ROW;
 
 import dev.weir.api.codec.ByteArrayInput;
-import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.state.memory.MemoryBudget;
-import dev.weir.state.memory.NativeMemory;
+import dev.weir.state.memory.NativeInput;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.memory.Rows;
 import dev.weir.state.snapshot.FrozenTree;
@@ -30,7 +29,8 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
   private final int treeId;
   private final Codec<V> codec;
   private final EntryKey entryKey = new EntryKey();
-  private final ByteArrayOutput buffer = new ByteArrayOutput(32);
+  private final NativeInput input = new NativeInput();
+  private final WriteBatch writes = new WriteBatch(this::writeEntry);
   private RowTable activeTable;
   private @Nullable RowTable frozenTable;
   private int frozenSequence;
@@ -63,21 +63,18 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
     }
     int length = Rows.getValueLength(address);
     if (length == Rows.TOMBSTONE) return null;
-    buffer.truncateTo(0);
-    buffer.reserveBytes(length);
-    NativeMemory.readBytes(Rows.getValueAddress(address), buffer.getArray(), 0, length);
-    return codec.readValue(new ByteArrayInput(buffer.getArray()));
+    input.resetTo(Rows.getValueAddress(address), length);
+    return codec.readValue(input);
   }
 
   @Override
   public void putValue(long time, V value) {
-    buffer.truncateTo(0);
-    codec.writeValue(value, buffer);
-    entryKey.setTimeKey(time, selection.getKey());
-    int row = activeTable.findRow(entryKey);
-    activeTable.setDirty(
-        activeTable.writeRow(row, entryKey, buffer.getArray(), 0, buffer.getLength()));
-    if (activeTable.hasGrown()) activeTable.collectGarbage();
+    codec.writeValue(value, writes.startValue());
+    writes.addWrite(activeTable, time, selection.getKey());
+  }
+
+  private void writeEntry(int row, EntryKey key, byte[] value, int offset, int length) {
+    activeTable.setDirty(activeTable.writeRow(row, key, value, offset, length));
   }
 
   @Override
@@ -91,6 +88,7 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
 
   /** Sets {@link #entryKey}, and returns the address of its row, or 0. */
   private long findRowAddress(long time) {
+    writes.applyWrites(activeTable);
     entryKey.setTimeKey(time, selection.getKey());
     int row = activeTable.findRow(entryKey);
     if (row != NO_ROW) return activeTable.getAddress(row);
@@ -116,6 +114,7 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
 
   FrozenTree freezeChanges(int sequence, long newExpiredTime) {
     releaseUploadedTable();
+    writes.applyWrites(activeTable);
     RowTable table = activeTable;
     activeTable = new RowTable(account);
     frozenTable = table;

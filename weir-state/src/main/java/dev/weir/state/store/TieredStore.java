@@ -231,6 +231,7 @@ public final class TieredStore implements KeyedStore {
                   coldReader.getDurableSequence()));
     }
     reclaimMemory();
+    timers.applyRegistrations();
     sequence = Math.incrementExact(sequence);
     List<StateDescriptor> states = catalog.applyWatermark(watermark);
     List<FrozenTree> trees = new ArrayList<>();

@@ -34,6 +34,8 @@ final class TimerQueue {
   private final EntryKey timerKey = new EntryKey();
   private final EntryKey scratchKey = new EntryKey();
   private final ByteArrayInput input = new ByteArrayInput(NO_BYTES);
+  private final WriteBatch registrations =
+      new WriteBatch((row, key, _, _, _) -> addTimer(row, key));
   private long[] keyHashes = {};
   private long[] timerHashes = {};
   private int[] prefetchedRows = {};
@@ -47,17 +49,24 @@ final class TimerQueue {
   }
 
   void registerTimer(long timestamp, EntryKey recordKey) {
-    timerKey.setTimeKey(timestamp, recordKey);
-    int row = table.findRow(timerKey);
+    registrations.addWrite(table, timestamp, recordKey);
+  }
+
+  /** Must precede any read of the tree. */
+  void applyRegistrations() {
+    registrations.applyWrites(table);
+  }
+
+  private void addTimer(int row, EntryKey key) {
     if (row != RowTable.NO_ROW) return;
-    table.setDirty(table.writeRow(row, timerKey, NO_BYTES, 0, 0));
-    listTimer(timerKey);
-    if (table.hasGrown()) table.collectGarbage();
+    table.setDirty(table.insertRow(key, 0));
+    listTimer(key);
     if (listedCount > 2L * table.getRowCount() + MIN_REBUILD_COUNT) rebuildLists();
   }
 
   /** Deletes a timer, and returns whether it existed. */
   boolean deleteTimer(long timestamp, EntryKey recordKey) {
+    applyRegistrations();
     timerKey.setTimeKey(timestamp, recordKey);
     int row = table.findRow(timerKey);
     if (row == RowTable.NO_ROW) return false;
@@ -85,6 +94,7 @@ final class TimerQueue {
 
   /** Removes the earliest timer up to {@code watermark}, and copies its key to {@code target}. */
   boolean removeDueTimer(long watermark, EntryKey target) {
+    applyRegistrations();
     for (Map.Entry<Long, TimerGroup> first;
         (first = groups.firstEntry()) != null && first.getKey() <= watermark; ) {
       long timestamp = first.getKey();
@@ -110,8 +120,8 @@ final class TimerQueue {
   private int readKey(TimerGroup group, int offset) {
     input.resetTo(group.keys.getArray(), offset);
     int length = (int) input.readVarLong();
-    input.readBytes(scratchKey.resizeTo(length), 0, length);
-    return input.getPosition();
+    scratchKey.setBytes(group.keys.getArray(), input.getPosition(), length);
+    return input.getPosition() + length;
   }
 
   private void prefetchRows(long timestamp, TimerGroup group) {

@@ -31,15 +31,28 @@ public final class EntryKey {
     return length;
   }
 
-  /** Sets the length, keeps the leading bytes, and returns the backing array. */
+  /** Sets the length, keeps the leading bytes, and returns the backing array, with a spare word. */
   public byte[] resizeTo(int newLength) {
-    if (newLength > bytes.length) bytes = Arrays.copyOf(bytes, newLength * 2);
+    if (newLength + Long.BYTES > bytes.length) bytes = Arrays.copyOf(bytes, newLength * 2);
     length = newLength;
     return bytes;
   }
 
   public void setBytes(byte[] source, int offset, int count) {
-    System.arraycopy(source, offset, resizeTo(count), 0, count);
+    copyBytes(source, offset, resizeTo(count), 0, count);
+  }
+
+  /**
+   * Copies an 8-byte key as one word. The CPU cannot forward the masked store of an array copy to
+   * the loads that follow, which would then wait for all earlier stores.
+   */
+  private static void copyBytes(
+      byte[] source, int offset, byte[] target, int targetOffset, int count) {
+    if (count == Long.BYTES) {
+      LittleEndian.putLong(target, targetOffset, LittleEndian.getLong(source, offset));
+    } else {
+      System.arraycopy(source, offset, target, targetOffset, count);
+    }
   }
 
   public void copyFrom(EntryKey other) {
@@ -76,7 +89,7 @@ public final class EntryKey {
   public void setTimeKey(long time, EntryKey recordKey) {
     resizeTo(Long.BYTES + recordKey.length);
     putBigEndianLong(time ^ Long.MIN_VALUE);
-    System.arraycopy(recordKey.bytes, 0, bytes, Long.BYTES, recordKey.length);
+    copyBytes(recordKey.bytes, 0, bytes, Long.BYTES, recordKey.length);
   }
 
   private void putBigEndianLong(long value) {

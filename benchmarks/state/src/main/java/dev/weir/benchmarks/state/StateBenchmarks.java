@@ -9,7 +9,12 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
     showDefaultValues = true,
-    subcommands = {AccessBenchmark.class, FreezeBenchmark.class, RestoreBenchmark.class})
+    subcommands = {
+      AccessBenchmark.class,
+      FreezeBenchmark.class,
+      RestoreBenchmark.class,
+      ServersCommand.class
+    })
 public final class StateBenchmarks {
   private StateBenchmarks() {}
 
