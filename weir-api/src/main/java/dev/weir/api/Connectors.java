@@ -22,6 +22,12 @@ public final class Connectors {
     return findFactory(flagName, location).createSource(location, format, arguments);
   }
 
+  /** Returns a source of JSON or CSV records in the format of {@link InputFormat#forRecord}. */
+  public static <T extends Record> Source<T> createSource(
+      JobArguments arguments, String flagName, Class<T> type) {
+    return createSource(arguments, flagName, InputFormat.forRecord(type));
+  }
+
   /** Returns the sink at the location in the flag {@code flagName}, usually {@code output}. */
   public static Sink createSink(JobArguments arguments, String flagName) {
     String location = arguments.getRequiredSetting(flagName);

@@ -1,6 +1,7 @@
 package dev.weir.api;
 
 import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
 import dev.weir.api.graph.CombinerNode;
 import dev.weir.api.graph.FunctionNode;
 import dev.weir.api.graph.OutputNode;
@@ -8,13 +9,15 @@ import dev.weir.api.graph.Partitioning;
 import dev.weir.api.graph.Port;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
+import dev.weir.api.window.Windows;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** A stream of records of type {@code T}. A stream may have any number of consumers. */
-public sealed class DataStream<T> permits FunctionStream, SourceStream {
+public sealed class DataStream<T> permits FunctionStream, SourceStream, WindowResultStream {
   final Pipeline pipeline;
   final List<Port> ports;
 
@@ -33,6 +36,15 @@ public sealed class DataStream<T> permits FunctionStream, SourceStream {
         pipeline.createName("filter"),
         (record, context) -> {
           if (predicate.test(record)) context.emitRecord(record);
+        });
+  }
+
+  /** Returns the records that are instances of {@code type}. */
+  public <R extends T> DataStream<R> selectRecords(Class<R> type) {
+    return applyFunction(
+        pipeline.createName("select"),
+        (record, context) -> {
+          if (type.isInstance(record)) context.emitRecord(type.cast(record));
         });
   }
 
@@ -71,6 +83,34 @@ public sealed class DataStream<T> permits FunctionStream, SourceStream {
     return new KeyedStream<>(this, new Partitioning<>(keySelector, keyCodec, recordCodec));
   }
 
+  /** Partitions by key with the codecs of {@link Codecs#forClass}. */
+  public <K> KeyedStream<K, T> partitionByKey(
+      Function<? super T, ? extends K> keySelector, Class<K> keyType, Class<T> recordType) {
+    return partitionByKey(keySelector, Codecs.forClass(keyType), Codecs.forClass(recordType));
+  }
+
+  /**
+   * Groups records by key and event-time window.
+   *
+   * @param timestampSelector returns a record's event time in epoch milliseconds
+   */
+  public <K> WindowedStream<K, T> windowByKey(
+      Function<? super T, ? extends K> keySelector,
+      Codec<K> keyCodec,
+      ToLongFunction<? super T> timestampSelector,
+      Windows windows) {
+    return new WindowedStream<>(this, keySelector, keyCodec, timestampSelector, windows);
+  }
+
+  /** Groups records by key and window, with the key codec of {@link Codecs#forClass}. */
+  public <K> WindowedStream<K, T> windowByKey(
+      Function<? super T, ? extends K> keySelector,
+      Class<K> keyType,
+      ToLongFunction<? super T> timestampSelector,
+      Windows windows) {
+    return windowByKey(keySelector, Codecs.forClass(keyType), timestampSelector, windows);
+  }
+
   /** Writes every record as one row of the output stream {@code name}. */
   public void writeAppends(String name, RowFormat<T> format) {
     pipeline.addNode(new OutputNode<>(ports, new OutputSchema<>(name, format, List.of(), false)));
@@ -98,5 +138,20 @@ public sealed class DataStream<T> permits FunctionStream, SourceStream {
         new OutputNode<>(
             ports,
             new OutputSchema<>(name, format, format.findColumns(List.of(keyColumns)), true)));
+  }
+
+  /** Writes upserts in the format of {@link RowFormat#forRecord}. */
+  public void writeUpserts(String name, Class<T> recordType, String... keyColumns) {
+    writeUpserts(name, deriveRowFormat(recordType), keyColumns);
+  }
+
+  /** Writes appends in the format of {@link RowFormat#forRecord}. */
+  public void writeAppends(String name, Class<T> recordType) {
+    writeAppends(name, deriveRowFormat(recordType));
+  }
+
+  @SuppressWarnings("unchecked") // forRecord refuses a class that is not a record.
+  private RowFormat<T> deriveRowFormat(Class<T> recordType) {
+    return (RowFormat<T>) RowFormat.forRecord((Class<? extends Record>) recordType);
   }
 }

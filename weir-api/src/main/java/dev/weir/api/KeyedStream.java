@@ -24,4 +24,26 @@ public final class KeyedStream<K, T> {
         input.pipeline,
         input.pipeline.addNode(new KeyedNode<>(name, input.ports, partitioning, factory)));
   }
+
+  /**
+   * Applies a stateful function to this stream, as the first input, and {@code second}, whose key
+   * codec must have the same schema.
+   */
+  public <B, R> FunctionStream<R> applyTwoInputFunction(
+      String name,
+      KeyedStream<K, B> second,
+      Function<StateRegistry, TwoInputFunction<K, T, B, R>> factory) {
+    String firstSchema = partitioning.keyCodec().getSchema();
+    String secondSchema = second.partitioning.keyCodec().getSchema();
+    if (!firstSchema.equals(secondSchema)) {
+      throw new ConfigurationException(
+          "The inputs of \"%s\" have the key schemas %s and %s; expected equal schemas"
+              .formatted(name, firstSchema, secondSchema));
+    }
+    DataStream<TaggedRecord<T, B>> firstRecords = input.mapRecords(TaggedRecord.First::new);
+    return new KeyedStream<>(
+            firstRecords.unionWith(second.input.mapRecords(TaggedRecord.Second::new)),
+            TaggedRecord.mergePartitionings(partitioning, second.partitioning))
+        .applyFunction(name, registry -> TaggedRecord.adaptFunction(factory.apply(registry)));
+  }
 }

@@ -2,13 +2,16 @@ package dev.weir.api;
 
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.Node;
+import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.Source;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
@@ -20,6 +23,7 @@ public final class Pipeline {
 
   private final Sink sink;
   private final List<Node> nodes = new ArrayList<>();
+  private final Map<Port, String> messagesByRequiredPort = new LinkedHashMap<>();
 
   /**
    * Creates a pipeline whose output streams all go to {@code sink}, in one atomic step for each
@@ -48,6 +52,12 @@ public final class Pipeline {
       throw new ConfigurationException(
           "The pipeline has no output; call writeAppends or writeUpserts on a stream");
     }
+    messagesByRequiredPort.forEach(
+        (port, message) -> {
+          if (nodes.stream().noneMatch(node -> node.inputs().contains(port))) {
+            throw new ConfigurationException(message);
+          }
+        });
     return graph;
   }
 
@@ -71,5 +81,14 @@ public final class Pipeline {
   /** Returns a name for an operator that has no state. */
   String createName(String kind) {
     return kind + "-" + nodes.size();
+  }
+
+  /** Makes {@link #buildGraph} fail with {@code message} unless a node consumes {@code port}. */
+  void requireConsumer(Port port, String message) {
+    messagesByRequiredPort.put(port, message);
+  }
+
+  void waiveConsumer(Port port) {
+    messagesByRequiredPort.remove(port);
   }
 }

@@ -30,6 +30,29 @@ public final class Codecs {
 
   private Codecs() {}
 
+  /**
+   * Derives the codec of a record. Components may be primitives, their boxes, {@code String},
+   * {@code byte[]}, {@code Instant}, enums, records and {@code List}s of these, and may be null.
+   * Equal values have equal bytes, so the codec is valid for keys.
+   *
+   * <p>A record, also a nested one, may gain components at its end and still read saved state; the
+   * new components are then 0, false or null. Any other change, and any change of a key, is
+   * refused.
+   *
+   * @throws dev.weir.api.ConfigurationException if a component has another type
+   */
+  public static <T extends Record> Codec<T> forRecord(Class<T> type) {
+    return forClass(type);
+  }
+
+  /** Derives the codec of a record, or of any other class that {@link #forRecord} supports. */
+  @SuppressWarnings("unchecked") // Each constant is the codec of the class that it is returned for.
+  public static <T> Codec<T> forClass(Class<T> type) {
+    if (type == Long.class || type == long.class) return (Codec<T>) LONG;
+    if (type == String.class) return (Codec<T>) STRING;
+    return new DerivedCodec<>(type);
+  }
+
   /** Returns a codec made of two functions; see {@link Codec#getSchema} for {@code schema}. */
   public static <T> Codec<T> createCodec(
       String schema, BiConsumer<T, BinaryOutput> writer, Function<BinaryInput, T> reader) {

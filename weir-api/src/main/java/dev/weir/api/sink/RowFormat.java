@@ -1,6 +1,7 @@
 package dev.weir.api.sink;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.internal.RecordReflection;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -21,6 +22,20 @@ public record RowFormat<T>(List<Column<T>> columns) {
   /** Creates a format with no columns. */
   public RowFormat() {
     this(List.of());
+  }
+
+  /**
+   * Derives one column for each component of a record, named in snake case. An {@code Instant}
+   * becomes ISO 8601 text and an enum its name. A null component halts the job.
+   *
+   * @throws ConfigurationException if a component is a list, a record or of another unsupported
+   *     type
+   */
+  public static <T extends Record> RowFormat<T> forRecord(Class<T> type) {
+    return new RowFormat<>(
+        RecordReflection.listComponents(type).stream()
+            .map(RecordColumns::<T>deriveColumn)
+            .toList());
   }
 
   public RowFormat<T> withLong(String name, ToLongFunction<? super T> getter) {

@@ -5,6 +5,18 @@ import java.util.Optional;
 
 /** Turns input records into objects. One instance may serve several threads. */
 public interface InputFormat<T> {
+  /**
+   * Derives a text format from a record, with field names in snake case. Components may be {@code
+   * long}, {@code int}, {@code double}, {@code boolean}, their boxes, {@code String}, {@code
+   * Instant} (ISO 8601) and enums (by name). An input record is invalid if it lacks a field that is
+   * not {@code @Nullable}, or if the constructor throws {@link IllegalArgumentException}.
+   *
+   * @throws dev.weir.api.ConfigurationException if a component has another type
+   */
+  static <T extends Record> InputFormat<T> forRecord(Class<T> type) {
+    return new RecordInputFormat<>(type);
+  }
+
   /** Returns the fields of the text formats (JSON and CSV). A CSV header must have all of them. */
   List<String> getFieldNames();
 

@@ -1,6 +1,8 @@
 package dev.weir.api.state;
 
+import dev.weir.api.AggregateFunction;
 import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
 import java.time.Duration;
 
 /**
@@ -17,4 +19,30 @@ public interface StateRegistry {
    * watermark}.
    */
   <V> TimeMapState<V> declareTimeMapState(String name, Codec<V> codec, Duration retention);
+
+  /** Declares a list. It also uses the name {@code name + ".size"}. */
+  default <V> ListState<V> declareListState(String name, Codec<V> codec) {
+    return new IndexedListState<>(this, name, codec);
+  }
+
+  default <T, A> AggregatingState<T, A> declareAggregatingState(
+      String name, AggregateFunction<? super T, A> function) {
+    return new AggregatingState<>(
+        declareValueState(name, function.getAccumulatorCodec()), function);
+  }
+
+  /** Declares a value with the codec of {@link Codecs#forClass}. */
+  default <V> ValueState<V> declareValueState(String name, Class<V> type) {
+    return declareValueState(name, Codecs.forClass(type));
+  }
+
+  /** Declares a map with the codecs of {@link Codecs#forClass}. */
+  default <K, V> MapState<K, V> declareMapState(String name, Class<K> keyType, Class<V> valueType) {
+    return declareMapState(name, Codecs.forClass(keyType), Codecs.forClass(valueType));
+  }
+
+  /** Declares a list with the codec of {@link Codecs#forClass}. */
+  default <V> ListState<V> declareListState(String name, Class<V> type) {
+    return declareListState(name, Codecs.forClass(type));
+  }
 }

@@ -1,0 +1,176 @@
+package dev.weir.api.codec;
+
+import static java.lang.invoke.MethodHandles.dropArguments;
+import static java.lang.invoke.MethodHandles.empty;
+import static java.lang.invoke.MethodHandles.filterArguments;
+import static java.lang.invoke.MethodHandles.foldArguments;
+import static java.lang.invoke.MethodHandles.guardWithTest;
+import static java.lang.invoke.MethodHandles.insertArguments;
+import static java.lang.invoke.MethodType.methodType;
+import static java.util.stream.Collectors.joining;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.internal.RecordReflection;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Method;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The encoding of one Java type as two trees of method handles, each of which the JIT compiles into
+ * one method without boxing.
+ *
+ * <p>A record is its field count followed by its fields; a reference-typed field or list element
+ * starts with a presence byte. The count lets a record that has gained fields read older bytes.
+ *
+ * @param writer has the type {@code (T, BinaryOutput) void}
+ * @param reader has the type {@code (BinaryInput) T}
+ */
+record DerivedEncoding(String schema, MethodHandle writer, MethodHandle reader) {
+  /** The suffix of each type's methods in {@link ValueEncodings}; in lower case, its schema. */
+  private static final Map<Class<?>, String> SCALAR_NAMES =
+      Map.ofEntries(
+          Map.entry(boolean.class, "Boolean"),
+          Map.entry(byte.class, "Byte"),
+          Map.entry(short.class, "Short"),
+          Map.entry(char.class, "Char"),
+          Map.entry(int.class, "Int"),
+          Map.entry(long.class, "Long"),
+          Map.entry(float.class, "Float"),
+          Map.entry(double.class, "Double"),
+          Map.entry(String.class, "String"),
+          Map.entry(byte[].class, "Bytes"),
+          Map.entry(Instant.class, "Instant"));
+
+  /** Derives the encoding of non-null values, or throws {@link ConfigurationException}. */
+  static DerivedEncoding deriveEncoding(Class<?> type) {
+    return deriveEncoding(type, "the value", List.of());
+  }
+
+  private static DerivedEncoding deriveEncoding(
+      Type type, String location, List<Class<?>> enclosingRecords) {
+    if (type instanceof ParameterizedType generic && generic.getRawType() == List.class) {
+      return deriveList(
+          deriveEncoding(generic.getActualTypeArguments()[0], location, enclosingRecords));
+    }
+    if (type instanceof Class<?> rawType) {
+      String name = SCALAR_NAMES.get(methodType(rawType).unwrap().returnType());
+      if (name != null) {
+        return new DerivedEncoding(
+                name.toLowerCase(Locale.ROOT),
+                findHandle("write" + name),
+                findHandle("read" + name))
+            .castTo(rawType);
+      }
+      if (rawType.isEnum()) return deriveEnum(rawType);
+      if (enclosingRecords.contains(rawType)) {
+        throw new ConfigurationException(
+            "Cannot derive a codec: %s makes the record %s recursive. Implement Codec instead."
+                .formatted(location, rawType.getSimpleName()));
+      }
+      if (rawType.isRecord()) return deriveRecord(rawType, enclosingRecords);
+    }
+    throw new ConfigurationException(
+        ("Cannot derive a codec: %s has the type %s; expected a primitive, its box, String, byte[],"
+                + " Instant, an enum, a non-generic record or a List of these. Change the type, or"
+                + " implement Codec.")
+            .formatted(location, type.getTypeName()));
+  }
+
+  private static DerivedEncoding deriveEnum(Class<?> type) {
+    Object[] constants = type.getEnumConstants();
+    String schema =
+        Arrays.stream(constants)
+            .map(constant -> ((Enum<?>) constant).name())
+            .collect(joining("|", "enum[", "]"));
+    return new DerivedEncoding(
+            schema, findHandle("writeEnum"), findHandle("readEnum").bindTo(constants))
+        .castTo(type);
+  }
+
+  private static DerivedEncoding deriveList(DerivedEncoding presentElement) {
+    DerivedEncoding element = presentElement.allowNull().castTo(Object.class);
+    return new DerivedEncoding(
+        "list<" + element.schema + ">",
+        findHandle("writeList").bindTo(element.writer),
+        findHandle("readList").bindTo(element.reader));
+  }
+
+  private static DerivedEncoding deriveRecord(Class<?> type, List<Class<?>> enclosingRecords) {
+    List<Class<?>> records = Stream.concat(enclosingRecords.stream(), Stream.of(type)).toList();
+    List<RecordComponent> components = RecordReflection.listComponents(type);
+    List<String> fieldSchemas = new ArrayList<>();
+    MethodHandle writer = empty(methodType(void.class, type, BinaryOutput.class));
+    // The reader's parameters are the fields that are still unbound, the stored count and the
+    // input.
+    MethodHandle reader =
+        dropArguments(
+            RecordReflection.findConstructor(type),
+            components.size(),
+            int.class,
+            BinaryInput.class);
+    // A folded handle runs before its target, so the last field is folded in first.
+    for (int index = components.size() - 1; index >= 0; index--) {
+      RecordComponent component = components.get(index);
+      DerivedEncoding field =
+          deriveEncoding(
+                  component.getGenericType(),
+                  RecordReflection.describeComponent(component),
+                  records)
+              .allowNull();
+      fieldSchemas.addFirst(component.getName() + ":" + field.schema);
+      writer =
+          foldArguments(
+              writer, filterArguments(field.writer, 0, RecordReflection.findAccessor(component)));
+      MethodHandle fieldReader = dropArguments(field.reader, 0, int.class);
+      MethodHandle isStored = insertArguments(findHandle("hasField"), 0, index);
+      reader =
+          foldArguments(
+              reader, index, guardWithTest(isStored, fieldReader, empty(fieldReader.type())));
+    }
+    return new DerivedEncoding(
+        "record(" + String.join(",", fieldSchemas) + ")",
+        foldArguments(writer, 1, insertArguments(findHandle("writeCount"), 0, components.size())),
+        foldArguments(reader, findHandle("readCount")));
+  }
+
+  /** Returns this encoding with a presence byte, unless its type is primitive. */
+  private DerivedEncoding allowNull() {
+    if (reader.type().returnType().isPrimitive()) return this;
+    MethodHandle presenceWriter =
+        findHandle("writePresence").asType(writer.type().changeReturnType(boolean.class));
+    return new DerivedEncoding(
+        schema + "?",
+        guardWithTest(presenceWriter, writer, empty(writer.type())),
+        guardWithTest(findHandle("readBoolean"), reader, empty(reader.type())));
+  }
+
+  DerivedEncoding castTo(Class<?> type) {
+    return new DerivedEncoding(
+        schema,
+        writer.asType(methodType(void.class, type, BinaryOutput.class)),
+        reader.asType(methodType(type, BinaryInput.class)));
+  }
+
+  private static MethodHandle findHandle(String name) {
+    Method method =
+        Arrays.stream(ValueEncodings.class.getDeclaredMethods())
+            .filter(candidate -> candidate.getName().equals(name))
+            .findFirst()
+            .orElseThrow();
+    try {
+      return MethodHandles.lookup().unreflect(method);
+    } catch (IllegalAccessException exception) {
+      throw new LinkageError("Cannot access ValueEncodings." + name, exception);
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package dev.weir.api.codec;
+
+import java.lang.invoke.MethodHandle;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored encodings of derived codecs, which {@link DerivedEncoding} finds by method name. Equal
+ * values have equal bytes. Changing an encoding requires a new name in the schema.
+ */
+final class ValueEncodings {
+  private ValueEncodings() {}
+
+  static void writeBoolean(boolean value, BinaryOutput output) {
+    output.writeByte(value ? 1 : 0);
+  }
+
+  static boolean readBoolean(BinaryInput input) {
+    return input.readByte() != 0;
+  }
+
+  static void writeByte(byte value, BinaryOutput output) {
+    output.writeByte(value);
+  }
+
+  static byte readByte(BinaryInput input) {
+    return input.readByte();
+  }
+
+  static void writeShort(short value, BinaryOutput output) {
+    output.writeSignedVarLong(value);
+  }
+
+  static short readShort(BinaryInput input) {
+    return (short) input.readSignedVarLong();
+  }
+
+  static void writeChar(char value, BinaryOutput output) {
+    output.writeVarLong(value);
+  }
+
+  static char readChar(BinaryInput input) {
+    return (char) input.readVarLong();
+  }
+
+  static void writeInt(int value, BinaryOutput output) {
+    output.writeInt(value);
+  }
+
+  static int readInt(BinaryInput input) {
+    return input.readInt();
+  }
+
+  static void writeLong(long value, BinaryOutput output) {
+    output.writeLong(value);
+  }
+
+  static long readLong(BinaryInput input) {
+    return input.readLong();
+  }
+
+  static void writeFloat(float value, BinaryOutput output) {
+    output.writeInt(Float.floatToIntBits(value));
+  }
+
+  static float readFloat(BinaryInput input) {
+    return Float.intBitsToFloat(input.readInt());
+  }
+
+  static void writeDouble(double value, BinaryOutput output) {
+    output.writeLong(Double.doubleToLongBits(value));
+  }
+
+  static double readDouble(BinaryInput input) {
+    return Double.longBitsToDouble(input.readLong());
+  }
+
+  static void writeString(String value, BinaryOutput output) {
+    output.writeString(value);
+  }
+
+  static String readString(BinaryInput input) {
+    return input.readString();
+  }
+
+  static void writeBytes(byte[] value, BinaryOutput output) {
+    output.writeByteArray(value);
+  }
+
+  static byte[] readBytes(BinaryInput input) {
+    return input.readByteArray();
+  }
+
+  @SuppressWarnings("JavaInstantGetSecondsGetNano") // Both parts are written.
+  static void writeInstant(Instant value, BinaryOutput output) {
+    output.writeLong(value.getEpochSecond());
+    output.writeInt(value.getNano());
+  }
+
+  static Instant readInstant(BinaryInput input) {
+    return Instant.ofEpochSecond(input.readLong(), input.readInt());
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The schema lists the constants in order.
+  static void writeEnum(Enum<?> value, BinaryOutput output) {
+    output.writeVarLong(value.ordinal());
+  }
+
+  static Object readEnum(Object[] constants, BinaryInput input) {
+    return constants[readCount(input)];
+  }
+
+  static void writeCount(int count, BinaryOutput output) {
+    output.writeVarLong(count);
+  }
+
+  static int readCount(BinaryInput input) {
+    return (int) input.readVarLong();
+  }
+
+  static boolean hasField(int fieldIndex, int storedFieldCount) {
+    return fieldIndex < storedFieldCount;
+  }
+
+  /** Writes and returns whether {@code value} is present. */
+  static boolean writePresence(@Nullable Object value, BinaryOutput output) {
+    writeBoolean(value != null, output);
+    return value != null;
+  }
+
+  static void writeList(MethodHandle elementWriter, List<?> list, BinaryOutput output)
+      throws Throwable {
+    writeCount(list.size(), output);
+    for (Object element : list) elementWriter.invokeExact(element, output);
+  }
+
+  static List<?> readList(MethodHandle elementReader, BinaryInput input) throws Throwable {
+    int size = readCount(input);
+    List<Object> list = new ArrayList<>(size);
+    for (int index = 0; index < size; index++) list.add((Object) elementReader.invokeExact(input));
+    return list;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.weir.api.internal;
+
+import dev.weir.api.AggregateFunction;
+import dev.weir.api.Combiner;
+import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The accumulator of some records of one key within one aligned interval, whose length is the slide
+ * or the session gap. All such records belong to the same windows, so panes are what is shuffled.
+ */
+public final class Pane<K, A> {
+  /** Null after the shuffle, which transfers the key by itself. */
+  private final @Nullable K key;
+
+  final long end;
+  long minTimestamp;
+  long maxTimestamp;
+  A accumulator;
+
+  public Pane(@Nullable K key, long end, long timestamp, A accumulator) {
+    this.key = key;
+    this.end = end;
+    this.accumulator = accumulator;
+    minTimestamp = timestamp;
+    maxTimestamp = timestamp;
+  }
+
+  public K getKey() {
+    return Objects.requireNonNull(key, "The key selector returned null");
+  }
+
+  public static <K, A> Combiner<Pane<K, A>> createCombiner(AggregateFunction<?, A> aggregate) {
+    return new Combiner<>() {
+      @Override
+      public long hashGroup(Pane<K, A> pane) {
+        return (pane.end << 32) + pane.getKey().hashCode();
+      }
+
+      @Override
+      public boolean isSameGroup(Pane<K, A> first, Pane<K, A> second) {
+        return first.end == second.end && first.getKey().equals(second.key);
+      }
+
+      @Override
+      public Pane<K, A> mergeRecords(Pane<K, A> merged, Pane<K, A> pane) {
+        merged.minTimestamp = Math.min(merged.minTimestamp, pane.minTimestamp);
+        merged.maxTimestamp = Math.max(merged.maxTimestamp, pane.maxTimestamp);
+        merged.accumulator = aggregate.mergeAccumulators(merged.accumulator, pane.accumulator);
+        return merged;
+      }
+    };
+  }
+
+  public static <K, A> Codec<Pane<K, A>> createCodec(Codec<A> accumulatorCodec) {
+    return Codecs.createCodec(
+        "pane<" + accumulatorCodec.getSchema() + ">",
+        (pane, output) -> {
+          output.writeLong(pane.end);
+          output.writeVarLong(pane.end - pane.minTimestamp);
+          output.writeVarLong(pane.end - pane.maxTimestamp);
+          accumulatorCodec.writeValue(pane.accumulator, output);
+        },
+        input -> {
+          long end = input.readLong();
+          long minTimestamp = end - input.readVarLong();
+          long maxTimestamp = end - input.readVarLong();
+          Pane<K, A> pane = new Pane<>(null, end, minTimestamp, accumulatorCodec.readValue(input));
+          pane.maxTimestamp = maxTimestamp;
+          return pane;
+        });
+  }
+}

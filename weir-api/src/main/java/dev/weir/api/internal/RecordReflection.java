@@ -1,0 +1,81 @@
+package dev.weir.api.internal;
+
+import dev.weir.api.ConfigurationException;
+import java.lang.annotation.Annotation;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InaccessibleObjectException;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** Finds the components, accessors and canonical constructor of a record of any visibility. */
+public final class RecordReflection {
+  private RecordReflection() {}
+
+  public static List<RecordComponent> listComponents(Class<?> type) {
+    if (!type.isRecord()) throw new ConfigurationException(type.getName() + " is not a record");
+    return List.of(type.getRecordComponents());
+  }
+
+  public static MethodHandle findAccessor(RecordComponent component) {
+    try {
+      Method accessor = component.getAccessor();
+      accessor.setAccessible(true);
+      return MethodHandles.lookup().unreflect(accessor);
+    } catch (IllegalAccessException | InaccessibleObjectException exception) {
+      throw createAccessFailure(component.getDeclaringRecord(), exception);
+    }
+  }
+
+  public static MethodHandle findConstructor(Class<?> type) {
+    try {
+      Constructor<?> constructor =
+          type.getDeclaredConstructor(
+              listComponents(type).stream().map(RecordComponent::getType).toArray(Class<?>[]::new));
+      constructor.setAccessible(true);
+      return MethodHandles.lookup().unreflectConstructor(constructor).asFixedArity();
+    } catch (ReflectiveOperationException | InaccessibleObjectException exception) {
+      throw createAccessFailure(type, exception);
+    }
+  }
+
+  /** Returns whether {@code component} has a runtime annotation named {@code Nullable}. */
+  public static boolean isNullable(RecordComponent component) {
+    return Stream.of(
+            component.getAnnotatedType().getAnnotations(), component.getAccessor().getAnnotations())
+        .flatMap(Arrays::stream)
+        .map(Annotation::annotationType)
+        .anyMatch(annotationType -> annotationType.getSimpleName().equals("Nullable"));
+  }
+
+  /** Returns the name in snake case: {@code pageURLHash} becomes {@code page_url_hash}. */
+  public static String formatFieldName(RecordComponent component) {
+    return component
+        .getName()
+        .replaceAll("(?<=[\\p{Ll}\\d])(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})", "_")
+        .toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns a name such as {@code Order.amount}, for messages. */
+  public static String describeComponent(RecordComponent component) {
+    return component.getDeclaringRecord().getSimpleName() + "." + component.getName();
+  }
+
+  /** Rethrows what a handle threw. Accessors and canonical constructors throw nothing checked. */
+  public static RuntimeException propagateThrowable(Throwable thrown) {
+    if (thrown instanceof Error error) throw error;
+    if (thrown instanceof RuntimeException exception) throw exception;
+    throw new IllegalStateException(thrown);
+  }
+
+  private static ConfigurationException createAccessFailure(Class<?> type, Exception cause) {
+    return new ConfigurationException(
+        "Cannot access the record %s; its module must open its package".formatted(type.getName()),
+        cause);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.weir.api.state;
+
+import dev.weir.api.codec.BinaryInput;
+import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** A list as a map from index to element. Invariant: the map has the indexes below the size. */
+final class IndexedListState<V> implements ListState<V> {
+  private static final Codec<Long> INDEX_CODEC =
+      Codecs.createCodec(
+          "list-index", (index, output) -> output.writeVarLong(index), BinaryInput::readVarLong);
+
+  private final MapState<Long, V> elements;
+  private final ValueState<Long> size;
+
+  IndexedListState(StateRegistry registry, String name, Codec<V> codec) {
+    elements = registry.declareMapState(name, INDEX_CODEC, codec);
+    size = registry.declareValueState(name + ".size", Codecs.LONG);
+  }
+
+  @Override
+  public void addValue(V value) {
+    long index = getSize();
+    elements.putValue(index, value);
+    size.setValue(index + 1);
+  }
+
+  @Override
+  public long getSize() {
+    return size.getValueOrDefault(0L);
+  }
+
+  @Override
+  public void forEachValue(Consumer<? super V> action) {
+    long elementCount = getSize();
+    for (long index = 0; index < elementCount; index++) {
+      action.accept(Objects.requireNonNull(elements.getValue(index)));
+    }
+  }
+
+  @Override
+  public void clearValues() {
+    if (getSize() == 0) return;
+    elements.clearEntries();
+    size.clearValue();
+  }
+}

@@ -1,0 +1,27 @@
+package dev.weir.api.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One list for each key. Elements are stored separately, so a list may be larger than memory. */
+public interface ListState<V> {
+  /** Appends {@code value}, in constant time. */
+  void addValue(V value);
+
+  long getSize();
+
+  /**
+   * Visits the elements in the order of their addition. {@code action} must not change the list.
+   */
+  void forEachValue(Consumer<? super V> action);
+
+  /** Returns a copy of the elements. */
+  default List<V> getValues() {
+    List<V> values = new ArrayList<>();
+    forEachValue(values::add);
+    return values;
+  }
+
+  void clearValues();
+}
