@@ -332,6 +332,14 @@
   </build>
 
   <profiles>
+    <!-- The comparison with Flink, whose jars the default build does not need. -->
+    <profile>
+      <id>nexmark</id>
+      <modules>
+        <module>benchmarks/nexmark</module>
+      </modules>
+    </profile>
+
     <!-- -Dquick only compiles and packages. -->
     <profile>
       <id>quick</id>

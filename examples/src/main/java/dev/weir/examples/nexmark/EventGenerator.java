@@ -1,0 +1,77 @@
+package dev.weir.examples.nexmark;
+
+import java.util.stream.IntStream;
+
+/**
+ * Computes each event from its partition and offset, with Nexmark's default distributions: a block
+ * of 50 events has 1 person, 3 auctions and 46 bids; half of the bids go to one hot auction, and
+ * three quarters of the bids and auctions come from one hot person. The other events refer to the
+ * last 100 auctions and 1,000 persons, or to one of the next 10. Events have no padding.
+ *
+ * @param eventsPerSecond the rate in event time, over all partitions
+ */
+public record EventGenerator(int partitionCount, long eventsPerSecond) {
+  public static final int BLOCK_SIZE = 50;
+  private static final int AUCTIONS_PER_BLOCK = 3;
+  private static final int ACTIVE_AUCTION_COUNT = 100;
+  private static final int ACTIVE_PERSON_COUNT = 1000;
+  private static final int FUTURE_ID_COUNT = 10;
+  private static final int IDS_PER_HOT_ID = 100;
+  private static final int FIRST_CATEGORY = 10;
+  private static final int CATEGORY_COUNT = 5;
+  private static final long START_TIME = 1_800_000_000_000L;
+  private static final String[] STATES = {"AZ", "CA", "ID", "OR", "WA", "WY"};
+  private static final String[] CITIES = {
+    "Phoenix", "Los Angeles", "Boise", "Portland", "Seattle", "Cheyenne"
+  };
+  private static final String[] NAMES =
+      IntStream.range(0, 1000).mapToObj(index -> "Person " + index).toArray(String[]::new);
+
+  /** Returns an event. Blocks go to the partitions in turn, and times ascend with the offset. */
+  public Event createEvent(int partition, long offset) {
+    long block = offset / BLOCK_SIZE * partitionCount + partition;
+    int index = (int) (offset % BLOCK_SIZE);
+    long number = block * BLOCK_SIZE + index;
+    long time = START_TIME + number * 1000 / eventsPerSecond;
+    long bits = mixBits(number);
+    int firstDraw = (int) (bits >>> 4) & 0xFFFFF;
+    int secondDraw = (int) (bits >>> 24) & 0xFFFFF;
+    long amount = 100 + (bits >>> 44);
+    if (index == 0) {
+      int region = firstDraw % STATES.length;
+      return new Event.Person(
+          block, NAMES[secondDraw % NAMES.length], CITIES[region], STATES[region], time);
+    }
+    boolean isHotPerson = (bits & 3) != 0;
+    long person = isHotPerson ? getHotId(block) : selectId(block, ACTIVE_PERSON_COUNT, firstDraw);
+    if (index <= AUCTIONS_PER_BLOCK) {
+      long id = block * AUCTIONS_PER_BLOCK + index - 1;
+      return new Event.Auction(
+          id, person, FIRST_CATEGORY + secondDraw % CATEGORY_COUNT, amount, time);
+    }
+    long lastAuction = (block + 1) * AUCTIONS_PER_BLOCK - 1;
+    boolean isHotAuction = (bits & 4) != 0;
+    long auction =
+        isHotAuction
+            ? getHotId(lastAuction)
+            : selectId(lastAuction, ACTIVE_AUCTION_COUNT, secondDraw);
+    // The hot bidder is not the hot seller.
+    return new Event.Bid(auction, isHotPerson ? person + 1 : person, amount, time);
+  }
+
+  private static long getHotId(long lastId) {
+    return lastId / IDS_PER_HOT_ID * IDS_PER_HOT_ID;
+  }
+
+  private static long selectId(long lastId, int activeCount, int draw) {
+    return Math.max(0, lastId + FUTURE_ID_COUNT - draw % (activeCount + FUTURE_ID_COUNT));
+  }
+
+  /** The SplitMix64 output for the state {@code number + 1}. */
+  private static long mixBits(long number) {
+    long bits = (number + 1) * 0x9E3779B97F4A7C15L;
+    bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;
+    bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
+    return bits ^ (bits >>> 31);
+  }
+}
