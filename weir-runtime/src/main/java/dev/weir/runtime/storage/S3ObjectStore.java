@@ -6,6 +6,7 @@ import dev.weir.state.storage.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
+import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
 import software.amazon.awssdk.services.s3.model.Delete;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
@@ -47,6 +50,7 @@ final class S3ObjectStore implements ObjectStore {
   /** The time that a list or delete request gets for each key, expressed as bytes transferred. */
   private static final long BYTES_PER_KEY = 16 << 10;
 
+  private static final int MAX_CONCURRENT_COPIES = 32;
   private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
 
   private final S3Requester requester;
@@ -131,6 +135,23 @@ final class S3ObjectStore implements ObjectStore {
     return objects;
   }
 
+  /** The server copies the bytes, so that their volume does not depend on this machine. */
+  @Override
+  public void copyObjects(String sourcePrefix, String targetPrefix, List<ObjectInfo> objects)
+      throws IOException {
+    try {
+      var _ =
+          objects.stream()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      MAX_CONCURRENT_COPIES,
+                      object -> copyObject(sourcePrefix, targetPrefix, object)))
+              .toList();
+    } catch (UncheckedIOException e) {
+      throw Objects.requireNonNull(e.getCause());
+    }
+  }
+
   @Override
   public void deleteObjects(Collection<String> names) throws IOException {
     for (List<ObjectIdentifier> batch :
@@ -154,6 +175,31 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public void close() {
     requester.close();
+  }
+
+  private CopyObjectResponse copyObject(
+      String sourcePrefix, String targetPrefix, ObjectInfo object) {
+    String sourceName = sourcePrefix + object.name();
+    CopyObjectRequest.Builder request =
+        CopyObjectRequest.builder()
+            .sourceBucket(bucket)
+            .sourceKey(resolveName(sourceName))
+            .destinationBucket(bucket)
+            .destinationKey(resolveName(targetPrefix + object.name()));
+    try {
+      return requester.sendRequest(
+          describeRequest("copy", sourceName),
+          attempt -> {
+            request.overrideConfiguration(attempt.limitTime(object.byteCount()));
+            try {
+              return attempt.client().copyObject(request.build());
+            } catch (NoSuchKeyException e) {
+              throw new ObjectNotFoundException(sourceName);
+            }
+          });
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** S3 reports the failure of single keys inside a successful response. */

@@ -92,7 +92,7 @@ final class JobPreparer {
             sink.prepareStreams(
                 job.plan().getGraph().getOutputSchemas(),
                 command.configuration().settings().parallelism()));
-    if (saved != null && origin != null) copyState(saved, savedObjects);
+    if (saved != null && origin != null) copyState(saved, JobRecord.getPrefix(origin.jobId()));
     Map<String, JobShape.OperatorShape> shapes = new TreeMap<>();
     functions.forEach((name, declarations) -> shapes.put(name, declarations.describeShape()));
     List<OperatorSnapshot> operators =
@@ -230,13 +230,17 @@ final class JobPreparer {
    * Copies a savepoint's objects, so that the two jobs can collect garbage independently. A
    * reserved name may have no object.
    */
-  private void copyState(CheckpointManifest saved, ObjectStore savedObjects) throws IOException {
+  private void copyState(CheckpointManifest saved, String savedPrefix) throws IOException {
+    ObjectStore savedObjects = platform.objects().withPrefix(savedPrefix);
     Set<String> referencedNames = new HashSet<>();
     for (StateHandle handle : saved.streamHandles().toList())
       referencedNames.addAll(Snapshots.listReferencedObjects(savedObjects, handle));
-    for (ObjectInfo object : savedObjects.listObjects(ObjectNames.DATA_PREFIX)) {
-      if (referencedNames.contains(object.name()))
-        objects.putObject(object.name(), savedObjects.getObject(object.name()));
-    }
+    List<ObjectInfo> referencedObjects =
+        savedObjects.listObjects(ObjectNames.DATA_PREFIX).stream()
+            .filter(object -> referencedNames.contains(object.name()))
+            .toList();
+    platform
+        .objects()
+        .copyObjects(savedPrefix, JobRecord.getPrefix(command.job().id()), referencedObjects);
   }
 }

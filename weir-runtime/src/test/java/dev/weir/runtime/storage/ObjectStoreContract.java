@@ -81,6 +81,19 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void copiesObjectsBetweenPrefixes() throws IOException {
+    store.putObject("jobs/old/data/a b+c", new byte[] {1, 2});
+    store.putObject("jobs/old/data/second", new byte[] {3});
+    ObjectStore jobs = store.withPrefix("jobs/");
+    List<ObjectInfo> objects = jobs.withPrefix("old/").listObjects("data/");
+    jobs.copyObjects("old/", "new/", objects);
+    assertThat(jobs.withPrefix("new/").listObjects("data/")).hasSize(2).isEqualTo(objects);
+    assertThat(store.getObject("jobs/new/data/a b+c")).containsExactly(1, 2);
+    assertThatThrownBy(() -> jobs.copyObjects("missing/", "new/", objects))
+        .isInstanceOf(ObjectNotFoundException.class);
+  }
+
+  @Test
   void listsAndDeletesMoreThanOnePage() throws Exception {
     List<String> names = IntStream.range(0, 1050).mapToObj("data/%05d"::formatted).toList();
     List<Callable<String>> uploads =

@@ -32,6 +32,16 @@ public interface ObjectStore extends AutoCloseable {
   /** Returns all objects below {@code prefix}, which ends in '/', sorted by name. */
   List<ObjectInfo> listObjects(String prefix) throws IOException;
 
+  /**
+   * Copies {@code objects}, whose names are relative to {@code sourcePrefix}, to the same names
+   * below {@code targetPrefix}. Each copy is atomic and durable.
+   */
+  default void copyObjects(String sourcePrefix, String targetPrefix, List<ObjectInfo> objects)
+      throws IOException {
+    for (ObjectInfo object : objects)
+      putObject(targetPrefix + object.name(), getObject(sourcePrefix + object.name()));
+  }
+
   /** Deletes objects. A missing one is ignored. */
   void deleteObjects(Collection<String> names) throws IOException;
 

@@ -29,6 +29,12 @@ record PrefixedObjectStore(ObjectStore store, String prefix) implements ObjectSt
   }
 
   @Override
+  public void copyObjects(String sourcePrefix, String targetPrefix, List<ObjectInfo> objects)
+      throws IOException {
+    store.copyObjects(prefix + sourcePrefix, prefix + targetPrefix, objects);
+  }
+
+  @Override
   public void deleteObjects(Collection<String> names) throws IOException {
     store.deleteObjects(names.stream().map(name -> prefix + name).toList());
   }
