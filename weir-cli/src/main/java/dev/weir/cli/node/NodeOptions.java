@@ -19,8 +19,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
@@ -28,6 +30,8 @@ import picocli.CommandLine.Option;
 /** The flags that coordinators and workers share, and the platform that they describe. */
 final class NodeOptions {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+  private static final Pattern LOOPBACK_SERVER_PATTERN =
+      Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
 
   @FunctionalInterface
   private interface Opener<T> {
@@ -42,9 +46,10 @@ final class NodeOptions {
   private String zookeeper = "";
 
   @Option(
-      names = "--zookeeper-tls",
-      description = "Connect to ZooKeeper with mutual TLS and the cluster's certificate.")
-  private boolean usesZookeeperTls;
+      names = "--zookeeper-encryption",
+      paramLabel = "MODE",
+      description = "Mutual TLS to ZooKeeper: automatic (except on loopback), always, never.")
+  private Encryption zookeeperEncryption = Encryption.AUTOMATIC;
 
   @Option(
       names = "--snapshots",
@@ -99,7 +104,9 @@ final class NodeOptions {
         NettyTransport.start(
             new TransportSettings(bindHost, checkedPort, advertisedHost, encryption), credentials);
     Map<String, String> properties =
-        usesZookeeperTls ? ZooKeeperMetadataStore.createTlsProperties(credentials) : Map.of();
+        usesZookeeperTls(zookeeper, zookeeperEncryption)
+            ? ZooKeeperMetadataStore.createTlsProperties(credentials)
+            : Map.of();
     MetadataStore metadata =
         openWithRetries(() -> ZooKeeperMetadataStore.connect(zookeeper, credentials, properties));
     ObjectStore objects = openWithRetries(() -> SnapshotLocation.openStore(metadata, location));
@@ -109,6 +116,17 @@ final class NodeOptions {
         metadata,
         objects,
         faultTrigger == null ? ProtocolObserver.NONE : new FaultTrigger(faultTrigger));
+  }
+
+  /** No name is resolved, so the choice cannot differ between the machines of a cluster. */
+  static boolean usesZookeeperTls(String address, Encryption encryption) {
+    return switch (encryption) {
+      case ALWAYS -> true;
+      case NEVER -> false;
+      case AUTOMATIC ->
+          !Arrays.stream(address.split("/", 2)[0].split(","))
+              .allMatch(LOOPBACK_SERVER_PATTERN.asMatchPredicate());
+    };
   }
 
   String getName(Platform platform) {
