@@ -91,7 +91,7 @@ public final class KafkaClientConfig {
     } catch (KafkaException | IllegalArgumentException | SecurityException exception) {
       // The exception is not kept as the cause, because its messages may quote secrets.
       String cause = describeWithoutSecrets(exception, properties);
-      if (cause.contains("bootstrap")) {
+      if (cause.contains("No resolvable bootstrap urls")) {
         throw new IOException("Cannot reach Kafka at %s: %s".formatted(location, cause));
       }
       throw createError(cause);

@@ -48,6 +48,10 @@ final class PartitionQueue {
     return queuedBytes.get() > limitBytes;
   }
 
+  boolean isEmpty() {
+    return queuedBytes.get() == 0;
+  }
+
   boolean hasBacklog() {
     return hasBacklog;
   }

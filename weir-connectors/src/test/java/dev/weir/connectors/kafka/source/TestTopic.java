@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -100,12 +101,13 @@ final class TestTopic {
   }
 
   void waitForDescription(Predicate<TopicDescription> condition) throws InterruptedException {
+    DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs(1_000);
     ReaderDriver.waitUntil(
         "the topic has the expected description",
         () -> {
           try {
             return condition.test(
-                admin.describeTopics(List.of(name)).allTopicNames().get().get(name));
+                admin.describeTopics(List.of(name), options).allTopicNames().get().get(name));
           } catch (ExecutionException _) {
             return false;
           } catch (InterruptedException exception) {
@@ -116,7 +118,7 @@ final class TestTopic {
 
   KafkaProducer<String, String> createProducer(Map<String, Object> overrides) {
     Map<String, Object> properties = new HashMap<>(overrides);
-    properties.put("bootstrap.servers", bootstrapServers);
+    properties.putIfAbsent("bootstrap.servers", bootstrapServers);
     properties.put("enable.metrics.push", false);
     properties.put("max.in.flight.requests.per.connection", 1);
     properties.putIfAbsent("request.timeout.ms", 5_000);

@@ -1,0 +1,168 @@
+package dev.weir.connectors.kafka.source;
+
+import dev.weir.connectors.kafka.BrokerClient;
+import dev.weir.connectors.kafka.PendingResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when the {@link DirectFetcher} asks one leader, and for what. One fetch is in flight. */
+final class BrokerFetchState {
+  static final int MAX_RESPONSE_RECORD_BYTES = 4 << 20;
+
+  private static final int MIN_RESPONSE_RECORD_BYTES = 64 << 10;
+
+  /** The first version that names topics by id. */
+  private static final short MIN_FETCH_VERSION = 13;
+
+  /** Without a backlog, a leader is asked at this interval, so that live records come in bulk. */
+  private static final long LIVE_INTERVAL_MILLIS = 200;
+
+  /** Long polls. The live one is short, because a silent leader is noticed only after its end. */
+  private static final int LIVE_POLL_MILLIS = 500;
+
+  private static final int IDLE_POLL_MILLIS = 4_000;
+  private static final long OVERDUE_MILLIS = 2_000;
+  private static final long OVERDUE_REPEAT_MILLIS = 500;
+  private static final long TIMEOUT_MILLIS = 10_000;
+
+  final Node node;
+
+  /** Least recently served first, because the broker fills a response in request order. */
+  private final List<PartitionFetchState> partitions = new ArrayList<>();
+
+  /** The partitions for which the response of {@link #pending} is still expected and valid. */
+  private final Map<Integer, PartitionFetchState> requestedPartitions = new HashMap<>();
+
+  private @Nullable PendingResponse<FetchResponse> pending;
+  private long sendMillis;
+  private long overdueMillis;
+
+  /** Shrinks while responses are overdue, so that they arrive in time on a slow link. */
+  private int responseRecordBytes = MAX_RESPONSE_RECORD_BYTES;
+
+  /** Whether the last response had no records, so that an immediate repeat would be a busy loop. */
+  private boolean wasEmpty;
+
+  BrokerFetchState(Node node) {
+    this.node = node;
+  }
+
+  void addPartition(PartitionFetchState partition) {
+    partitions.add(partition);
+    wasEmpty = false;
+  }
+
+  void removePartition(PartitionFetchState partition) {
+    partitions.remove(partition);
+    requestedPartitions.remove(partition.position.getPartition());
+  }
+
+  /** Sends a fetch if one is due, and returns the time at which this broker next needs a check. */
+  long sendFetchIfDue(BrokerClient client, long nowMillis) {
+    if (pending != null) {
+      return pending.isDone() ? nowMillis : overdueMillis;
+    }
+    List<PartitionFetchState> fetchablePartitions = new ArrayList<>();
+    boolean hasBacklog = false;
+    for (PartitionFetchState partition : partitions) {
+      if (partition.isFetchable()) {
+        fetchablePartitions.add(partition);
+        hasBacklog |= partition.queue.hasBacklog();
+      }
+    }
+    if (fetchablePartitions.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    if ((!hasBacklog || wasEmpty) && nowMillis < sendMillis + LIVE_INTERVAL_MILLIS) {
+      return sendMillis + LIVE_INTERVAL_MILLIS;
+    }
+    // A long poll delays all later requests to its broker, so it must leave out no partition.
+    int maxWaitMillis = 0;
+    if (!hasBacklog && fetchablePartitions.size() == partitions.size()) {
+      maxWaitMillis = wasEmpty ? IDLE_POLL_MILLIS : LIVE_POLL_MILLIS;
+    }
+    pending =
+        client.sendRequest(
+            node,
+            createRequest(fetchablePartitions, maxWaitMillis),
+            FetchResponse.class,
+            Duration.ofMillis(maxWaitMillis + TIMEOUT_MILLIS));
+    sendMillis = nowMillis;
+    overdueMillis = nowMillis + maxWaitMillis + OVERDUE_MILLIS;
+    return overdueMillis;
+  }
+
+  /** Returns whether the pending fetch is overdue; it does so again at intervals. */
+  boolean pollOverdue(long nowMillis) {
+    if (pending == null || pending.isDone() || nowMillis < overdueMillis) {
+      return false;
+    }
+    overdueMillis = nowMillis + OVERDUE_REPEAT_MILLIS;
+    responseRecordBytes = Math.max(MIN_RESPONSE_RECORD_BYTES, responseRecordBytes / 4);
+    return true;
+  }
+
+  /** Returns the pending fetch and forgets it, if it is done. */
+  @Nullable PendingResponse<FetchResponse> pollCompletedFetch() {
+    PendingResponse<FetchResponse> fetch = pending;
+    if (fetch == null || !fetch.isDone()) {
+      return null;
+    }
+    pending = null;
+    return fetch;
+  }
+
+  /** Returns a live view of the partitions whose results are outstanding. */
+  Collection<PartitionFetchState> getRequestedPartitions() {
+    return requestedPartitions.values();
+  }
+
+  @Nullable PartitionFetchState removeRequestedPartition(int partition) {
+    return requestedPartitions.remove(partition);
+  }
+
+  void recordResponse(List<PartitionFetchState> servedPartitions) {
+    wasEmpty = servedPartitions.isEmpty();
+    responseRecordBytes = Math.min(MAX_RESPONSE_RECORD_BYTES, 2 * responseRecordBytes);
+    partitions.removeAll(servedPartitions);
+    for (PartitionFetchState partition : servedPartitions) {
+      if (!partition.position.isFinished()) {
+        partitions.add(partition);
+      }
+    }
+  }
+
+  private FetchRequest.Builder createRequest(
+      List<PartitionFetchState> fetchablePartitions, int maxWaitMillis) {
+    Map<TopicPartition, FetchRequest.PartitionData> queries = new LinkedHashMap<>();
+    for (PartitionFetchState partition : fetchablePartitions) {
+      ReadPosition position = partition.position;
+      requestedPartitions.put(position.getPartition(), partition);
+      queries.put(
+          new TopicPartition(position.getTopicName(), position.getPartition()),
+          partition.createQuery());
+    }
+    return new FetchRequest.Builder(
+            MIN_FETCH_VERSION,
+            ApiKeys.FETCH.latestVersion(false),
+            FetchRequest.CONSUMER_REPLICA_ID,
+            /* replicaEpoch= */ -1,
+            maxWaitMillis,
+            /* minBytes= */ 1,
+            queries)
+        .isolationLevel(IsolationLevel.READ_COMMITTED)
+        .setMaxBytes(responseRecordBytes);
+  }
+}

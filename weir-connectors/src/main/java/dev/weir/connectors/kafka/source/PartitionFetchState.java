@@ -1,0 +1,79 @@
+package dev.weir.connectors.kafka.source;
+
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.jspecify.annotations.Nullable;
+
+/** What the {@link DirectFetcher}'s thread knows of one partition. */
+final class PartitionFetchState {
+  final PartitionQueue queue;
+  final ReadPosition position;
+
+  @Nullable BrokerFetchState leader;
+
+  /** The highest leader epoch seen. Metadata with a lower one is stale. */
+  int currentLeaderEpoch;
+
+  /** Set by a failure. The partition is fetched again after the next metadata refresh. */
+  boolean isSuspended;
+
+  private final Uuid topicId;
+  private final int fetchBytes;
+  private int nextBatchBytes;
+
+  PartitionFetchState(PartitionQueue queue, int fetchBytes) {
+    this.queue = queue;
+    this.fetchBytes = fetchBytes;
+    position = queue.getFetchPosition();
+    KafkaPosition start = position.toPosition();
+    topicId = start.topic().topicId();
+    currentLeaderEpoch = Math.max(start.leaderEpoch(), start.endLeaderEpoch());
+  }
+
+  boolean isFetchable() {
+    return !isSuspended && !queue.isFull();
+  }
+
+  FetchRequest.PartitionData createQuery() {
+    return new FetchRequest.PartitionData(
+        topicId,
+        position.getOffset(),
+        FetchRequest.INVALID_LOG_START_OFFSET,
+        Math.max(fetchBytes, nextBatchBytes),
+        Optional.of(currentLeaderEpoch),
+        Optional.of(position.getLeaderEpoch()));
+  }
+
+  /** Queues the complete batches of {@code result}, and returns whether there were any. */
+  boolean queueBatches(FetchResponseData.PartitionData result, ChunkMemory memory) {
+    if (!(result.records() instanceof MemoryRecords records) || records.sizeInBytes() == 0) {
+      return false;
+    }
+    ByteBuffer bytes = records.buffer();
+    BatchRange range = BatchRange.scanBatches(bytes, position);
+    nextBatchBytes = range.incompleteBatchBytes();
+    if (range.lengthBytes() == 0) {
+      return false;
+    }
+    queue.addChunk(
+        new BatchChunk(bytes, range.lengthBytes(), result.abortedTransactions(), memory),
+        range.nextOffset(),
+        range.leaderEpoch());
+    return true;
+  }
+
+  /** Moves the partition to {@code newLeader}. The old leader's pending response is ignored. */
+  void changeLeader(@Nullable BrokerFetchState newLeader) {
+    if (leader != null) {
+      leader.removePartition(this);
+    }
+    leader = newLeader;
+    if (newLeader != null) {
+      newLeader.addPartition(this);
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package dev.weir.connectors.kafka.source;
+
+import static dev.weir.connectors.kafka.source.KafkaSourceTest.assertHalts;
+import static dev.weir.connectors.kafka.source.ReaderDriver.waitUntil;
+import static dev.weir.connectors.kafka.source.TestTopic.READER_NAMES;
+import static dev.weir.connectors.kafka.source.TestTopic.generateValues;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.ReadStatus;
+import dev.weir.api.source.Source;
+import dev.weir.servers.KafkaCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Broker faults in a cluster of three. Both readers go through each fault side by side. */
+final class KafkaSourceFaultTest {
+  private static KafkaCluster cluster;
+  private static Admin admin;
+
+  private final TestTopic topic = new TestTopic(cluster.getBootstrapServers(), admin);
+  private final List<ReaderDriver> openDrivers = new ArrayList<>();
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster =
+        KafkaCluster.createBuilder(directory)
+            .setBrokerCount(3)
+            .addProperties(
+                Map.of(
+                    "broker.session.timeout.ms", "3000",
+                    "broker.heartbeat.interval.ms", "300",
+                    "auto.leader.rebalance.enable", "false"))
+            .start();
+    admin = TestTopic.createAdmin(cluster.getBootstrapServers());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    admin.close();
+    cluster.close();
+  }
+
+  @AfterEach
+  void closeDrivers() {
+    openDrivers.forEach(ReaderDriver::close);
+  }
+
+  @Test
+  void followsNewLeaderAndWaitsForPartitionWithoutOne() throws Exception {
+    topic.createTopic(
+        new NewTopic(topic.name, Map.of(0, List.of(0, 1, 2), 1, List.of(0, 1, 2)))
+            .configs(Map.of("min.insync.replicas", "1")));
+    NewPartitionReassignment singleReplica = new NewPartitionReassignment(List.of(0));
+    admin
+        .alterPartitionReassignments(
+            Map.of(new TopicPartition(topic.name, 1), Optional.of(singleReplica)))
+        .all()
+        .get();
+    topic.waitForDescription(description -> description.partitions().get(1).replicas().size() == 1);
+    List<String> replicatedRecords = topic.appendValues(0, generateValues("before", 100));
+    List<String> unreplicatedRecords = topic.appendValues(1, generateValues("before", 100));
+    List<PartitionPosition> boundedPositions =
+        topic.createBoundedSource("direct").discoverPartitions(List.of());
+    List<ReaderDriver> drivers = openDrivers(topic::createUnboundedSource, List.of());
+    for (ReaderDriver driver : drivers) {
+      driver.readToOffset(0, 100);
+      driver.readToOffset(1, 100);
+      assertThat(driver.reader.findOutage()).isEmpty();
+    }
+
+    cluster.getBroker(0).kill();
+    List<ReaderDriver> boundedDrivers = openDrivers(topic::createBoundedSource, boundedPositions);
+    topic.waitForLeader(0, 1);
+    replicatedRecords.addAll(topic.appendValues(0, generateValues("during", 100)));
+    for (ReaderDriver driver : drivers) {
+      assertThat(driver.readToOffset(0, 200)).isEqualTo(replicatedRecords);
+      waitUntil(
+          "the outage of partition 1 is reported",
+          () -> driver.reader.findOutage().orElse("").contains(topic.name + " partition=1"));
+      assertThat(driver.reader.readRecords(1, 1, driver.getCollector(1)))
+          .isEqualTo(ReadStatus.FETCHING);
+    }
+
+    cluster.getBroker(0).restart();
+    unreplicatedRecords.addAll(topic.appendValues(1, generateValues("after", 100)));
+    for (ReaderDriver driver : drivers) {
+      assertThat(driver.readToOffset(1, 200)).isEqualTo(unreplicatedRecords);
+      waitUntil("the outage has ended", () -> driver.reader.findOutage().isEmpty());
+    }
+    for (ReaderDriver driver : boundedDrivers) {
+      assertThat(driver.readToEnd(0)).isEqualTo(replicatedRecords.subList(0, 100));
+      assertThat(driver.readToEnd(1)).isEqualTo(unreplicatedRecords.subList(0, 100));
+    }
+  }
+
+  @Test
+  void leavesSilentLeader() throws Exception {
+    topic.createTopic(new NewTopic(topic.name, Map.of(0, List.of(2, 1, 0))));
+    List<String> expectedRecords = topic.appendValues(0, generateValues("before", 100));
+    List<ReaderDriver> drivers = openDrivers(topic::createUnboundedSource, List.of());
+    for (ReaderDriver driver : drivers) {
+      driver.readToOffset(0, 100);
+    }
+    cluster.getBroker(2).pause();
+    try {
+      topic.waitForLeader(0, 1);
+      // The stock producer needs 30 s to give up on a silent bootstrap server.
+      String leaderAddress = cluster.getBootstrapServers().split(",", -1)[1];
+      try (KafkaProducer<String, String> producer =
+          topic.createProducer(Map.of("bootstrap.servers", leaderAddress))) {
+        expectedRecords.addAll(topic.appendValues(producer, 0, generateValues("during", 100)));
+      }
+      drivers.addAll(openDrivers(topic::createUnboundedSource, List.of()));
+      for (ReaderDriver driver : drivers) {
+        assertThat(driver.readToOffset(0, 200)).isEqualTo(expectedRecords);
+      }
+    } finally {
+      cluster.getBroker(2).resume();
+    }
+    topic.waitForDescription(description -> description.partitions().get(0).isr().size() == 3);
+    expectedRecords.addAll(topic.appendValues(0, generateValues("after", 100)));
+    for (ReaderDriver driver : drivers) {
+      assertThat(driver.readToOffset(0, 300)).isEqualTo(expectedRecords);
+    }
+  }
+
+  @Test
+  void haltsWhenUncleanElectionTruncatesWhatWasRead() throws Exception {
+    topic.createTopic(
+        new NewTopic(topic.name, Map.of(0, List.of(0, 1), 1, List.of(0, 1)))
+            .configs(Map.of("min.insync.replicas", "1", "unclean.leader.election.enable", "true")));
+    List<String> keptRecords = topic.appendValues(0, generateValues("kept", 10));
+    topic.appendValues(1, generateValues("kept", 10));
+    cluster.getBroker(1).kill();
+    topic.waitForDescription(
+        description -> description.partitions().stream().allMatch(info -> info.isr().size() == 1));
+    topic.appendValues(0, generateValues("lost", 10));
+    topic.appendValues(1, generateValues("lost", 10));
+    List<PartitionPosition> boundedPositions =
+        topic.createBoundedSource("direct").discoverPartitions(List.of());
+    List<ReaderDriver> runningDrivers = openDrivers(topic::createUnboundedSource, List.of());
+    List<PartitionPosition> keptPositions = new ArrayList<>();
+    List<PartitionPosition> lostPositions = new ArrayList<>();
+    for (ReaderDriver driver : runningDrivers) {
+      driver.readRecords(0, 10);
+      keptPositions.add(driver.reader.getPosition(0));
+      for (int partition = 0; partition < 2; partition++) {
+        driver.readToOffset(partition, 20);
+        lostPositions.add(driver.reader.getPosition(partition));
+      }
+    }
+    assertThat(lostPositions.subList(0, 2)).isEqualTo(lostPositions.subList(2, 4));
+    assertThat(keptPositions.getFirst()).isEqualTo(keptPositions.getLast());
+
+    cluster.getBroker(0).kill();
+    try {
+      cluster.getBroker(1).restart();
+      topic.waitForLeader(0, 1);
+      topic.waitForLeader(1, 1);
+      // Partition 0 grows past the lost offsets again, and partition 1 stays short of them.
+      List<String> newRecords = topic.appendValues(0, generateValues("new", 20));
+      assertThat(newRecords.getFirst()).isEqualTo(keptRecords.size() + "=new0");
+
+      for (ReaderDriver driver : runningDrivers) {
+        assertHalts(() -> driver.readUntilFailure(0), "truncated below offset=20");
+        assertThat(driver.getCollector(0).records).hasSize(20);
+      }
+      for (int partition = 0; partition < 2; partition++) {
+        assertResumeHalts(topic::createUnboundedSource, lostPositions.get(partition));
+        assertResumeHalts(topic::createBoundedSource, boundedPositions.get(partition));
+      }
+      for (ReaderDriver driver :
+          openDrivers(topic::createUnboundedSource, List.of(keptPositions.getFirst()))) {
+        assertThat(driver.readToOffset(0, 30)).isEqualTo(newRecords);
+      }
+    } finally {
+      cluster.getBroker(0).restart();
+    }
+  }
+
+  private void assertResumeHalts(
+      Function<String, Source<String>> sourceFactory, PartitionPosition position)
+      throws IOException {
+    for (ReaderDriver driver : openDrivers(sourceFactory, List.of(position))) {
+      assertHalts(() -> driver.readToEnd(position.partition()), "truncated below offset=20");
+      assertThat(driver.getCollector(position.partition()).records).isEmpty();
+    }
+  }
+
+  /** Opens one reader of each kind, at the first offsets if {@code positions} is empty. */
+  private List<ReaderDriver> openDrivers(
+      Function<String, Source<String>> sourceFactory, List<PartitionPosition> positions)
+      throws IOException {
+    List<ReaderDriver> drivers = new ArrayList<>();
+    for (String readerName : READER_NAMES) {
+      Source<String> source = sourceFactory.apply(readerName);
+      drivers.add(
+          positions.isEmpty() ? new ReaderDriver(source) : new ReaderDriver(source, positions));
+    }
+    openDrivers.addAll(drivers);
+    return drivers;
+  }
+}
