@@ -42,29 +42,24 @@ public record EventGenerator(int partitionCount, long eventsPerSecond) {
       return new Event.Person(
           block, NAMES[secondDraw % NAMES.length], CITIES[region], STATES[region], time);
     }
-    boolean isHotPerson = (bits & 3) != 0;
-    long person = isHotPerson ? getHotId(block) : selectId(block, ACTIVE_PERSON_COUNT, firstDraw);
+    long hotPersonBit = (bits | (bits >>> 1)) & 1;
+    long person = selectId(block, ACTIVE_PERSON_COUNT, firstDraw, hotPersonBit);
     if (index <= AUCTIONS_PER_BLOCK) {
       long id = block * AUCTIONS_PER_BLOCK + index - 1;
       return new Event.Auction(
           id, person, FIRST_CATEGORY + secondDraw % CATEGORY_COUNT, amount, time);
     }
     long lastAuction = (block + 1) * AUCTIONS_PER_BLOCK - 1;
-    boolean isHotAuction = (bits & 4) != 0;
-    long auction =
-        isHotAuction
-            ? getHotId(lastAuction)
-            : selectId(lastAuction, ACTIVE_AUCTION_COUNT, secondDraw);
+    long auction = selectId(lastAuction, ACTIVE_AUCTION_COUNT, secondDraw, (bits >>> 2) & 1);
     // The hot bidder is not the hot seller.
-    return new Event.Bid(auction, isHotPerson ? person + 1 : person, amount, time);
+    return new Event.Bid(auction, person + hotPersonBit, amount, time);
   }
 
-  private static long getHotId(long lastId) {
-    return lastId / IDS_PER_HOT_ID * IDS_PER_HOT_ID;
-  }
-
-  private static long selectId(long lastId, int activeCount, int draw) {
-    return Math.max(0, lastId + FUTURE_ID_COUNT - draw % (activeCount + FUTURE_ID_COUNT));
+  /** Selects the hot id if {@code hotBit} is 1. A branch would be mispredicted too often. */
+  private static long selectId(long lastId, int activeCount, int draw, long hotBit) {
+    long hotId = lastId / IDS_PER_HOT_ID * IDS_PER_HOT_ID;
+    long otherId = Math.max(0, lastId + FUTURE_ID_COUNT - draw % (activeCount + FUTURE_ID_COUNT));
+    return otherId + hotBit * (hotId - otherId);
   }
 
   /** The SplitMix64 output for the state {@code number + 1}. */
