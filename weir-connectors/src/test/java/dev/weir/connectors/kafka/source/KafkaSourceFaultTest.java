@@ -20,7 +20,6 @@ import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -43,9 +42,18 @@ final class KafkaSourceFaultTest {
             .setBrokerCount(3)
             .addProperties(
                 Map.of(
-                    "broker.session.timeout.ms", "3000",
-                    "broker.heartbeat.interval.ms", "300",
-                    "auto.leader.rebalance.enable", "false"))
+                    "broker.session.timeout.ms",
+                    "3000",
+                    "broker.heartbeat.interval.ms",
+                    "300",
+                    "replica.socket.timeout.ms",
+                    "3000",
+                    "controller.socket.timeout.ms",
+                    "3000",
+                    "request.timeout.ms",
+                    "3000",
+                    "auto.leader.rebalance.enable",
+                    "false"))
             .start();
     admin = TestTopic.createAdmin(cluster.getBootstrapServers());
   }
@@ -120,12 +128,7 @@ final class KafkaSourceFaultTest {
     cluster.getBroker(2).pause();
     try {
       topic.waitForLeader(0, 1);
-      // The stock producer needs 30 s to give up on a silent bootstrap server.
-      String leaderAddress = cluster.getBootstrapServers().split(",", -1)[1];
-      try (KafkaProducer<String, String> producer =
-          topic.createProducer(Map.of("bootstrap.servers", leaderAddress))) {
-        expectedRecords.addAll(topic.appendValues(producer, 0, generateValues("during", 100)));
-      }
+      expectedRecords.addAll(topic.appendValues(0, generateValues("during", 100)));
       drivers.addAll(openDrivers(topic::createUnboundedSource, List.of()));
       for (ReaderDriver driver : drivers) {
         assertThat(driver.readToOffset(0, 200)).isEqualTo(expectedRecords);

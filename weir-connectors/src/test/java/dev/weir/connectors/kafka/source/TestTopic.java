@@ -118,7 +118,7 @@ final class TestTopic {
 
   KafkaProducer<String, String> createProducer(Map<String, Object> overrides) {
     Map<String, Object> properties = new HashMap<>(overrides);
-    properties.putIfAbsent("bootstrap.servers", bootstrapServers);
+    properties.put("bootstrap.servers", bootstrapServers);
     properties.put("enable.metrics.push", false);
     properties.put("max.in.flight.requests.per.connection", 1);
     properties.putIfAbsent("request.timeout.ms", 5_000);
