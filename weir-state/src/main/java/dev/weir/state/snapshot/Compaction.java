@@ -24,7 +24,9 @@ import org.slf4j.LoggerFactory;
 final class Compaction implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Compaction.class);
   private static final int MAX_PUT_ATTEMPTS = 8;
-  private static final int MAX_ENTRY_HEADER_BYTES = 16;
+
+  /** An upper bound of an entry's header and its share of the indexes, without a separator. */
+  private static final int MAX_ENTRY_OVERHEAD_BYTES = 48;
 
   enum Phase {
     RUNNING,
@@ -64,7 +66,8 @@ final class Compaction implements Runnable {
             .allMatch(run -> run.getMinSequence() > maxSequence || inputs.contains(run));
     long maxBytes =
         inputs.stream()
-            .mapToLong(run -> run.getEntryBytes() + run.getEntryCount() * MAX_ENTRY_HEADER_BYTES)
+            .mapToLong(
+                run -> 2 * run.getEntryBytes() + run.getEntryCount() * MAX_ENTRY_OVERHEAD_BYTES)
             .sum();
     int maxTableCount = Math.toIntExact(maxBytes / sizes.tableBytes() + 1);
     reservedNames = IntStream.range(0, maxTableCount).mapToObj(i -> namePrefix + i).toList();

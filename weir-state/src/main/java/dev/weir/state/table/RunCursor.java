@@ -23,6 +23,9 @@ public final class RunCursor {
   private int chunkEndBlock;
   private int nextBlock;
   private int endBlock;
+  private @Nullable TableIndex sectionIndex;
+  private int sectionOffset;
+  private int nextSectionBlock;
 
   /** Creates a cursor over {@code tables}, which belong to {@code run}, without I/O. */
   public RunCursor(TableReader reader, Run run, List<Table> tables, int chunkBytes) {
@@ -47,6 +50,11 @@ public final class RunCursor {
   }
 
   private boolean openNextBlock() throws IOException {
+    if (sectionIndex != null && nextSectionBlock < sectionIndex.getBlockCount()) {
+      int blockOffset = sectionOffset + sectionIndex.getBlockStart(nextSectionBlock);
+      entry.openBlock(sectionIndex, nextSectionBlock++, chunk, blockOffset);
+      return true;
+    }
     while (table == null || index == null || nextBlock == endBlock) {
       if (!remainingTables.hasNext()) return false;
       openTable(remainingTables.next());
@@ -62,7 +70,13 @@ public final class RunCursor {
       chunk = reader.readBlocks(table, index, chunkStartBlock, chunkEndBlock, chunk);
     }
     int offset = index.getBlockStart(nextBlock) - index.getBlockStart(chunkStartBlock);
-    entry.openBlock(index, nextBlock++, chunk, offset);
+    if (index.getSections().isEmpty()) {
+      entry.openBlock(index, nextBlock++, chunk, offset);
+    } else {
+      sectionIndex = index.parseSectionIndex(nextBlock++, chunk, offset);
+      sectionOffset = offset;
+      nextSectionBlock = 0;
+    }
     return true;
   }
 

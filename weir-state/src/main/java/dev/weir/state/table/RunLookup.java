@@ -32,6 +32,10 @@ public final class RunLookup {
       Table table = run.findTable(key);
       if (table == null) continue;
       TableIndex index = reader.findCachedIndex(table, readsRemotely);
+      if (index != null && !index.getSections().isEmpty()) {
+        table = index.getSections().get(index.findBlock(key));
+        index = reader.findCachedIndex(table, readsRemotely);
+      }
       if (index == null) return false;
       if (!index.mayContainHash(filterHash)) continue;
       int block = index.findBlock(key);

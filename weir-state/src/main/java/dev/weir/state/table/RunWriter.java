@@ -33,6 +33,7 @@ public final class RunWriter {
   private final boolean isDense;
   private final int blockBytes;
   private final int tableBytes;
+  private final int sectionBlockCount;
   private final IntFunction<String> tableNames;
   private final TableSink sink;
   private final List<Table> tables = new ArrayList<>();
@@ -41,6 +42,8 @@ public final class RunWriter {
   private final ByteArrayOutput table;
   private final EntryKey previousKey = new EntryKey();
   private TableIndex.Builder index = new TableIndex.Builder();
+  private TableIndex.Builder sectionsIndex = new TableIndex.Builder();
+  private int sectionOffset;
   private EntryKey firstKey = new EntryKey();
   private int entryCount;
   private long entryBytes;
@@ -70,6 +73,7 @@ public final class RunWriter {
     this.sink = sink;
     blockBytes = isDense ? 2 * sizes.blockBytes() : sizes.blockBytes();
     tableBytes = sizes.tableBytes();
+    sectionBlockCount = isDense ? Integer.MAX_VALUE : sizes.getSectionBlockCount();
     table = new ByteArrayOutput(Math.clamp(expectedBytes, 256, tableBytes + tableBytes / 8));
   }
 
@@ -80,13 +84,18 @@ public final class RunWriter {
   public int addEntry(EntryKey key, int sequence, int valueLength) throws IOException {
     if (block.getLength() >= blockBytes) {
       finishBlock();
-      if (table.getLength() >= tableBytes) finishTable();
+      if (table.getLength() >= tableBytes) {
+        finishTable();
+      } else if (index.getBlockCount() == sectionBlockCount) {
+        finishSection();
+      }
     }
     int keyLength = key.getLength();
     int sharedLength = countSharedBytes(key);
     if (isDense && sharedLength < Long.BYTES) denseTimes.add(key.getTime());
     if (entryCount == 0) firstKey.copyFrom(key);
     if (block.getLength() == 0) {
+      if (index.getBlockCount() == 0) sectionsIndex.addSeparator(key, sharedLength + 1);
       index.addSeparator(key, sharedLength + 1);
       sharedLength = 0;
       previousSequence = 0;
@@ -131,7 +140,10 @@ public final class RunWriter {
     int start = table.getLength();
     if (!compressBlock()) table.writeBytes(block.getArray(), 0, length);
     int end = table.getLength();
-    index.addBlock(end, length, Checksums.computeChecksum(table.getArray(), start, end - start));
+    index.addBlock(
+        end - sectionOffset,
+        length,
+        Checksums.computeChecksum(table.getArray(), start, end - start));
     block.truncateTo(0);
   }
 
@@ -152,9 +164,21 @@ public final class RunWriter {
     return isSmaller;
   }
 
-  private void finishTable() throws IOException {
+  private void finishSection() {
     int indexOffset = table.getLength();
-    index.writeIndex(table);
+    index.writeIndex(table, false);
+    sectionOffset = table.getLength();
+    int length = sectionOffset - indexOffset;
+    sectionsIndex.addBlock(
+        sectionOffset, length, Checksums.computeChecksum(table.getArray(), indexOffset, length));
+    index = new TableIndex.Builder();
+  }
+
+  private void finishTable() throws IOException {
+    boolean hasSections = sectionOffset > 0;
+    if (hasSections) finishSection();
+    int indexOffset = table.getLength();
+    (hasSections ? sectionsIndex : index).writeIndex(table, hasSections);
     int length = table.getLength();
     int checksum = Checksums.computeChecksum(table.getArray(), indexOffset, length - indexOffset);
     String name = tableNames.apply(tables.size());
@@ -165,6 +189,8 @@ public final class RunWriter {
         new Table(name, length, indexOffset, checksum, entryCount, entryBytes, firstKey, lastKey));
     table.truncateTo(0);
     index = new TableIndex.Builder();
+    sectionsIndex = new TableIndex.Builder();
+    sectionOffset = 0;
     firstKey = new EntryKey();
     entryCount = 0;
     entryBytes = 0;

@@ -12,7 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Table {
   final String name;
+
+  /** The offset in the object at which the blocks start; 0 unless this is a section. */
+  final int startOffset;
+
+  /** The offset in the object at which the index ends. */
   final int byteCount;
+
   final int indexOffset;
   final int indexChecksum;
   final int entryCount;
@@ -39,6 +45,7 @@ public final class Table {
       EntryKey firstKey,
       EntryKey lastKey) {
     this.name = name;
+    startOffset = 0;
     this.byteCount = byteCount;
     this.indexOffset = indexOffset;
     this.indexChecksum = indexChecksum;
@@ -46,6 +53,19 @@ public final class Table {
     this.entryBytes = entryBytes;
     this.firstKey = firstKey;
     this.lastKey = lastKey;
+  }
+
+  /** Describes one section of {@code table}, whose index is {@code index}, as a table. */
+  Table(Table table, TableIndex index, int section) {
+    name = table.name;
+    startOffset = index.getBlockStart(section);
+    byteCount = index.getBlockEnd(section);
+    indexOffset = byteCount - index.getUncompressedLength(section);
+    indexChecksum = index.getChecksum(section);
+    entryCount = 0;
+    entryBytes = 0;
+    firstKey = table.firstKey;
+    lastKey = table.lastKey;
   }
 
   public String getName() {

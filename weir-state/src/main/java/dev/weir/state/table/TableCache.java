@@ -44,8 +44,10 @@ public final class TableCache {
 
   public synchronized void removeIndex(Table table) {
     TableIndex index = indexes.remove(table);
-    if (index != null) indexBytes -= index.getByteCount();
+    if (index == null) return;
+    indexBytes -= index.getByteCount();
     table.cachedIndex = null;
+    index.getSections().forEach(this::removeIndex);
   }
 
   synchronized byte @Nullable [] findBlock(Table table, int block) {

@@ -4,7 +4,9 @@ import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.LittleEndian;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.storage.CorruptObjectException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The last part of a table, which is searched in its stored form:
@@ -15,6 +17,10 @@ import java.util.Arrays;
  * Bloom filter words                                                  (8 bytes each)
  * separators: for each block, the shortest prefix of its first key that is above all earlier keys
  * </pre>
+ *
+ * A large table is a sequence of <em>sections</em>, each with blocks and an index of its own, so
+ * that a miss in the index cache costs a small read. Its last index has the word count -1 and lists
+ * the sections as blocks, with the length and checksum of each section's index.
  */
 final class TableIndex {
   private static final int FORMAT_VERSION = 1;
@@ -22,19 +28,56 @@ final class TableIndex {
   private static final int RECORD_BYTES = 16;
   private static final int FILTER_KEYS_PER_WORD = 5;
 
+  private static final int HAS_SECTIONS = -1;
+
+  private final List<Table> sections = new ArrayList<>(0);
   private final byte[] bytes;
   private final int blockCount;
   private final int filterWordCount;
   private final int filterOffset;
   private final int separatorsOffset;
 
-  TableIndex(String tableName, byte[] bytes) throws CorruptObjectException {
-    Checksums.checkVersion(tableName, LittleEndian.getInt(bytes, 0), FORMAT_VERSION);
+  /** Verifies the index of {@code table}. */
+  TableIndex(Table table, byte[] bytes) throws CorruptObjectException {
+    Checksums.checkChecksum(table.name, bytes, 0, bytes.length, table.indexChecksum);
+    Checksums.checkVersion(table.name, LittleEndian.getInt(bytes, 0), FORMAT_VERSION);
     this.bytes = bytes;
     blockCount = LittleEndian.getInt(bytes, 4);
-    filterWordCount = LittleEndian.getInt(bytes, 8);
+    int wordCount = LittleEndian.getInt(bytes, 8);
+    filterWordCount = Math.max(0, wordCount);
     filterOffset = HEADER_BYTES + blockCount * RECORD_BYTES;
     separatorsOffset = filterOffset + filterWordCount * Long.BYTES;
+    for (int i = 0; wordCount == HAS_SECTIONS && i < blockCount; i++)
+      sections.add(new Table(table, this, i));
+  }
+
+  /** Returns one table for each block if the blocks are sections, and otherwise none. */
+  List<Table> getSections() {
+    return sections;
+  }
+
+  /** Verifies the index of a section whose stored bytes are at {@code offset} of {@code stored}. */
+  TableIndex parseSectionIndex(int section, byte[] stored, int offset)
+      throws CorruptObjectException {
+    Table table = sections.get(section);
+    int base = offset - table.startOffset;
+    return new TableIndex(
+        table, Arrays.copyOfRange(stored, base + table.indexOffset, base + table.byteCount));
+  }
+
+  /** Verifies blocks whose stored bytes start at {@code offset} of {@code stored}. */
+  void verifyBlocks(String name, int startBlock, int endBlock, byte[] stored, int offset)
+      throws CorruptObjectException {
+    for (int block = startBlock; block < endBlock; block++) {
+      int start = offset + getBlockStart(block) - getBlockStart(startBlock);
+      if (sections.isEmpty()) {
+        int length = getBlockEnd(block) - getBlockStart(block);
+        Checksums.checkChecksum(name, stored, start, length, getChecksum(block));
+      } else {
+        TableIndex index = parseSectionIndex(block, stored, start);
+        index.verifyBlocks(name, 0, index.blockCount, stored, start);
+      }
+    }
   }
 
   int getByteCount() {
@@ -134,14 +177,18 @@ final class TableIndex {
       filterHashes[filterKeyCount++] = computeFilterHash(key);
     }
 
-    void writeIndex(ByteArrayOutput output) {
+    int getBlockCount() {
+      return records.getLength() / RECORD_BYTES;
+    }
+
+    void writeIndex(ByteArrayOutput output, boolean hasSections) {
       long[] words = new long[Math.ceilDiv(filterKeyCount, FILTER_KEYS_PER_WORD)];
       for (int i = 0; i < filterKeyCount; i++) {
         words[getFilterWord(filterHashes[i], words.length)] |= getFilterBits(filterHashes[i]);
       }
       output.writeInt(FORMAT_VERSION);
-      output.writeInt(records.getLength() / RECORD_BYTES);
-      output.writeInt(words.length);
+      output.writeInt(getBlockCount());
+      output.writeInt(hasSections ? HAS_SECTIONS : words.length);
       output.writeBytes(records.getArray(), 0, records.getLength());
       for (long word : words) output.writeLong(word);
       output.writeBytes(separators.getArray(), 0, separators.getLength());

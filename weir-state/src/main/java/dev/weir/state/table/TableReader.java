@@ -42,7 +42,7 @@ public final class TableReader {
     if (index == null) index = readLocalIndex(table);
     if (index != null) return index;
     int length = table.byteCount - table.indexOffset;
-    return parseIndex(table, objects.getRange(table.name, table.indexOffset, length));
+    return new TableIndex(table, objects.getRange(table.name, table.indexOffset, length));
   }
 
   private @Nullable TableIndex readLocalIndex(Table table) {
@@ -50,16 +50,11 @@ public final class TableReader {
     byte[] bytes = new byte[table.byteCount - table.indexOffset];
     try {
       if (!files.readRange(table.name, table.indexOffset, bytes, bytes.length)) return null;
-      return parseIndex(table, bytes);
+      return new TableIndex(table, bytes);
     } catch (CorruptObjectException e) {
       files.discardFile(table.name, e);
       return null;
     }
-  }
-
-  private static TableIndex parseIndex(Table table, byte[] bytes) throws CorruptObjectException {
-    Checksums.checkChecksum(table.name, bytes, 0, bytes.length, table.indexChecksum);
-    return new TableIndex(table.name, bytes);
   }
 
   /** Returns an array that starts with the stored blocks; it may be {@code buffer}. */
@@ -77,8 +72,8 @@ public final class TableReader {
     if (buffer.length < length && !files.hasFile(table.name)) return null;
     byte[] bytes = buffer.length < length ? new byte[length + length / 8] : buffer;
     try {
-      if (!files.readRange(table.name, offset, bytes, length)) return null;
-      verifyBlocks(table, index, startBlock, endBlock, bytes);
+      if (!files.readRange(table.name, table.startOffset + offset, bytes, length)) return null;
+      index.verifyBlocks(table.name, startBlock, endBlock, bytes, 0);
       return bytes;
     } catch (CorruptObjectException e) {
       files.discardFile(table.name, e);
@@ -100,20 +95,11 @@ public final class TableReader {
   private byte[] readRemoteBlocks(Table table, TableIndex index, int startBlock, int endBlock)
       throws IOException {
     int offset = index.getBlockStart(startBlock);
-    byte[] bytes = objects.getRange(table.name, offset, index.getBlockEnd(endBlock - 1) - offset);
-    verifyBlocks(table, index, startBlock, endBlock, bytes);
+    byte[] bytes =
+        objects.getRange(
+            table.name, table.startOffset + offset, index.getBlockEnd(endBlock - 1) - offset);
+    index.verifyBlocks(table.name, startBlock, endBlock, bytes, 0);
     return bytes;
-  }
-
-  private static void verifyBlocks(
-      Table table, TableIndex index, int startBlock, int endBlock, byte[] bytes)
-      throws CorruptObjectException {
-    int base = index.getBlockStart(startBlock);
-    for (int block = startBlock; block < endBlock; block++) {
-      int start = index.getBlockStart(block);
-      int length = index.getBlockEnd(block) - start;
-      Checksums.checkChecksum(table.name, bytes, start - base, length, index.getChecksum(block));
-    }
   }
 
   /** Returns whether {@code table} has no local copy and the disk budget has space for one. */

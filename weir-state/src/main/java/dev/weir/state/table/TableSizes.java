@@ -16,6 +16,13 @@ public record TableSizes(int blockBytes, int tableBytes, int denseTimeBytes) {
         Math.clamp(memoryBudgetBytes / 512, 128, 32 << 10));
   }
 
+  /**
+   * Returns the blocks of a section. Dense runs have none, so that late reads need fewer requests.
+   */
+  int getSectionBlockCount() {
+    return Math.max(4, tableBytes / blockBytes / 64);
+  }
+
   /** Returns the size from which a dense run is never packed with others. */
   public int getPackedRunBytes() {
     return tableBytes / 4;

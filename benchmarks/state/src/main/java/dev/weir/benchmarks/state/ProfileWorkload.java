@@ -4,9 +4,9 @@ import dev.weir.api.codec.BinaryOutput;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.codec.LittleEndian;
 import dev.weir.api.state.MapState;
+import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.ValueState;
 import dev.weir.state.KeyGroups;
-import dev.weir.state.KeyedStore;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +21,10 @@ final class ProfileWorkload implements Workload {
   private final int keyCount;
   private long checksum;
 
-  ProfileWorkload(KeyedStore store, int keyCount) {
+  ProfileWorkload(StateRegistry registry, int keyCount) {
     this.keyCount = keyCount;
-    profileState = store.declareValueState("profile", Codecs.BYTES);
-    followers = store.declareMapState("followers", Codecs.STRING, Codecs.BYTES);
+    profileState = registry.declareValueState("profile", Codecs.BYTES);
+    followers = registry.declareMapState("followers", Codecs.STRING, Codecs.BYTES);
   }
 
   static boolean isLargeKeyRecord(long recordIndex) {
@@ -62,14 +62,21 @@ final class ProfileWorkload implements Workload {
 
   @Override
   public void processRecord(long recordIndex) {
+    checksum += replaceValue(recordIndex);
+  }
+
+  /** Stores the record's value, and returns {@link #hashReplacement}. */
+  long replaceValue(long recordIndex) {
+    byte[] previousValue;
     if (isLargeKeyRecord(recordIndex)) {
       String mapKey = createMapKey(recordIndex, keyCount);
-      checksum += hashReplacement(recordIndex, followers.getValue(mapKey));
+      previousValue = followers.getValue(mapKey);
       followers.putValue(mapKey, createValue(recordIndex));
     } else {
-      checksum += hashReplacement(recordIndex, profileState.getValue());
+      previousValue = profileState.getValue();
       profileState.setValue(createValue(recordIndex));
     }
+    return hashReplacement(recordIndex, previousValue);
   }
 
   @Override
