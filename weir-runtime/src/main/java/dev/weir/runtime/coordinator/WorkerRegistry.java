@@ -9,6 +9,7 @@ import dev.weir.runtime.protocol.StaleWriteCounter;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,11 +51,20 @@ final class WorkerRegistry {
     return sessionsByName.values().stream().filter(WorkerSession::isResponsive).toList();
   }
 
-  /** Returns the workers that a job should use: the preferred ones, unless they are too few. */
+  /**
+   * Returns the workers that a job should use: the preferred ones, and others if those are too few.
+   */
   List<WorkerSession> listUsable(int minWorkerCount) {
     List<WorkerSession> preferred =
         sessionsByName.values().stream().filter(WorkerSession::isPreferred).toList();
-    return preferred.size() >= minWorkerCount ? preferred : listResponsive();
+    if (preferred.size() >= minWorkerCount) return preferred;
+    // A worker whose links failed most recently is the last resort.
+    return listResponsive().stream()
+        .sorted(
+            Comparator.comparingInt(WorkerSession::getQuarantineTickCount)
+                .thenComparing(WorkerSession::isDraining))
+        .limit(minWorkerCount)
+        .toList();
   }
 
   Collection<ClusterStatus.CoordinatorStatus> getStandbys() {

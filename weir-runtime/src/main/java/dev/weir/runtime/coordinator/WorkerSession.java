@@ -55,6 +55,10 @@ final class WorkerSession {
     return isDraining;
   }
 
+  int getQuarantineTickCount() {
+    return quarantineTickCount;
+  }
+
   int getResponsiveTickCount() {
     return responsiveTickCount;
   }

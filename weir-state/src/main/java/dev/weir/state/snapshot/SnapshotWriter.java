@@ -159,9 +159,11 @@ public final class SnapshotWriter {
       }
     }
 
+    /** The job's hash keeps the name apart from objects that were copied from another job. */
     private String createName(String suffix) {
+      String jobHash = Integer.toHexString(spec.jobId().hashCode());
       return ObjectNames.createName(
-          state.checkpoint(), spec.epoch(), spec.taskName() + "-" + suffix);
+          state.checkpoint(), spec.epoch(), jobHash + "-" + spec.taskName() + "-" + suffix);
     }
 
     private void writeTree(FrozenTree tree) throws IOException {
