@@ -69,6 +69,11 @@ public final class FaultInjector {
         });
   }
 
+  /** Injects a fault that only moving tasks off one worker can cure. Needs two workers. */
+  public void injectPermanentFault() {
+    faults.injectPermanentFault();
+  }
+
   /** Returns 0, or with {@code enableProbability} a rate between the bounds. */
   private double drawRate(double enableProbability, double minRate, double maxRate) {
     return random.drawChance(enableProbability) ? random.drawLogUniform(minRate, maxRate) : 0;

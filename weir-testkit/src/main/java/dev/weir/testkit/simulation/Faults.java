@@ -1,11 +1,14 @@
 package dev.weir.testkit.simulation;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
-/** The faults that can strike a cluster. Each one ends by itself after a random time. */
+/** The faults that can strike a cluster. All but one end after a random time. */
 final class Faults {
   static final Duration MAX_DURATION = Duration.ofSeconds(12);
+  private static final long PERMANENT_NANOS = Duration.ofDays(365).toNanos();
 
   private final SimulatedCluster cluster;
   private final EventLoop loop;
@@ -23,6 +26,7 @@ final class Faults {
         () -> crashNode(drawNode(), "crash"),
         () -> pauseNode(drawNode(), "pause"),
         () -> isolateNode(drawNode(), "isolation"),
+        this::shutDownNode,
         this::switchOffCluster,
         this::cutRoute,
         this::splitCluster,
@@ -72,6 +76,28 @@ final class Faults {
     for (SimulatedNode other : cluster.getNodes()) {
       if (directions != 1) cluster.getNetwork().cutRoute(node.name, other.name, durationNanos);
       if (directions != 0) cluster.getNetwork().cutRoute(other.name, node.name, durationNanos);
+    }
+  }
+
+  private void shutDownNode() {
+    SimulatedNode node = drawNode();
+    if (node.process == null) return;
+    loop.scheduleAction(node.process, 0, node.shutdownAction);
+    loop.scheduleAction(random.drawNanos(1, 500), () -> crashNode(node, "shutdown"));
+  }
+
+  /** Loses one worker, or the route from it to another worker, for the rest of the run. */
+  void injectPermanentFault() {
+    List<SimulatedNode> workers = new ArrayList<>(cluster.getNodes());
+    workers.removeIf(node -> node.isCoordinator);
+    Collections.shuffle(workers, random);
+    SimulatedNode worker = workers.getFirst();
+    if (random.nextBoolean()) {
+      loop.getTrace().countEvent("permanent loss", worker);
+      cluster.crashNode(worker, PERMANENT_NANOS, PERMANENT_NANOS, LocalDisk.Condition.EMPTY);
+    } else {
+      loop.getTrace().countEvent("permanent one-way cut", workers.subList(0, 2));
+      cluster.getNetwork().cutRoute(worker.name, workers.get(1).name, PERMANENT_NANOS);
     }
   }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -17,13 +18,19 @@ public final class MemoryObjectStore implements ObjectStore {
   private final SortedMap<String, byte[]> objects = new TreeMap<>();
   private Consumer<String> deletionObserver = _ -> {};
 
-  /** Sets who is told the name of each object that a deletion removes. */
-  public void setDeletionObserver(Consumer<String> observer) {
-    deletionObserver = observer;
+  /** Adds one who is told the name of each object that a deletion removes. */
+  public void addDeletionObserver(Consumer<String> observer) {
+    deletionObserver = deletionObserver.andThen(observer);
   }
 
   public boolean containsObject(String name) {
     return objects.containsKey(name);
+  }
+
+  /** Damages an object by inverting its bits. A second call repairs it. */
+  public void invertContent(String name) {
+    byte[] content = Objects.requireNonNull(objects.get(name));
+    for (int index = 0; index < content.length; index++) content[index] ^= (byte) -1;
   }
 
   @Override

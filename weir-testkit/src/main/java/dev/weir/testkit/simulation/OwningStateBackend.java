@@ -4,23 +4,48 @@ import dev.weir.state.KeyedStore;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StoreSpec;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** Closes its stores with itself, because a simulated crash does not free their native memory. */
 final class OwningStateBackend implements StateBackend {
   private final StateBackend backend;
-  private final List<KeyedStore> stores = new ArrayList<>();
+  private final Map<KeyedStore, StoreSpec> openStores = new LinkedHashMap<>();
+  private final Map<String, Long> latestEpochsByJobId = new HashMap<>();
 
   OwningStateBackend(StateBackend backend) {
     this.backend = backend;
   }
 
+  /** Returns the open stores of epochs that this backend has seen a successor of. */
+  List<StoreSpec> listStaleStores() {
+    return openStores.values().stream()
+        .filter(spec -> spec.epoch() < latestEpochsByJobId.getOrDefault(spec.jobId(), 0L))
+        .toList();
+  }
+
   @Override
   public KeyedStore openStore(StoreSpec spec) throws IOException {
     KeyedStore store = backend.openStore(spec);
-    stores.add(store);
-    return store;
+    openStores.put(store, spec);
+    latestEpochsByJobId.merge(spec.jobId(), spec.epoch(), Math::max);
+    return (KeyedStore)
+        Proxy.newProxyInstance(
+            KeyedStore.class.getClassLoader(),
+            new Class<?>[] {KeyedStore.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("close")) openStores.remove(store);
+              try {
+                return method.invoke(store, arguments);
+              } catch (InvocationTargetException exception) {
+                throw Objects.requireNonNull(exception.getCause());
+              }
+            });
   }
 
   @Override
@@ -30,7 +55,7 @@ final class OwningStateBackend implements StateBackend {
 
   @Override
   public void close() {
-    stores.forEach(KeyedStore::close);
+    openStores.keySet().forEach(KeyedStore::close);
     backend.close();
   }
 }

@@ -51,7 +51,8 @@ public final class RemoteService {
     return true;
   }
 
-  void startOutage(String nodeName, long durationNanos) {
+  /** Makes every call from the node time out. Its effect may still happen. */
+  public void startOutage(String nodeName, long durationNanos) {
     outageEndNanosByNode.merge(nodeName, loop.getNanos() + durationNanos, Math::max);
   }
 

@@ -9,6 +9,7 @@ import dev.weir.runtime.worker.Worker;
 import dev.weir.runtime.worker.WorkerSettings;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StateSettings;
+import dev.weir.state.StoreSpec;
 import dev.weir.state.TieredStateBackend;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Production coordinators and workers on simulated machines, with the servers that they use. */
@@ -82,9 +84,9 @@ public final class SimulatedCluster implements AutoCloseable {
     observers.add(observer);
   }
 
-  /** Sets who is told of each frame that a process sends, whether or not it arrives. */
-  public void setFrameObserver(BiConsumer<SimulatedProcess, byte[]> observer) {
-    network.setFrameObserver(observer);
+  /** Adds one who is told of each frame that a process sends, whether or not it arrives. */
+  public void addFrameObserver(BiConsumer<SimulatedProcess, byte[]> observer) {
+    network.addFrameObserver(observer);
   }
 
   public EventLoop getLoop() {
@@ -111,6 +113,14 @@ public final class SimulatedCluster implements AutoCloseable {
     return nodes;
   }
 
+  /** Returns the stores that are open in a live worker although it has opened a later epoch's. */
+  public List<StoreSpec> listStaleStores() {
+    return nodes.stream()
+        .flatMap(node -> Stream.ofNullable(node.stateBackend))
+        .flatMap(backend -> backend.listStaleStores().stream())
+        .toList();
+  }
+
   /** Starts every machine; workers build their pipelines with {@code loader}. */
   public void startNodes(JobLoader loader) {
     jobLoader = loader;
@@ -134,6 +144,8 @@ public final class SimulatedCluster implements AutoCloseable {
     process.markCrashed();
     node.process = null;
     node.control = null;
+    node.stateBackend = null;
+    node.shutdownAction = () -> {};
     network.dropConnections(process, silenceNanos);
     loop.scheduleAction(
         downtimeNanos,
@@ -176,6 +188,7 @@ public final class SimulatedCluster implements AutoCloseable {
         new Coordinator(platform, new CoordinatorSettings(node.name, process.getPid(), "", true));
     coordinator.start();
     node.control = coordinator;
+    node.shutdownAction = coordinator::close;
   }
 
   private void startWorker(SimulatedNode node, SimulatedProcess process, Platform platform) {
@@ -184,14 +197,18 @@ public final class SimulatedCluster implements AutoCloseable {
             node.disk == null ? null : node.disk.getDirectory(),
             settings.memoryBudgetBytes(),
             settings.diskBudgetBytes());
-    StateBackend backend =
+    OwningStateBackend backend =
         new OwningStateBackend(
             new TieredStateBackend(stateSettings, process.getBlockingExecutor()));
     stateBackends.add(backend);
+    node.stateBackend = backend;
     WorkerSettings workerSettings =
         new WorkerSettings(
             node.name, process.getPid(), settings.coreCount(), settings.stagedOutputLimitBytes());
-    new Worker(platform, workerSettings, backend, Objects.requireNonNull(jobLoader)).start();
+    Worker worker =
+        new Worker(platform, workerSettings, backend, Objects.requireNonNull(jobLoader));
+    worker.start();
+    node.shutdownAction = worker::close;
   }
 
   /** Releases memory and files. Call it after {@link EventLoop#runScenario} has returned. */

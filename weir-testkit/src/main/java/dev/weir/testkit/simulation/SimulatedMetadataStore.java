@@ -2,6 +2,7 @@ package dev.weir.testkit.simulation;
 
 import dev.weir.runtime.platform.MetadataStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -18,7 +19,7 @@ public final class SimulatedMetadataStore implements MetadataStore {
   private final EventLoop loop;
   private final RemoteService service;
   private final SortedMap<String, Entry> entries = new TreeMap<>();
-  private WriteObserver writeObserver = (_, _, _) -> {};
+  private final List<WriteObserver> writeObservers = new ArrayList<>();
 
   SimulatedMetadataStore(EventLoop loop, RemoteService service) {
     this.loop = loop;
@@ -29,8 +30,8 @@ public final class SimulatedMetadataStore implements MetadataStore {
     return service;
   }
 
-  public void setWriteObserver(WriteObserver observer) {
-    writeObserver = observer;
+  public void addWriteObserver(WriteObserver observer) {
+    writeObservers.add(observer);
   }
 
   @Override
@@ -55,7 +56,7 @@ public final class SimulatedMetadataStore implements MetadataStore {
             loop.getTrace().logEvent("%s = %s", key, Trace.describeBytes(copy));
           }
           entries.put(key, new Entry(copy, expectedVersion + 1));
-          writeObserver.observeWrite(writer, key, copy);
+          writeObservers.forEach(observer -> observer.observeWrite(writer, key, copy));
           return true;
         });
   }

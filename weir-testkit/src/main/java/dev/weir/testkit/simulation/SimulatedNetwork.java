@@ -41,8 +41,8 @@ final class SimulatedNetwork {
     return transport;
   }
 
-  void setFrameObserver(BiConsumer<SimulatedProcess, byte[]> observer) {
-    frameObserver = observer;
+  void addFrameObserver(BiConsumer<SimulatedProcess, byte[]> observer) {
+    frameObserver = frameObserver.andThen(observer);
   }
 
   /** Sets the probability that a frame, and so all behind it, is delayed by up to two seconds. */

@@ -15,6 +15,11 @@ final class SimulatedNode {
   /** The coordinator of {@link #process}, once it has started. */
   @Nullable ClusterControl control;
 
+  @Nullable OwningStateBackend stateBackend;
+
+  /** Asks the process to stop, as a termination signal does. */
+  Runnable shutdownAction = () -> {};
+
   SimulatedNode(String name, boolean isCoordinator, @Nullable LocalDisk disk) {
     this.name = name;
     this.isCoordinator = isCoordinator;

@@ -49,6 +49,10 @@ public final class SimulatedSource<T> implements Source<T> {
     return partitions.get(partition).entries;
   }
 
+  public long getReadableEndOffset(int partition) {
+    return partitions.get(partition).readableEndOffset;
+  }
+
   @Override
   public String describeLocation() {
     return "the simulated input";

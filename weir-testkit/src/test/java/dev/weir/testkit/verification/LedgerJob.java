@@ -32,6 +32,7 @@ final class LedgerJob {
   static final long WINDOW_MILLIS = 1000;
   static final long ALLOWED_DELAY_MILLIS = 700;
   static final long RETENTION_MILLIS = 6000;
+  static final long MAX_CLOCK_JUMP_MILLIS = 3_600_000;
   static final long NO_WINDOW = -1;
   static final long EXPIRED = -1;
 
@@ -91,6 +92,7 @@ final class LedgerJob {
     Pipeline pipeline = new Pipeline(sink);
     EventTime<Payment> eventTime =
         EventTime.fromClock(Payment::time, Duration.ofMillis(ALLOWED_DELAY_MILLIS))
+            .withClockLimits(Duration.ofMillis(MAX_CLOCK_JUMP_MILLIS), Duration.ofDays(1))
             .withMaxDrift(Duration.ofMillis(options.maxDriftMillis()));
     DataStream<Payment> payments = null;
     for (int index = 0; index < sources.size(); index++) {

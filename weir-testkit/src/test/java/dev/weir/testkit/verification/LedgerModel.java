@@ -28,6 +28,7 @@ import java.util.TreeSet;
 final class LedgerModel {
   private static final class Log {
     int offset;
+    long clock = Long.MIN_VALUE;
     long watermark;
   }
 
@@ -88,6 +89,8 @@ final class LedgerModel {
             commit);
         for (; log.offset < endOffset; log.offset++) {
           switch (entries.get(log.offset)) {
+            case LogEntry.Valid<Payment> valid when isClockJump(valid.value(), log) ->
+                addRow("invalid" + sourceIndex, partition, log.offset);
             case LogEntry.Valid<Payment> valid -> applyPayment(valid.value(), partition, log);
             case LogEntry.Invalid<Payment> _ ->
                 addRow("invalid" + sourceIndex, partition, log.offset);
@@ -115,7 +118,14 @@ final class LedgerModel {
     return log;
   }
 
+  /** The operator rejects every clock jump. */
+  private static boolean isClockJump(Payment payment, Log log) {
+    return log.clock != Long.MIN_VALUE
+        && payment.time() - log.clock > LedgerJob.MAX_CLOCK_JUMP_MILLIS;
+  }
+
   private void applyPayment(Payment payment, int partition, Log log) {
+    log.clock = Math.max(log.clock, payment.time());
     log.watermark = Math.max(log.watermark, payment.time() - ALLOWED_DELAY_MILLIS);
     Account account = accounts.computeIfAbsent(payment.account(), _ -> new Account());
     changedAccounts.add(payment.account());

@@ -1,112 +1,164 @@
 package dev.weir.testkit.verification;
 
+import static dev.weir.testkit.verification.Checks.checkThat;
+
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.EventLoop;
 import dev.weir.testkit.simulation.SeededRandom;
 import dev.weir.testkit.simulation.SimulatedCluster;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** Submits the job, keeps it running and, at random times, operates on it. Its methods block. */
+/** Submits one job, keeps it running and operates on it. Its methods block. */
 final class Operator {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final Pattern CLOCK_JUMP_PATTERN =
+      Pattern.compile("--on-clock-jump (\\S+)=reject");
 
   private final EventLoop loop;
   private final SeededRandom random;
   private final ClusterClient client;
   private final ScenarioSettings settings;
-  private final JobSubmission submission;
+  private final MonitoredJob job;
+  private final String name;
+  private final Map<String, Boolean> clockJumpDecisions = new TreeMap<>();
 
-  Operator(SimulatedCluster cluster, ScenarioSettings settings, JobSubmission submission) {
+  Operator(SimulatedCluster cluster, ScenarioSettings settings, MonitoredJob job) {
     loop = cluster.getLoop();
     random = loop.getRandom();
     client = new ClusterClient(cluster);
     this.settings = settings;
-    this.submission = submission;
+    this.job = job;
+    name = job.getName();
   }
 
-  /** Returns the job's status, after which it submits the job if that is absent or stopped. */
+  /** Returns the job's status, after which it submits the job if that is absent or has stopped. */
   Optional<JobStatus> superviseJob() {
     Optional<ClusterStatus> cluster = client.findStatus();
     if (cluster.isEmpty()) return Optional.empty();
-    Optional<JobStatus> job = cluster.get().jobs().stream().findAny();
-    JobState state = job.map(JobStatus::state).orElse(JobState.STOPPED);
-    Checks.checkThat(
-        state != JobState.HALTED,
-        "The job halted although no data is damaged: %s",
-        job.map(JobStatus::message));
-    if (state == JobState.STOPPED || state == JobState.CANCELLED) {
-      JobSettings jobSettings = submission.settings();
-      JobSubmission request =
-          new JobSubmission(
-              submission.name(),
-              submission.definition(),
-              job.isPresent() && random.nextBoolean()
-                  ? jobSettings.withParallelism(drawParallelism())
-                  : jobSettings,
-              false,
-              null);
-      sendRequest(job.isPresent() ? "resume" : "submit", control -> control.submitJob(request));
+    Optional<JobStatus> status =
+        cluster.get().jobs().stream().filter(other -> other.name().equals(name)).findAny();
+    if (status.isEmpty()) {
+      submitJob("submit", settings.parallelism(), findOrigin());
+    } else if (!status.get().state().isActive() && status.get().state() != JobState.FINISHED) {
+      if (status.get().state() == JobState.HALTED) rejectClockJump(status.get().message());
+      resumeJob();
     }
-    return job;
+    return status;
   }
 
-  /** Starts one random operation. It may overlap with others. */
+  void resumeJob() {
+    submitJob("resume", random.nextBoolean() ? drawParallelism() : settings.parallelism(), null);
+  }
+
+  /** Returns a savepoint of the parent job, or null if none can be taken now. */
+  private SavepointOrigin findOrigin() {
+    if (job.getParent() == null) return null;
+    String parentName = job.getParent().getName();
+    return sendRequest("savepoint to fork", control -> control.createSavepoint(parentName))
+        .map(checkpoint -> new SavepointOrigin(parentName, checkpoint, false))
+        .orElse(null);
+  }
+
+  private void rejectClockJump(String haltMessage) {
+    Matcher matcher = CLOCK_JUMP_PATTERN.matcher(haltMessage);
+    checkThat(matcher.find(), "The job halted although no data is damaged: %s", haltMessage);
+    loop.getTrace().countEvent("halt at a clock jump", matcher.group(1));
+    clockJumpDecisions.put(matcher.group(1), false);
+  }
+
+  private void submitJob(String kind, int parallelism, SavepointOrigin origin) {
+    JobSubmission submission =
+        new JobSubmission(
+            name,
+            new JobDefinition("ledger", null, Map.of(Scenario.JOB_FLAG, name), "/", Map.of()),
+            new JobSettings(
+                parallelism,
+                settings.checkpointIntervalMillis(),
+                settings.minWorkerCount(),
+                clockJumpDecisions),
+            false,
+            origin);
+    sendRequest(
+        origin == null ? kind : "fork",
+        control -> control.submitJob(submission).thenApply(_ -> name));
+  }
+
+  /** Runs one random operation. It may overlap with others. */
   void runOperation() {
-    String name = submission.name();
     switch (random.nextInt(8)) {
       case 0, 1 -> sendRequest("savepoint", control -> control.createSavepoint(name));
       case 2 -> deleteSavepoint();
-      case 3 -> sendRequest("stop", control -> control.stopJob(name));
-      case 4 -> sendRequest("cancel", control -> control.cancelJob(name));
+      case 3 ->
+          sendRequest("stop", control -> control.stopJob(name)).ifPresent(this::checkPublished);
+      case 4 -> sendRequest("cancel", control -> control.cancelJob(name).thenApply(_ -> name));
       case 5, 6 -> {
         int parallelism = drawParallelism();
-        sendRequest("rescale", control -> control.rescaleJob(name, parallelism));
+        sendRequest(
+            "rescale",
+            control -> control.rescaleJob(name, parallelism).thenApply(_ -> parallelism));
       }
       default -> {
-        // Only one worker is ever drained, so that the job keeps enough of them.
-        if (settings.cluster().workerCount() > settings.minWorkerCount()) {
-          sendRequest("drain", control -> control.drainWorker("worker0"));
-        }
+        String worker = "worker" + random.nextInt(settings.cluster().workerCount());
+        sendRequest("drain", control -> control.drainWorker(worker).thenApply(_ -> worker));
       }
     }
   }
 
+  /** A job that has no checkpoint of its own yet stops with the one that it was submitted with. */
+  private void checkPublished(long savepoint) {
+    checkThat(
+        job.findLastCommit()
+            .map(commit -> commit.checkpoint() >= savepoint)
+            .orElse(savepoint == 0 || job.getParent() != null),
+        "The job stopped with savepoint %d, but the sink has %s",
+        savepoint,
+        job.findLastCommit());
+  }
+
   private void deleteSavepoint() {
-    String name = submission.name();
     client
         .findJobStatus(name)
-        .filter(job -> !job.savepoints().isEmpty())
-        .map(job -> random.drawElement(job.savepoints()))
+        .filter(status -> !status.savepoints().isEmpty())
+        .map(status -> random.drawElement(status.savepoints()))
         .ifPresent(
             checkpoint ->
                 sendRequest(
-                    "delete savepoint", control -> control.deleteSavepoint(name, checkpoint)));
+                    "delete savepoint",
+                    control ->
+                        control.deleteSavepoint(name, checkpoint).thenApply(_ -> checkpoint)));
   }
 
   private int drawParallelism() {
     return random.nextInt(1, ScenarioSettings.MAX_PARALLELISM + 1);
   }
 
-  private <T> void sendRequest(
+  /** Returns the result of a request, unless it was refused or its outcome is unknown. */
+  private <T> Optional<T> sendRequest(
       String kind, Function<ClusterControl, CompletableFuture<T>> request) {
-    loop.getTrace().logEvent("requests %s", kind);
+    loop.getTrace().logEvent("requests %s of %s", kind, name);
     try {
-      client
-          .sendRequest(
-              control -> request.apply(control).thenApply(String::valueOf), REQUEST_TIMEOUT)
-          .ifPresent(result -> loop.getTrace().countEvent("completed " + kind, result));
+      Optional<T> result = client.sendRequest(request, REQUEST_TIMEOUT);
+      result.ifPresent(value -> loop.getTrace().countEvent("completed " + kind, value));
+      return result;
     } catch (RequestException refusal) {
       loop.getTrace().countEvent("refused " + kind, refusal.getMessage());
+      return Optional.empty();
     }
   }
 }

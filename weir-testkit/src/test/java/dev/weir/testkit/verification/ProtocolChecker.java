@@ -8,6 +8,7 @@ import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.LeaderRecord;
 import dev.weir.runtime.protocol.MessageCodec;
@@ -21,6 +22,7 @@ import dev.weir.testkit.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -48,7 +50,9 @@ final class ProtocolChecker {
   }
 
   private final EventLoop loop;
+  private final String jobKey;
   private final StorageChecker storage;
+  private final List<CommitRecord> savedCommits = new ArrayList<>();
   private final Map<Long, SimulatedProcess> leadersByTerm = new HashMap<>();
   private final Map<Long, Attempt> attemptsByEpoch = new HashMap<>();
   private final Map<Long, Long> epochsByCheckpoint = new HashMap<>();
@@ -58,12 +62,14 @@ final class ProtocolChecker {
 
   private JobRecord job;
   private long publishedCheckpoint;
+  private long originCheckpoint;
 
-  ProtocolChecker(SimulatedCluster cluster) {
+  ProtocolChecker(SimulatedCluster cluster, String jobName, StorageChecker storage) {
+    jobKey = JobRecord.getKey(jobName);
     loop = cluster.getLoop();
-    storage = new StorageChecker(cluster.getStoredObjects());
-    cluster.getMetadata().setWriteObserver(this::checkMetadataWrite);
-    cluster.setFrameObserver(
+    this.storage = storage;
+    cluster.getMetadata().addWriteObserver(this::checkMetadataWrite);
+    cluster.addFrameObserver(
         (sender, frame) -> {
           try {
             checkFrame(sender, frame);
@@ -73,13 +79,22 @@ final class ProtocolChecker {
         });
   }
 
+  List<CommitRecord> getSavedCommits() {
+    return savedCommits;
+  }
+
+  /** Returns the savepoint of another job from which this one started, or 0. */
+  long getOriginCheckpoint() {
+    return originCheckpoint;
+  }
+
   private void checkMetadataWrite(SimulatedProcess writer, String key, byte[] value) {
     try {
       if (key.equals(LeaderRecord.KEY)) {
         long term = LeaderRecord.FORMAT.decodeDocument(key, value).term();
         SimulatedProcess leader = leadersByTerm.computeIfAbsent(term, _ -> writer);
         checkThat(leader.equals(writer), "Fencing: %s and %s lead term %d", leader, writer, term);
-      } else if (key.startsWith(JobRecord.PARENT_KEY + "/")) {
+      } else if (key.equals(jobKey)) {
         JobRecord next = JobRecord.FORMAT.decodeDocument(key, value);
         checkThat(
             writer.equals(leadersByTerm.get(next.term())),
@@ -106,6 +121,7 @@ final class ProtocolChecker {
         previous);
     CheckpointRef before = previous.checkpoints().saved();
     CheckpointRef after = next.checkpoints().saved();
+    if (before == null && after != null) originCheckpoint = after.checkpoint();
     if (before != null && !before.equals(after)) {
       checkThat(
           after != null && after.checkpoint() >= before.checkpoint(),
@@ -135,6 +151,7 @@ final class ProtocolChecker {
         nodes,
         attempt.placement);
     unpublished.add(manifest);
+    savedCommits.add(manifest.createCommitRecord(epoch));
     checkThat(
         unpublished.size() <= MAX_UNPUBLISHED_COUNT,
         "P4: %d checkpoints are unpublished",
@@ -161,21 +178,28 @@ final class ProtocolChecker {
 
   private void checkFrame(SimulatedProcess sender, byte[] frame) {
     if (hasPrefix(frame, DEPLOY)) {
-      checkDeployment((Command.Deploy) MessageCodec.COMMANDS.decodeMessage(frame));
+      Command.Deploy deployment = (Command.Deploy) MessageCodec.COMMANDS.decodeMessage(frame);
+      if (isOwnAttempt(deployment.attempt())) checkDeployment(deployment);
     } else if (hasPrefix(frame, TRIGGER)) {
       Command.Trigger trigger = (Command.Trigger) MessageCodec.COMMANDS.decodeMessage(frame);
+      if (!isOwnAttempt(trigger.attempt())) return;
       long epoch = trigger.attempt().epoch();
       long firstEpoch = epochsByCheckpoint.computeIfAbsent(trigger.checkpoint(), _ -> epoch);
       checkThat(
           firstEpoch == epoch, "Fencing: %s reuses a number of epoch %d", trigger, firstEpoch);
     } else if (hasPrefix(frame, ACKNOWLEDGED)) {
       Report.Acknowledged report = (Report.Acknowledged) MessageCodec.REPORTS.decodeMessage(frame);
+      if (!isOwnAttempt(report.attempt())) return;
       attemptsByEpoch
           .get(report.attempt().epoch())
           .acknowledgingNodesByCheckpoint
           .computeIfAbsent(report.checkpoint(), _ -> new TreeSet<>())
           .add(sender.getNodeName());
     }
+  }
+
+  private boolean isOwnAttempt(AttemptId attempt) {
+    return job != null && job.id().equals(attempt.jobId());
   }
 
   private void checkDeployment(Command.Deploy deployment) {

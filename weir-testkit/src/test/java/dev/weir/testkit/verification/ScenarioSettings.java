@@ -26,9 +26,21 @@ record ScenarioSettings(
     int entryCount,
     int accountCount,
     SimulatedSink.Settings sink,
+    boolean hasClockJumps,
+    boolean hasSecondJob,
     boolean hasFaults,
     boolean hasOperations) {
   static final int MAX_PARALLELISM = 5;
+  private static final long DEFAULT_MAX_DRIFT_MILLIS = 600_000;
+
+  /** Returns whether nothing restarts the job or pauses a partition, so that P5 applies. */
+  boolean isUndisturbed() {
+    return !hasFaults
+        && !hasOperations
+        && !hasClockJumps
+        && addedPartitionCount == 0
+        && job.maxDriftMillis() == DEFAULT_MAX_DRIFT_MILLIS;
+  }
 
   static ScenarioSettings drawSettings(SeededRandom random) {
     int workerCount = random.drawElement(List.of(1, 2, 2, 2, 3, 3, 3, 4));
@@ -49,13 +61,13 @@ record ScenarioSettings(
             random.nextBoolean(),
             random.drawChance(0.7),
             random.nextBoolean(),
-            random.drawChance(0.3) ? random.nextLong(100, 3000) : 600_000);
+            random.drawChance(0.3) ? random.nextLong(100, 3000) : DEFAULT_MAX_DRIFT_MILLIS);
     return new ScenarioSettings(
         cluster,
         job,
         random.nextInt(1, MAX_PARALLELISM + 1),
         random.drawChance(0.8) ? 1 : random.nextInt(1, workerCount + 1),
-        (long) random.drawLogUniform(400, 5000),
+        (long) random.drawLogUniform(random.drawChance(0.1) ? 100 : 400, 5000),
         Duration.ofSeconds(random.nextInt(6, 24)),
         isBounded,
         // A commit record says which partitions are finished only for the first source.
@@ -68,7 +80,9 @@ record ScenarioSettings(
             random.nextInt(1, 4),
             random.drawChance(0.6),
             random.drawElement(List.of(1, 1, 100, 1000))),
-        random.drawChance(0.95),
+        random.drawChance(0.1),
+        random.drawChance(0.1),
+        random.drawChance(0.93),
         random.drawChance(0.4));
   }
 }

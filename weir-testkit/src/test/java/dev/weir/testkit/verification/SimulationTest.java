@@ -33,7 +33,13 @@ final class SimulationTest {
             "completed stop",
             "completed resume",
             "completed rescale",
-            "completed drain");
+            "completed drain",
+            "completed fork",
+            "halt at a clock jump",
+            "permanent loss",
+            "permanent one-way cut",
+            "split",
+            "lag check");
   }
 
   @Test

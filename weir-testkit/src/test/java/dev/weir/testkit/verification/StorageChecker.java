@@ -9,6 +9,8 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.SnapshotRoot;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.testkit.simulation.MemoryObjectStore;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Checks that each object that the job's record needs exists, for as long as it needs it. */
 final class StorageChecker {
@@ -25,16 +28,37 @@ final class StorageChecker {
   private final Map<String, CheckpointManifest> manifestsByName = new HashMap<>();
   private final Map<String, Set<String>> stateObjectsByRoot = new HashMap<>();
   private final Set<String> neededNames = new HashSet<>();
+  private final Set<String> reservedNames = new HashSet<>();
+  private JobRecord latestRecord;
 
   StorageChecker(MemoryObjectStore objects) {
     this.objects = objects;
-    objects.setDeletionObserver(
+    objects.addDeletionObserver(
         name ->
             checkThat(
                 !neededNames.contains(name), "P1: the referenced object %s was deleted", name));
   }
 
+  Set<String> getNeededNames() {
+    return neededNames;
+  }
+
+  /** Returns the objects that are no longer needed, and that the next collection may delete. */
+  List<String> listGarbage() {
+    String prefix = JobRecord.getPrefix(latestRecord.id());
+    long savedCheckpoint = latestRecord.checkpoints().saved().checkpoint();
+    return objects.listObjects(prefix).stream()
+        .map(ObjectInfo::name)
+        .filter(name -> !neededNames.contains(name) && !reservedNames.contains(name))
+        .filter(
+            name ->
+                ObjectNames.parseCheckpoint(name.substring(prefix.length())).orElse(Long.MAX_VALUE)
+                    <= savedCheckpoint)
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
   void checkRecord(JobRecord job) {
+    latestRecord = job;
     List<String> names = new ArrayList<>();
     if (job.configuration() != null) names.add(job.configuration().definitionObject());
     CheckpointLog log = job.checkpoints();
@@ -77,7 +101,10 @@ final class StorageChecker {
         root -> {
           try {
             Set<String> names = Snapshots.listReferencedObjects(getJobObjects(job), handle);
-            SnapshotRoot.loadRoot(getJobObjects(job), root).reservedNames().forEach(names::remove);
+            for (String name : SnapshotRoot.loadRoot(getJobObjects(job), root).reservedNames()) {
+              names.remove(name);
+              reservedNames.add(JobRecord.getPrefix(job.id()) + name);
+            }
             return names;
           } catch (IOException exception) {
             throw new AssertionError("P1: cannot read the saved snapshot " + root, exception);
