@@ -52,7 +52,7 @@ class DashboardTest extends ProcessTest {
       ProcessHandle.of(pid).orElseThrow().destroyForcibly();
       waitForText("#recoveries tr", text -> text.contains("fault") && text.contains("worker-2"));
       waitForText("#lag .recovery-band", text -> text.contains("worker-2"));
-      waitForText("#summary", text -> text.startsWith("1 worker"));
+      waitForText("#summary", text -> text.startsWith("Workers: 1 "));
 
       Files.createFile(directory.resolve("fail"));
       waitForText("#state", "halted"::equals);

@@ -16,7 +16,7 @@ class DemoCommandTest extends ProcessTest {
         Map.of(
             "WEIR_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -Djava.io.tmpdir=" + temporaryDirectory));
     assertThat(weir.runCommand("demo --seconds 5 --rate 2000"))
-        .contains("Recovered from checkpoint", "OK commits=", "PASSED");
+        .contains("Recovered on the other workers", "OK commits=", "PASSED");
     assertThat(temporaryDirectory).isDirectoryNotContaining("glob:**/weir-demo-*");
     assertThat(
             ProcessHandle.allProcesses().flatMap(process -> process.info().commandLine().stream()))

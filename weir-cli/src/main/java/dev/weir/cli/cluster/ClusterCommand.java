@@ -85,7 +85,7 @@ public final class ClusterCommand {
         ClusterSettings settings = resolveSettings(directory);
         ClusterStatus status = new LocalCluster(directory).startCluster(settings, faultTrigger);
         System.out.printf(
-            "The cluster is ready: %d coordinators, %d workers. Logs: %s%n",
+            "The cluster is ready. Coordinators: %d. Workers: %d. Logs: %s%n",
             status.coordinators().size(), status.workers().size(), directory.getLogFile("*"));
       }
       return 0;

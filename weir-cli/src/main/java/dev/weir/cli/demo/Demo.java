@@ -110,8 +110,8 @@ final class Demo {
         waitForJob(client, job -> job.epoch() > before.epoch() && job.state() == JobState.RUNNING);
     RecoveryStatus recovery = after.recoveries().getLast();
     System.out.printf(
-        "      Recovered from checkpoint %d on the other workers in %s. Cause: %s%n",
-        after.latestCheckpoint(),
+        "      Recovered on the other workers in %s. Cause: %s%n",
+        
         formatMillis(recovery.durationMillis()),
         formatLine(recovery.cause()));
   }

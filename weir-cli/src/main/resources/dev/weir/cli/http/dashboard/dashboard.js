@@ -76,7 +76,7 @@ function renderCluster() {
   getElement('cluster').hidden = false;
   getElement('no-jobs').hidden = job !== undefined;
   getElement('job').hidden = getElement('recovery-card').hidden = job === undefined;
-  setContent('summary', `${status.workers.length} workers · ${coreCount} cores · ${formatCount(staleWriteCount)} stale writes refused`);
+  setContent('summary', `Workers: ${status.workers.length} · Cores: ${coreCount} · Stale writes refused: ${formatCount(staleWriteCount)}`);
   setContent('jobs', ...status.jobs.map(({name}) => createElement('button', {value: name, 'aria-pressed': name === job.name}, name)));
   setContent('processes', createTable(['Name', 'Role', 'Address', 'Pid', 'Cores', 'Tasks'], [
     ...status.coordinators.map(coordinator =>
