@@ -13,7 +13,8 @@ import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.state.KeyGroups;
-import java.io.IOException;import java.io.File;
+import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -144,7 +145,7 @@ public final class SubmitCommands {
           }
         }
         checkPathsUnambiguous(newFlags, Path.of(definition.workingDirectory()));
-flags.putAll(newFlags);
+        flags.putAll(newFlags);
         definition =
             JobOptions.captureDefinition(
                 definition.jobType(),
@@ -161,14 +162,15 @@ flags.putAll(newFlags);
     /** The job resolves all paths against one directory, which the kept flags fix. */
     private static void checkPathsUnambiguous(Map<String, String> flags, Path jobDirectory) {
       if (jobDirectory.equals(Path.of("").toAbsolutePath())) return;
-      flags.forEach((name, value) -> {
-        File file = new File(value);
-        if (!value.isEmpty() && !file.isAbsolute() && file.exists()) {
-          throw new ConfigurationException(
-              "--%s=%s names a file here, but the job resolves paths against %s; pass an absolute path"
-                  .formatted(name, value, jobDirectory));
-        }
-      });
+      flags.forEach(
+          (name, value) -> {
+            File file = new File(value);
+            if (!value.isEmpty() && !file.isAbsolute() && file.exists()) {
+              throw new ConfigurationException(
+                  "--%s=%s names a file here, but the job resolves paths against %s; pass an absolute path"
+                      .formatted(name, value, jobDirectory));
+            }
+          });
     }
   }
 }

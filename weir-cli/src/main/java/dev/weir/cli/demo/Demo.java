@@ -111,9 +111,7 @@ final class Demo {
     RecoveryStatus recovery = after.recoveries().getLast();
     System.out.printf(
         "      Recovered on the other workers in %s. Cause: %s%n",
-        
-        formatMillis(recovery.durationMillis()),
-        formatLine(recovery.cause()));
+        formatMillis(recovery.durationMillis()), formatLine(recovery.cause()));
   }
 
   /** Prints progress until {@code condition} holds. Fails if the job ends or stops publishing. */
