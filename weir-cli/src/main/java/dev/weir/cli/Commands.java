@@ -1,5 +1,6 @@
 package dev.weir.cli;
 
+import dev.weir.cli.chaos.ChaosCommand;
 import dev.weir.cli.client.ControlCommands;
 import dev.weir.cli.client.StatusCommands;
 import dev.weir.cli.client.SubmitCommands;
@@ -46,6 +47,7 @@ final class Commands {
     commands.put("generate", GenerateCommand.class);
     commands.put("verify", VerifyCommand.class);
     commands.put("lag", LagCommand.class);
+    commands.put("chaos", ChaosCommand.class);
     return commands;
   }
 }

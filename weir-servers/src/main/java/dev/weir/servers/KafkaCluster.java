@@ -45,6 +45,7 @@ public final class KafkaCluster implements AutoCloseable {
     private List<String> jvmOptions = List.of("-Xmx1g", "-XX:+UseSerialGC");
     private int brokerCount = 1;
     private int firstPort;
+    private String advertisedHost = "127.0.0.1";
 
     private Builder(Path directory) {
       this.directory = directory;
@@ -63,6 +64,12 @@ public final class KafkaCluster implements AutoCloseable {
     /** Makes broker {@code i} serve plaintext clients on {@code firstPort + i}. */
     public Builder setFirstPort(int firstPort) {
       this.firstPort = firstPort;
+      return this;
+    }
+
+    /** Sets the host at which brokers tell clients to reach them. */
+    public Builder setAdvertisedHost(String advertisedHost) {
+      this.advertisedHost = advertisedHost;
       return this;
     }
 
@@ -162,6 +169,11 @@ public final class KafkaCluster implements AutoCloseable {
         "listeners",
         portsByListener.keySet().stream()
             .map(name -> name + "://127.0.0.1:" + getPorts(name).get(index))
+            .collect(joining(",")));
+    properties.put(
+        "advertised.listeners",
+        portsByListener.keySet().stream()
+            .map(name -> name + "://" + builder.advertisedHost + ":" + getPorts(name).get(index))
             .collect(joining(",")));
     properties.put(
         "listener.security.protocol.map",

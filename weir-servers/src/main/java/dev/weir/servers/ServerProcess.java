@@ -68,8 +68,27 @@ public final class ServerProcess implements AutoCloseable {
     this.readinessCheck = readinessCheck;
   }
 
+  /**
+   * Returns a process that is not started yet. It runs in {@code dataDirectory}, and is ready once
+   * its output contains {@code readyText}.
+   */
+  public static ServerProcess createProcess(
+      Path logFile,
+      Path dataDirectory,
+      List<String> command,
+      Map<String, String> environment,
+      String readyText) {
+    return new ServerProcess(
+        logFile,
+        dataDirectory,
+        command,
+        environment,
+        () -> {},
+        process -> process.readLog().contains(readyText));
+  }
+
   /** Starts all processes, then waits for all. On failure none is left running. */
-  static void startAll(List<ServerProcess> processes) throws IOException {
+  public static void startAll(List<ServerProcess> processes) throws IOException {
     try {
       for (ServerProcess process : processes) {
         process.launch();
@@ -168,6 +187,11 @@ public final class ServerProcess implements AutoCloseable {
   public synchronized void wipe() throws IOException {
     kill();
     Directories.deleteRecursively(dataDirectory);
+  }
+
+  /** Blocks until the process ends by itself, and returns its exit code. */
+  public int waitForExit() {
+    return getRunningProcess().onExit().join().exitValue();
   }
 
   public boolean isAlive() {

@@ -3,9 +3,13 @@ package dev.weir.runtime.protocol;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Counts the writes of old epochs that were refused in this process. Thread-safe. */
 public final class StaleWriteCounter {
+  private static final Logger LOG = LoggerFactory.getLogger(StaleWriteCounter.class);
+
   /** Where a stale write was refused. */
   public enum Boundary {
     FRAME,
@@ -23,6 +27,7 @@ public final class StaleWriteCounter {
 
   public synchronized void countRefusal(Boundary boundary) {
     counts.merge(getLabel(boundary), 1L, Long::sum);
+    LOG.debug("Refused a stale write: boundary={}", getLabel(boundary));
   }
 
   /** Adds the increase of another process's counts. */

@@ -16,7 +16,7 @@ import java.util.TreeSet;
 public record Commit(long checkpoint, List<Long> offsets, Set<Integer> finished) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  static Commit parseJson(byte[] json) {
+  public static Commit parseJson(byte[] json) {
     try {
       JsonNode root = JSON.readTree(json);
       List<Long> offsets = new ArrayList<>();

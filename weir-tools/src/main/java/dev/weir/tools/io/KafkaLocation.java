@@ -86,6 +86,17 @@ public record KafkaLocation(String servers, String topic, Map<String, String> cl
     }
   }
 
+  /** Returns the sum of all partitions' last stable offsets. */
+  public long sumEndOffsets() {
+    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(topic).stream()
+              .map(info -> new TopicPartition(topic, info.partition()))
+              .toList();
+      return consumer.endOffsets(partitions).values().stream().mapToLong(Long::longValue).sum();
+    }
+  }
+
   /**
    * Passes the committed records of {@code partition}, at least up to its present end, to {@code
    * action}, and returns the next offset.
