@@ -8,7 +8,8 @@ kind: ConfigMap
 metadata: {name: weir}
 data:
   weir.conf: |
-    zookeeper = zookeeper:2181/weir
+    # The TLS port of the ensemble; docs/security.md has its settings.
+    zookeeper = zookeeper:2281/weir
     snapshots = s3://example-bucket/weir
     credentials = /etc/weir-credentials
     bind-host = 0.0.0.0
