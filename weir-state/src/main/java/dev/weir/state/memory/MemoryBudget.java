@@ -134,6 +134,11 @@ public final class MemoryBudget {
       }
     }
 
+    /** Returns a page size that is a negligible part of the limit, because eviction frees pages. */
+    long getMaxPageBytes() {
+      return limitBytes / 32;
+    }
+
     /** Returns the smallest difference that is worth a call of {@link #setChangedBytes}. */
     public long getReportThreshold() {
       return limitBytes / 64 / Math.max(1, accountCount);

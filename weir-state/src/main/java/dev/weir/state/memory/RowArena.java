@@ -152,7 +152,8 @@ public final class RowArena {
     }
     int regularBytes =
         Math.clamp(
-            Long.highestOneBit(Math.max(allocatedBytes, expectedBytes) / 4),
+            Long.highestOneBit(
+                Math.min(Math.max(allocatedBytes, expectedBytes) / 4, account.getMaxPageBytes())),
             MIN_PAGE_BYTES,
             NativeMemory.HUGE_PAGE_BYTES);
     boolean isOversized = rowBytes > regularBytes / 2;

@@ -1,0 +1,191 @@
+package dev.weir.state;
+
+import static dev.weir.state.TestTask.createValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.api.codec.Codecs;
+import dev.weir.api.state.TimeMapState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Bounds the bytes, requests, objects and memory that the store uses. */
+class StoreCostTest {
+  private static final long MIB = 1 << 20;
+
+  @TempDir Path cacheDirectory;
+
+  @Test
+  void uploadsOnlyChangedRows() throws IOException {
+    try (TestStores stores = new TestStores(null, 256 * MIB, 0)) {
+      TestTask task = stores.restoreTask();
+      task.writeValues(50_000, 0);
+      StateHandle full = stores.takeCheckpoint();
+      long uploadedBytes = 0;
+      for (int version = 1; version <= 100; version++) {
+        task.writeValues(500, version * 1000L);
+        uploadedBytes += stores.takeCheckpoint().uploadedByteCount();
+        assertThat(stores.objects.objects).hasSizeLessThan(16);
+      }
+      assertThat(uploadedBytes).isLessThan(full.stateByteCount() * 3 / 2);
+    }
+  }
+
+  @Test
+  void dropsOverwrittenDeltasWithoutCompaction() throws IOException {
+    try (TestStores stores = new TestStores(null, 256 * MIB, 0)) {
+      TestTask task = stores.restoreTask();
+      task.writeValues(3000, 0);
+      stores.takeCheckpoint();
+      long entryBytes = 56; // Key, slot header, value and table overhead, uncompressed.
+      for (long step = 0; step < 30; step++) {
+        for (long index = step * 2000; index < (step + 1) * 2000; index++) {
+          task.selectKey(index % 3000);
+          task.values().getFirst().setValue(createValue(index));
+        }
+        StateHandle handle = stores.takeCheckpoint();
+        assertThat(handle.uploadedByteCount()).isLessThan(2000 * entryBytes);
+        assertThat(handle.stateByteCount()).isLessThan(5000 * entryBytes);
+      }
+      assertThat(stores.objects.readCount).as("only the collector reads").hasValue(31);
+    }
+  }
+
+  @Test
+  void uploadsNothingForUnchangedState() throws IOException {
+    try (TestStores stores = new TestStores(null, MIB, 0)) {
+      TestTask task = stores.restoreTask();
+      assertThat(stores.takeCheckpoint().rootObject()).isNull();
+      assertThat(stores.backend.getNativeByteCount()).isZero();
+      task.writeValues(1, 0);
+      assertThat(stores.backend.getNativeByteCount()).isLessThan(1024);
+      assertThat(stores.takeCheckpoint().uploadedByteCount()).isPositive();
+      assertThat(stores.takeCheckpoint().uploadedByteCount()).isZero();
+    }
+  }
+
+  @Test
+  void restoresWithoutReadingHistoryAndLoadsItOnDemand() throws IOException {
+    try (TestStores stores = new TestStores(null, 256 * MIB, 0)) {
+      TestTask task = stores.restoreTask();
+      task.writeValues(5000, 0);
+      long hotBytes = stores.takeCheckpoint().stateByteCount();
+      for (long time = 2; time <= 40; time += 2) {
+        task.writeHistory(5000, time);
+        stores.takeCheckpoint();
+      }
+      stores.objects.readBytes.set(0);
+      task = stores.restoreTask();
+      assertThat(stores.objects.readBytes).hasValueLessThan(hotBytes + 4096);
+
+      stores.objects.readCount.set(0);
+      task.selectKey(7);
+      assertThat(task.history().getValue(11)).isNull();
+      task.history().prefetchValue(10);
+      CompletableFuture<?> load = task.store().takePendingLoad();
+      assertThat(load).isNotDone();
+      assertThat(stores.objects.readCount).hasValue(0);
+      stores.runBackgroundJobs();
+      assertThat(load).isCompleted();
+      assertThat(task.history().getValue(10)).isEqualTo(createValue(70));
+      assertThat(stores.objects.readCount).as("an index and a block").hasValue(2);
+
+      stores.objects.readBytes.set(0);
+      assertThat(task.history().getValue(20)).isEqualTo(createValue(140));
+      assertThat(stores.objects.readCount).hasValue(3);
+      assertThat(stores.objects.readBytes).hasValueLessThan(9000);
+    }
+  }
+
+  @Test
+  void packsHistoryAndReachesSteadySize() throws IOException {
+    try (TestStores stores = new TestStores(cacheDirectory, MIB, 64 * MIB)) {
+      TestTask task = stores.restoreTask();
+      TimeMapState<String> windows =
+          task.store().declareTimeMapState("windows", Codecs.STRING, Duration.ofMillis(400));
+      List<StateHandle> handles = new ArrayList<>();
+      for (long time = 0; time < 1200; time++) {
+        for (long key = 0; key < 100; key++) {
+          task.selectKey(key);
+          windows.putValue(time, createValue(key + time * 100));
+        }
+        task.store().advanceWatermark(time);
+        handles.add(stores.takeCheckpoint());
+      }
+      long windowBytes = handles.getFirst().stateByteCount();
+      assertThat(handles).allMatch(handle -> handle.stateByteCount() < 440 * windowBytes);
+      assertThat(stores.objects.objects).hasSizeLessThan(70);
+      assertThat(stores.objects.writtenBytes).hasValueLessThan(1200 * windowBytes * 5 / 2);
+      assertThat(stores.objects.objects.get(handles.getLast().rootObject())).hasSizeLessThan(2500);
+      assertThat(measureCache()).isLessThan(500 * windowBytes);
+    }
+  }
+
+  @Test
+  void keepsLargeStateWithinBothBudgets() throws IOException {
+    int entryCount = 60_000;
+    try (TestStores stores = new TestStores(cacheDirectory, MIB, 2 * MIB)) {
+      TestTask task = stores.restoreTask();
+      for (long index = 0; index < entryCount; index++) {
+        task.selectKey(index);
+        task.values().getFirst().setValue(createValue(index));
+        task.selectKey(-1);
+        task.map().putValue(index, createValue(index));
+        if (index % 64 == 0 && task.store().needsCheckpoint()) {
+          stores.takeCheckpoint();
+          assertThat(measureCache()).isLessThanOrEqualTo(2 * MIB);
+        }
+        assertThat(stores.backend.getNativeByteCount()).isLessThan(MIB * 5 / 4);
+      }
+      assertThat(stores.takeCheckpoint().stateByteCount()).isGreaterThan(5 * MIB);
+
+      task = stores.restoreTask();
+      task.selectKey(-1);
+      AtomicLong visitedCount = new AtomicLong();
+      task.map()
+          .forEachEntry(
+              (key, value) -> {
+                assertThat(value).isEqualTo(createValue(key));
+                assertThat(stores.backend.getNativeByteCount()).isLessThan(MIB * 5 / 4);
+                visitedCount.incrementAndGet();
+              });
+      assertThat(visitedCount).hasValue(entryCount);
+    }
+  }
+
+  @Test
+  void rollsBackFromLocalCopiesAndRefillsEmptyDisk() throws IOException {
+    try (TestStores stores = new TestStores(cacheDirectory, 256 * MIB, 64 * MIB)) {
+      TestTask task = stores.restoreTask();
+      task.writeValues(5000, 0);
+      task.writeHistory(5000, 1);
+      stores.takeCheckpoint();
+      stores.objects.readCount.set(0);
+      stores.restoreTask();
+      assertThat(stores.objects.readCount).as("only the root").hasValue(1);
+
+      stores.backend.deleteLocalFiles("job");
+      assertThat(cacheDirectory).isEmptyDirectory();
+      task = stores.restoreTask();
+      stores.takeCheckpoint();
+      stores.objects.readCount.set(0);
+      task.selectKey(9);
+      assertThat(task.history().getValue(1)).isEqualTo(createValue(9));
+      assertThat(stores.objects.readCount).hasValue(0);
+    }
+  }
+
+  private long measureCache() throws IOException {
+    try (Stream<Path> paths = Files.walk(cacheDirectory)) {
+      return paths.filter(Files::isRegularFile).mapToLong(path -> path.toFile().length()).sum();
+    }
+  }
+}

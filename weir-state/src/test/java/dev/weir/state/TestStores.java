@@ -1,0 +1,58 @@
+package dev.weir.state;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/** One task that is checkpointed and restored, with background jobs that the test runs. */
+final class TestStores implements AutoCloseable {
+  final MemoryObjectStore objects = new MemoryObjectStore();
+  final TieredStateBackend backend;
+  private final Queue<Runnable> backgroundJobs = new ArrayDeque<>();
+  private final List<KeyedStore> stores = new ArrayList<>();
+  private List<StateHandle> savedHandles = List.of();
+  private long checkpoint;
+
+  TestStores(Path cacheDirectory, long memoryBudgetBytes, long diskBudgetBytes) {
+    StateSettings settings = new StateSettings(cacheDirectory, memoryBudgetBytes, diskBudgetBytes);
+    backend = new TieredStateBackend(settings, backgroundJobs::add);
+  }
+
+  /** Closes the store, and opens the next one from the saved snapshot. */
+  KeyedStore restoreStore() throws IOException {
+    stores.forEach(KeyedStore::close);
+    checkpoint++;
+    KeyGroupRange range = KeyGroups.getRange(0, 1);
+    stores.add(
+        backend.openStore(
+            new StoreSpec(
+                "job", objects, "task", range, stores.size() + 1, checkpoint + 1, savedHandles)));
+    return stores.getLast();
+  }
+
+  TestTask restoreTask() throws IOException {
+    return TestTask.declareStates(restoreStore());
+  }
+
+  /** Saves a snapshot, collects garbage and runs the background jobs. */
+  StateHandle takeCheckpoint() throws IOException {
+    StateHandle handle = stores.getLast().freezeSnapshot(++checkpoint).uploadSnapshot();
+    savedHandles = List.of(handle);
+    objects.collectGarbage(checkpoint, savedHandles);
+    runBackgroundJobs();
+    return handle;
+  }
+
+  void runBackgroundJobs() {
+    while (!backgroundJobs.isEmpty()) backgroundJobs.remove().run();
+  }
+
+  @Override
+  public void close() {
+    stores.forEach(KeyedStore::close);
+    backend.close();
+  }
+}
