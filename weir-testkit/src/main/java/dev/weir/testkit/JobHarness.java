@@ -48,8 +48,8 @@ public final class JobHarness {
   private static final ClusterSettings CLUSTER =
       new ClusterSettings(2, 3, 1, 64 << 20, 0, 64 << 20);
 
-  /** The upload at which a worker always crashes: some state is saved by then, and some is not. */
-  private static final int CRASHED_UPLOAD_NUMBER = 10;
+  /** The checkpoint during which a worker always crashes: some state is saved, and some is not. */
+  private static final int CRASHED_CHECKPOINT = 4;
 
   private final BiFunction<JobArguments, TestConnectors, Pipeline> builder;
   private final Map<String, String> flags = new TreeMap<>();
@@ -151,7 +151,9 @@ public final class JobHarness {
     client.sendRequest(control -> control.submitJob(submission), REQUEST_TIMEOUT);
     if (failureSeed.isPresent()) {
       FaultInjector injector = new FaultInjector(cluster);
-      injector.crashAtStep(ProtocolStep.SNAPSHOTS_UPLOADED, CRASHED_UPLOAD_NUMBER);
+      int uploadsPerCheckpoint = Math.min(parallelism, CLUSTER.workerCount());
+      injector.crashAtStep(
+          ProtocolStep.SNAPSHOTS_UPLOADED, CRASHED_CHECKPOINT * uploadsPerCheckpoint);
       injector.startFaults(TestConnectors.INPUT_DURATION);
     }
     while (true) {

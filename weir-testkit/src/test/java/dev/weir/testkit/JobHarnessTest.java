@@ -107,6 +107,22 @@ final class JobHarnessTest {
     assertThat(result.getRecoveryCount()).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 8})
+  void recoversEvenWithOneRecord(int parallelism) {
+    for (long seed = 0; seed < 20; seed++) {
+      JobResult result =
+          JobHarness.forJob(new WordCountJob(JobHarnessTest::createCounter))
+              .withInput("input", TestInput.fromRecords(List.of("a")))
+              .withParallelism(parallelism)
+              .withFailures(seed)
+              .runJob();
+
+      assertThat(result.getRows("counts")).containsExactly(Map.of("word", "a", "count", 1L));
+      assertThat(result.getRecoveryCount()).isPositive();
+    }
+  }
+
   @Test
   void exposesFunctionThatKeepsStateInFields() {
     JobHarness harness =

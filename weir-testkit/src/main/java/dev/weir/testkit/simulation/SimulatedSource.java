@@ -35,7 +35,7 @@ public final class SimulatedSource<T> implements Source<T> {
     for (int burst = 1; burst <= burstCount; burst++) {
       int endOffset = (int) ((long) entries.size() * burst / burstCount);
       long delayNanos =
-          (long) (durationNanos * (burst - loop.getRandom().nextDouble()) / burstCount);
+          (long) (durationNanos * (burst - loop.getRandom().nextDouble(0.5)) / burstCount);
       loop.scheduleAction(delayNanos, () -> partition.exposeEntries(endOffset));
     }
   }

@@ -250,11 +250,15 @@ final class LedgerJob {
     @Override
     public void processTimer(long windowEnd, KeyedContext<Long, Transfer> context) {
       long sum = getOrZero(sumsByWindowEnd.getValue(windowEnd));
-      sumsByWindowEnd.removeValue(windowEnd);
       context.deleteTimer(windowEnd + 1);
       long remainingCount = openWindowCount.getValueOrDefault(0L) - 1;
-      if (remainingCount == 0) openWindowCount.clearValue();
-      else openWindowCount.setValue(remainingCount);
+      if (remainingCount == 0) {
+        openWindowCount.clearValue();
+        sumsByWindowEnd.clearEntries();
+      } else {
+        openWindowCount.setValue(remainingCount);
+        sumsByWindowEnd.removeValue(windowEnd);
+      }
       context.requestCheckpointCallback();
       context.emitRecord(WINDOWS, new long[] {context.getKey(), windowEnd, sum});
       context.emitRecord(new Transfer(getBranch(context.getKey()), windowEnd, sum));

@@ -69,6 +69,9 @@ final class Scenario {
 
     // The operators' own deadlines end a run that makes no progress.
     loop.waitUntil(() -> completedJobCount == jobsByName.size(), Duration.ofDays(1));
+    // Paused processes and late writes may still be pending.
+    if (settings.hasFaults() && random.drawChance(0.25))
+      loop.sleepFor(FaultInjector.getMaxFaultDuration().toNanos());
     checkLeaks();
   }
 

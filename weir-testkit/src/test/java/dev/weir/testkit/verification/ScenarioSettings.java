@@ -31,14 +31,19 @@ record ScenarioSettings(
     boolean hasFaults,
     boolean hasOperations) {
   static final int MAX_PARALLELISM = 5;
+  private static final long LARGE_MEMORY_BYTES = 16 << 20;
   private static final long DEFAULT_MAX_DRIFT_MILLIS = 600_000;
 
-  /** Returns whether nothing restarts the job or pauses a partition, so that P5 applies. */
+  /**
+   * Returns whether nothing restarts or overloads the job or pauses a partition, so that P5
+   * applies.
+   */
   boolean isUndisturbed() {
     return !hasFaults
         && !hasOperations
         && !hasClockJumps
         && addedPartitionCount == 0
+        && cluster.memoryBudgetBytes() == LARGE_MEMORY_BYTES
         && job.maxDriftMillis() == DEFAULT_MAX_DRIFT_MILLIS;
   }
 
@@ -51,7 +56,9 @@ record ScenarioSettings(
             random.drawElement(List.of(1, 2, 2, 3)),
             workerCount,
             random.nextInt(1, 4),
-            random.drawChance(0.4) ? (long) random.drawLogUniform(8 << 10, 1 << 20) : 16 << 20,
+            random.drawChance(0.4)
+                ? (long) random.drawLogUniform(8 << 10, 1 << 20)
+                : LARGE_MEMORY_BYTES,
             random.drawChance(0.15) ? (long) random.drawLogUniform(4 << 10, 16 << 20) : 0,
             random.drawChance(0.3) ? (long) random.drawLogUniform(1 << 10, 64 << 10) : 64 << 20);
     LedgerJob.Options job =
