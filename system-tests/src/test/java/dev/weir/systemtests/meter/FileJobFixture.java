@@ -14,8 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A meter job from hand-written files to a directory. */
+@Execution(ExecutionMode.CONCURRENT)
 abstract class FileJobFixture {
   static final String CSV_HEADER = "meter_id,feeder_id,timestamp,received_at,energy_milliwh";
   static final long SECOND = 1000;

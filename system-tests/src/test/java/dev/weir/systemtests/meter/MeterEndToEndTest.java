@@ -38,11 +38,14 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dirty, skewed loads through each connector, verified at every commit record. */
+@Execution(ExecutionMode.CONCURRENT)
 class MeterEndToEndTest {
   /** The load crosses a month end, so that late readings change an earlier billing period. */
   private static final List<Object> LOAD =
