@@ -57,6 +57,8 @@ final class ChaosRun implements AutoCloseable {
             "--state-memory=" + (settings.stateMemory().value() >> 10) + "k",
             "--disk-cache=1g"),
         "-Xms256m -Xmx2g");
+    // Three replicas of the input are most of the disk space; zstd nearly halves them.
+    Files.writeString(getProducerConfigFile(), "compression.type=zstd\n");
     String input = cluster.getServers().getKafkaLocation("readings");
     String output = settings.outputKind().getLocation(cluster, JOB);
     checkSuccess(cluster.runCommand(buildGenerateArguments(input, 0, 1)));
@@ -151,6 +153,7 @@ final class ChaosRun implements AutoCloseable {
     return List.of(
         "generate",
         "--output=" + input,
+        "--kafka-config=" + getProducerConfigFile(),
         "--seed=" + settings.seed(),
         "--meters=" + settings.meterCount(),
         "--partitions=" + PARTITION_COUNT,
@@ -161,6 +164,10 @@ final class ChaosRun implements AutoCloseable {
         "--rate=" + settings.rate(),
         "--first-round=" + firstRound,
         "--rounds=" + roundCount);
+  }
+
+  private Path getProducerConfigFile() {
+    return directory.resolve("producer.properties");
   }
 
   private OutputObserver createObserver(ChaosCluster cluster) throws IOException {
