@@ -1,0 +1,120 @@
+package dev.weir.systemtests.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.cli.chaos.OutputKind;
+import dev.weir.cli.chaos.cluster.ChaosCluster.Role;
+import dev.weir.cli.chaos.cluster.Node;
+import dev.weir.cli.chaos.cluster.ProxyNetwork.Link;
+import dev.weir.cli.chaos.cluster.Servers;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.servers.ServerProcess;
+import dev.weir.systemtests.fault.FaultTestCluster.MeterJob;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Without a worker, store or sink that it needs, a job waits, says why, and continues by itself.
+ */
+class OutageTest extends FaultTest {
+  @Override
+  boolean needsPostgres() {
+    return true;
+  }
+
+  @Test
+  void waitsForEnoughWorkers() throws Exception {
+    MeterJob job = fixture.startMeterJob("few_workers", OutputKind.DIRECTORY, "--min-workers=2");
+    cluster.listNodes(Role.WORKER).getFirst().process().wipe();
+    JobStatus waiting =
+        job.waitWhileActive(status -> status.message().contains("1 are available, and it needs 2"));
+    assertThat(waiting.state()).isEqualTo(JobState.WAITING);
+    job.generateLoad();
+    fixture.startProcesses();
+    job.stopAndVerify();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "minio, DIRECTORY, (?i)s3|snapshot",
+    "zookeeper, DIRECTORY, (?i)zookeeper|metadata",
+    "postgresql, POSTGRESQL, (?i)postgresql",
+    "kafka, KAFKA, (?i)kafka"
+  })
+  void waitsForServer(String server, OutputKind outputKind, String expectedCause) throws Exception {
+    MeterJob job = fixture.startMeterJob("without_" + server, outputKind);
+    job.generateLoad();
+    cluster.getServers().listProcesses().get(server).forEach(ServerProcess::kill);
+    Pattern cause = Pattern.compile(expectedCause);
+    job.waitWhileActive(status -> cause.matcher(status.message()).find());
+
+    // A recovery during the outage must wait as well.
+    cluster.listNodes(Role.WORKER).getFirst().process().wipe();
+    fixture.waitUntilWorkerCount(1);
+    job.waitWhileActive(status -> cause.matcher(status.message()).find());
+
+    fixture.startProcesses();
+    job.generateLoad();
+    job.stopAndVerify();
+  }
+
+  @Test
+  void abortsTransactionThatOutlastsItsTimeout() throws Exception {
+    MeterJob job =
+        fixture.startMeterJob("slow_commit", OutputKind.KAFKA, "--kafka-transaction-timeout=5s");
+    fixture.waitUntilWorkerCount(2);
+    List<Link> links =
+        cluster.listNodes(Role.WORKER).stream()
+            .map(worker -> new Link(worker.name(), Servers.KAFKA))
+            .toList();
+    Path triggerFile = Files.writeString(cluster.getTriggerFile(Role.WORKER), "ROWS_WRITTEN pause");
+    job.generateLoad();
+    FaultTestCluster.waitUntil(() -> Files.exists(triggerFile), exists -> !exists);
+    cluster.getNetwork().cutLinks(links);
+    FaultTestCluster.waitUntil(this::resumeStoppedWorker, hasResumed -> hasResumed);
+    String transactionalId = "weir-" + job.name;
+    try (Admin admin = fixture.connectAdmin()) {
+      FaultTestCluster.waitUntil(
+          () ->
+              admin
+                  .describeTransactions(List.of(transactionalId))
+                  .description(transactionalId)
+                  .get()
+                  .state(),
+          state -> state != TransactionState.ONGOING);
+    }
+    cluster.getNetwork().healLinks(links);
+    job.stopAndVerify();
+  }
+
+  @Test
+  void resumesAtAnotherParallelism() throws Exception {
+    MeterJob job = fixture.startMeterJob("rescaled", OutputKind.KAFKA, "--parallelism=2");
+    for (int parallelism : List.of(7, 1, 3)) {
+      job.generateLoad();
+      fixture.getClient().cancelJob(job.name);
+      fixture.runClientCommand("resume", job.name, "--parallelism=" + parallelism);
+      assertThat(job.waitUntilCaughtUp().settings().parallelism()).isEqualTo(parallelism);
+    }
+    job.stopAndVerify();
+  }
+
+  private boolean resumeStoppedWorker() throws IOException {
+    for (Node worker : cluster.listNodes(Role.WORKER)) {
+      if (worker.isDown()) {
+        worker.process().resume();
+        return true;
+      }
+    }
+    return false;
+  }
+}
