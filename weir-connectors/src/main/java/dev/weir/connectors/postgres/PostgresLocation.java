@@ -28,6 +28,7 @@ record PostgresLocation(
   private static final int MAX_PORT = 65_535;
   private static final List<String> OPTION_NAMES =
       List.of("schema", "sslmode", "sslrootcert", "sslcert", "sslkey");
+  private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.\\d+){3}|\\[::1]");
   private static final Pattern PASSWORD =
       Pattern.compile("(?is)postgresql://[^/@]*:.*@.*|.*[?&]\\w*password=.*");
   private static final Pattern URI =
@@ -54,6 +55,10 @@ record PostgresLocation(
           throw createSyntaxException();
         }
       }
+    }
+    // The driver's default would send the password and the rows to an unverified server.
+    if (!LOOPBACK_HOST.matcher(uri.group("host")).matches()) {
+      options.putIfAbsent("sslmode", "verify-full");
     }
     String schema = Objects.requireNonNullElse(options.remove("schema"), "public");
     Identifiers.checkIdentifier(schema);

@@ -26,6 +26,19 @@ class PostgresLocationTest {
 
   @ParameterizedTest
   @CsvSource({
+    "postgresql://weir@db/bills, verify-full",
+    "postgresql://weir@127.0.0.1.example.com/bills, verify-full",
+    "postgresql://weir@db/bills?sslmode=disable, disable",
+    "postgresql://weir@localhost/bills,",
+    "postgresql://weir@127.0.0.1/bills,",
+  })
+  void verifiesServerOffLoopbackByDefault(String location, String expectedMode) {
+    assertThat(PostgresLocation.parseLocation(location).tlsOptions().get("sslmode"))
+        .isEqualTo(expectedMode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "postgresql://weir:secret@localhost/bills, PGPASSWORD",
     "postgresql://weir:secret/@x@localhost/bills, PGPASSWORD",
     "postgresql://weir@localhost/bills?password=secret, PGPASSWORD",

@@ -46,6 +46,8 @@ final class PostgresOutput implements OutputReader {
         throw createSyntaxException();
       properties.setProperty(parts[0], parts[1]);
     }
+    if (!uri.getHost().matches("localhost|127(\\.\\d+){3}|\\[::1]"))
+      properties.putIfAbsent("sslmode", "verify-full");
     quotedSchema = '"' + properties.getProperty("schema", "public").replace("\"", "\"\"") + '"';
     properties.setProperty("user", uri.getUserInfo());
     String password = System.getenv("PGPASSWORD");
