@@ -2,6 +2,7 @@ package dev.weir.meter;
 
 import dev.weir.api.Connectors;
 import dev.weir.api.FunctionStream;
+import dev.weir.api.Durations;
 import dev.weir.api.Job;
 import dev.weir.api.JobArguments;
 import dev.weir.api.Pipeline;
@@ -37,7 +38,8 @@ public final class MeterJob implements Job {
             "readings",
             Connectors.createSource(arguments, "input", new ReadingFormat()),
             EventTime.fromClock(Reading::receivedAt, parameters.allowedDelay())
-                .withClockLimits(parameters.maxClockJump(), parameters.retention()));
+                .withClockLimits(parameters.maxClockJump(), parameters.retention())
+                .withMaxDrift(arguments.getSetting("max-drift", "10m", Durations::parseDuration)));
 
     FunctionStream<Reading> screened =
         readings.applyFunction("screen", new ScreenFunction(parameters.retention()));
