@@ -1,8 +1,8 @@
 package dev.weir.meter;
 
 import dev.weir.api.Connectors;
-import dev.weir.api.FunctionStream;
 import dev.weir.api.Durations;
+import dev.weir.api.FunctionStream;
 import dev.weir.api.Job;
 import dev.weir.api.JobArguments;
 import dev.weir.api.Pipeline;

@@ -16,8 +16,10 @@ final class CreditWindow {
   private static final int INITIAL_BYTES = 8 << 10;
   private static final int MAX_BATCH_BYTES = 64 << 10;
   private static final int MAX_GROWTH_FACTOR = 4;
+  private static final int COALESCING_DELAYS_PER_WINDOW = 4;
 
   private final int maxBytes;
+  private final long targetNanos;
   private int windowBytes = INITIAL_BYTES;
   private long sentByteCount;
   private long requestedByteCount;
@@ -29,7 +31,9 @@ final class CreditWindow {
   private long probeInFlightBytes;
   private long probeSendNanos;
 
-  CreditWindow(int maxBytes) {
+  /** A batch and its credit each wait for up to {@code coalescingDelay} in an outbox. */
+  CreditWindow(int maxBytes, Duration coalescingDelay) {
+    targetNanos = TARGET_NANOS + COALESCING_DELAYS_PER_WINDOW * coalescingDelay.toNanos();
     this.maxBytes = maxBytes;
   }
 
@@ -73,7 +77,7 @@ final class CreditWindow {
     roundTripNanos = Math.min(roundTripNanos, drainNanos);
     // The additive term moves channels that share a receiver toward equal windows.
     long measuredBytes =
-        probeInFlightBytes * (TARGET_NANOS + roundTripNanos) / drainNanos + MIN_BYTES;
+        probeInFlightBytes * (targetNanos + roundTripNanos) / drainNanos + MIN_BYTES;
     windowBytes =
         (int) Math.min(measuredBytes, Math.min(maxBytes, (long) windowBytes * MAX_GROWTH_FACTOR));
   }

@@ -7,12 +7,14 @@ import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.WorkerAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -29,6 +31,15 @@ public final class Exchange {
   private static final int MIN_CHANNEL_WINDOW_BYTES = 16 << 10;
   private static final int MAX_LOCAL_WINDOW_BYTES = 1 << 20;
   private static final int MAX_REMOTE_WINDOW_BYTES = 4 << 20;
+
+  /**
+   * A frame costs up to 100 microseconds of CPU, so the urgent messages of a large cluster are
+   * collected for this long for each peer. Otherwise small windows send a frame for each record,
+   * which slows the receiver and shrinks the windows further (journal/scale.md).
+   */
+  private static final Duration COALESCING_DELAY_PER_PEER = Duration.ofNanos(500_000);
+
+  private static final int MIN_COALESCING_PEER_COUNT = 12;
 
   /** The local end of the exchange. Its methods must not block. */
   public interface Listener {
@@ -51,6 +62,8 @@ public final class Exchange {
   private final List<ProgressMerger> taskMergers = new ArrayList<>();
   private final List<ProgressMerger> workerMergers = new ArrayList<>();
   private final AtomicLongArray paceWatermarks;
+  private final Duration coalescingDelay;
+  private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
 
   /**
    * Creates the exchange of a job in which stage {@code s} receives from the stages {@code
@@ -75,6 +88,10 @@ public final class Exchange {
       peers.add(peer);
       peersById.put(worker.instanceId(), peer);
     }
+    coalescingDelay =
+        peers.size() < MIN_COALESCING_PEER_COUNT
+            ? Duration.ZERO
+            : COALESCING_DELAY_PER_PEER.multipliedBy(peers.size());
     for (int stage = 0; stage < upstreamStages.size(); stage++) {
       paceWatermarks.set(stage, Long.MAX_VALUE);
       taskMergers.add(
@@ -117,6 +134,11 @@ public final class Exchange {
     return taskOwners.length;
   }
 
+  /** Returns the longest time for which an urgent message other than a barrier is held back. */
+  Duration getCoalescingDelay() {
+    return coalescingDelay;
+  }
+
   long getNanos() {
     return scheduler.getNanos();
   }
@@ -149,6 +171,16 @@ public final class Exchange {
     taskMergers.get(progress.receiverStage()).acceptProgress(inputIndex, progress, isUrgent);
   }
 
+  private void scheduleFlush() {
+    if (isFlushScheduled.getAndSet(true)) return;
+    scheduler.scheduleAction(
+        coalescingDelay,
+        () -> {
+          isFlushScheduled.set(false);
+          peers.forEach(Peer::flushIfUrgent);
+        });
+  }
+
   private void deliverMessage(int senderIndex, ExchangeMessage message) {
     switch (message) {
       case Batch batch ->
@@ -175,6 +207,7 @@ public final class Exchange {
     private final List<ExchangeMessage> outbox = new ArrayList<>();
     private final Object receiveLock = new Object();
     private int outboxBytes;
+    private boolean hasUrgentMessage;
     private long sentFrameCount;
     private long receivedFrameCount;
 
@@ -191,8 +224,21 @@ public final class Exchange {
       synchronized (this) {
         outbox.add(message);
         if (message instanceof Batch batch) outboxBytes += batch.length();
-        if (isUrgent || outboxBytes >= MAX_OUTBOX_BYTES) flushOutbox();
+        boolean isBarrier =
+            message instanceof Progress progress && progress.barrier() != Progress.NO_BARRIER;
+        if (isBarrier
+            || outboxBytes >= MAX_OUTBOX_BYTES
+            || (isUrgent && coalescingDelay.isZero())) {
+          flushOutbox();
+        } else if (isUrgent && !hasUrgentMessage) {
+          hasUrgentMessage = true;
+          scheduleFlush();
+        }
       }
+    }
+
+    synchronized void flushIfUrgent() {
+      if (hasUrgentMessage) flushOutbox();
     }
 
     synchronized void flushOutbox() {
@@ -203,6 +249,7 @@ public final class Exchange {
       }
       outbox.clear();
       outboxBytes = 0;
+      hasUrgentMessage = false;
     }
 
     void receiveFrame(FrameCodec.Frame frame) {

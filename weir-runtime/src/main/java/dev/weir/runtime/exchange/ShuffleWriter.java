@@ -117,7 +117,8 @@ public final class ShuffleWriter<K, T> {
     OutputChannel channel =
         new OutputChannel(
             new Channel(senderStage, senderTask, receiverStage, receiverTask),
-            new CreditWindow(exchange.getMaxWindowBytes(receiverTask)));
+            new CreditWindow(
+                exchange.getMaxWindowBytes(receiverTask), exchange.getCoalescingDelay()));
     channels[receiverTask] = channel;
     return channel;
   }
