@@ -9,6 +9,7 @@ import dev.weir.state.table.TableCache;
 import dev.weir.state.table.TableSizes;
 import java.io.IOException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Keeps state in off-heap rows over immutable tables in the snapshot store; see docs/state.md. It
@@ -32,12 +33,18 @@ public final class TieredStateBackend implements StateBackend {
             TableSizes.deriveFromBudget(budgetBytes),
             blockingExecutor,
             new BackgroundQueue(blockingExecutor, MAX_RUNNING_COMPACTIONS),
-            new BackgroundQueue(blockingExecutor, MAX_RUNNING_DOWNLOADS));
+            new BackgroundQueue(blockingExecutor, MAX_RUNNING_DOWNLOADS),
+            new AtomicInteger());
   }
 
   @Override
   public KeyedStore openStore(StoreSpec spec) throws IOException {
-    return TieredStore.openStore(spec, resources);
+    resources.restoringCount().incrementAndGet();
+    try {
+      return TieredStore.openStore(spec, resources);
+    } finally {
+      resources.restoringCount().decrementAndGet();
+    }
   }
 
   @Override

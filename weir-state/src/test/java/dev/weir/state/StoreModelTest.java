@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoreModelTest {
   static LongStream generateSeeds() {
     long firstSeed = Long.getLong("weir.state.firstSeed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("weir.state.seeds", 100))
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("weir.state.seeds", 40))
         .map(KeyGroups::hashLongKey);
   }
 

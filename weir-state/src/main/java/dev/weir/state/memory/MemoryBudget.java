@@ -44,6 +44,10 @@ public final class MemoryBudget {
     return account;
   }
 
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
   /** Returns the allocated bytes of open accounts and of the page pool. */
   public synchronized long getAllocatedBytes() {
     return usedBytes + (long) pooledPages.size() * HUGE_PAGE_BYTES;
@@ -142,6 +146,15 @@ public final class MemoryBudget {
     /** Returns the smallest difference that is worth a call of {@link #setChangedBytes}. */
     public long getReportThreshold() {
       return limitBytes / 64 / Math.max(1, accountCount);
+    }
+
+    /**
+     * Returns the heap buffer size for uploading {@code frozenBytes}. All stores upload at the same
+     * time, so they divide a sixteenth of the limit by the size of their changes.
+     */
+    public long computeBufferBytes(long frozenBytes) {
+      long totalBytes = Math.max(1, Math.max(frozenBytes, changedBytes + copyBytes));
+      return (long) ((double) limitBytes / 16 * (double) frozenBytes / (double) totalBytes);
     }
 
     public boolean hasTooManyChanges() {

@@ -54,6 +54,7 @@ public final class RowArena {
   private long allocatedBytes;
   private long usedBytes;
   private long liveBytes;
+  private int rowCount;
   private boolean hasGrown;
 
   RowArena(MemoryBudget.Account account, long expectedBytes) {
@@ -89,6 +90,10 @@ public final class RowArena {
     return liveBytes;
   }
 
+  int getRowCount() {
+    return rowCount;
+  }
+
   long getGarbageBytes() {
     return usedBytes - liveBytes;
   }
@@ -117,6 +122,7 @@ public final class RowArena {
     page.liveBytes += rowBytes;
     usedBytes += rowBytes;
     liveBytes += rowBytes;
+    rowCount++;
     Rows.setRowBytes(getAddress(row), rowBytes);
     return row;
   }
@@ -135,6 +141,7 @@ public final class RowArena {
     long address = getAddress(row);
     int rowBytes = Rows.getRowBytes(address);
     Rows.setFlags(address, Rows.DEAD);
+    rowCount--;
     getPage(row).liveBytes -= rowBytes;
     liveBytes -= rowBytes;
   }

@@ -11,7 +11,7 @@ public final class RowSorter {
   private static final int PREFETCH_COUNT = 32;
 
   private final RowArena arena;
-  private long[] items = new long[16];
+  private final long[] items;
   private int rowCount;
 
   /** Consumes prefetch loads, which the compiler would otherwise remove. */
@@ -20,13 +20,14 @@ public final class RowSorter {
 
   public RowSorter(RowArena arena) {
     this.arena = arena;
+    items = new long[arena.getRowCount()];
     arena.forEachRow(this::addRowIfDirty);
     sortRange(0, rowCount, 0);
   }
 
   private void addRowIfDirty(int row) {
     if (!Rows.hasAnyFlag(arena.getAddress(row), Rows.DIRTY)) return;
-    if (rowCount == items.length) items = Arrays.copyOf(items, rowCount * 2);
+
     items[rowCount++] = Integer.toUnsignedLong(row);
   }
 

@@ -5,8 +5,13 @@ import dev.weir.state.table.DiskCache;
 import dev.weir.state.table.TableCache;
 import dev.weir.state.table.TableSizes;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** What all stores of a backend share. */
+/**
+ * What all stores of a backend share.
+ *
+ * @param restoringCount the stores that are being opened, which share the heap for their reads
+ */
 public record SharedResources(
     MemoryBudget memoryBudget,
     TableCache tableCache,
@@ -14,4 +19,11 @@ public record SharedResources(
     TableSizes tableSizes,
     Executor executor,
     BackgroundQueue compactionQueue,
-    BackgroundQueue downloadQueue) {}
+    BackgroundQueue downloadQueue,
+    AtomicInteger restoringCount) {
+  /** Returns the size of one read of a restore, which has up to five in memory. */
+  public int computeRestoreChunkBytes() {
+    return Math.clamp(
+        memoryBudget.getLimitBytes() / 100 / Math.max(1, restoringCount.get()), 1 << 10, 8 << 20);
+  }
+}

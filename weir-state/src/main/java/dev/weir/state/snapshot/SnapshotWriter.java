@@ -8,6 +8,7 @@ import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.Table;
 import dev.weir.state.table.TableReader;
+import dev.weir.state.table.TableSizes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,8 +79,11 @@ public final class SnapshotWriter {
 
   /** Takes over the references of {@code state}'s trees. */
   public PendingSnapshot createUpload(FrozenState state) {
-    account.setCopyBytes(state.trees().stream().mapToLong(FrozenTree::changedBytes).sum());
-    Upload upload = new Upload(state, latestUpload != null);
+    long frozenBytes = state.trees().stream().mapToLong(FrozenTree::changedBytes).sum();
+    account.setCopyBytes(frozenBytes);
+    TableSizes sizes =
+        resources.tableSizes().limitTableBytes(account.computeBufferBytes(frozenBytes));
+    Upload upload = new Upload(state, sizes, latestUpload != null);
     latestUpload = upload;
     return upload;
   }
@@ -112,6 +116,7 @@ public final class SnapshotWriter {
   /** One snapshot. Each step keeps its result, so that a retry stores the same bytes. */
   private final class Upload implements PendingSnapshot {
     private final FrozenState state;
+    private final TableSizes sizes;
     private final boolean followsSavedSnapshot;
     private final AtomicBoolean holdsRows = new AtomicBoolean(true);
     private final Set<String> storedNames = new HashSet<>();
@@ -121,7 +126,8 @@ public final class SnapshotWriter {
     private @Nullable RunSet nextRunSet;
     private @Nullable StateHandle handle;
 
-    Upload(FrozenState state, boolean followsSavedSnapshot) {
+    Upload(FrozenState state, TableSizes sizes, boolean followsSavedSnapshot) {
+      this.sizes = sizes;
       this.state = state;
       this.followsSavedSnapshot = followsSavedSnapshot;
     }
@@ -177,7 +183,7 @@ public final class SnapshotWriter {
                 state.sequence(),
                 state.getExpiredTime(tree.treeId()),
                 spec.keyGroups(),
-                resources.tableSizes(),
+                sizes,
                 createName(Integer.toHexString(tree.treeId()) + "-"),
                 (name, bytes, length) -> {
                   if (storeObject(name, bytes, length)) localCopies.writeCopy(name, bytes, length);

@@ -3,6 +3,7 @@ package dev.weir.state.store;
 import dev.weir.state.KeyGroupRange;
 import dev.weir.state.StateHandle;
 import dev.weir.state.StoreSpec;
+import dev.weir.state.snapshot.SharedResources;
 import dev.weir.state.snapshot.SnapshotRoot;
 import dev.weir.state.snapshot.StateDescriptor;
 import dev.weir.state.table.Run;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 record RestoredState(List<StateDescriptor> states, List<Run> runs, long rowCount, long rowBytes) {
   private static final int ROW_OVERHEAD_BYTES = 24;
-  private static final int CHUNK_BYTES = 8 << 20;
 
   static RestoredState loadRoots(StoreSpec spec, Executor executor) throws IOException {
     List<StateHandle> handles =
@@ -79,7 +79,11 @@ record RestoredState(List<StateDescriptor> states, List<Run> runs, long rowCount
 
   /** Loads all entries of {@code runs}, which are newest first, into their trees. */
   static void loadTrees(
-      List<Run> runs, HotTree keyTree, HotTree timerTree, TableReader reader, Executor executor)
+      List<Run> runs,
+      HotTree keyTree,
+      HotTree timerTree,
+      TableReader reader,
+      SharedResources resources)
       throws IOException {
     record OpenTable(HotTree tree, @Nullable RunCursor cursor) {}
     List<ReadAhead.Read<OpenTable>> reads = new ArrayList<>();
@@ -88,12 +92,13 @@ record RestoredState(List<StateDescriptor> states, List<Run> runs, long rowCount
       for (Table table : run.getTables()) {
         reads.add(
             () -> {
-              RunCursor cursor = new RunCursor(reader, run, List.of(table), CHUNK_BYTES);
+              RunCursor cursor =
+                  new RunCursor(reader, run, List.of(table), resources.computeRestoreChunkBytes());
               return new OpenTable(tree, cursor.advanceEntry() ? cursor : null);
             });
       }
     }
-    ReadAhead<OpenTable> tables = new ReadAhead<>(reads, executor);
+    ReadAhead<OpenTable> tables = new ReadAhead<>(reads, resources.executor());
     for (int i = 0; i < reads.size(); i++) {
       OpenTable table = tables.takeResult();
       RunCursor cursor = table.cursor();

@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +72,7 @@ public final class TieredStore implements KeyedStore {
     TieredStore store = new TieredStore(spec, resources, restored);
     boolean isLoaded = false;
     try {
-      store.loadHotTier(restored, resources.executor());
+      store.loadHotTier(restored, resources);
       isLoaded = true;
       return store;
     } finally {
@@ -81,7 +80,7 @@ public final class TieredStore implements KeyedStore {
     }
   }
 
-  private void loadHotTier(RestoredState restored, Executor executor) throws IOException {
+  private void loadHotTier(RestoredState restored, SharedResources resources) throws IOException {
     List<Run> runs = new ArrayList<>(coldReader.getRuns(Run.TIMER_TREE));
     List<Run> keyRuns = coldReader.getRuns(Run.KEY_TREE);
     long expectedBytes = restored.rowBytes() + restored.rowCount() * INDEX_BYTES_PER_ROW;
@@ -92,7 +91,7 @@ public final class TieredStore implements KeyedStore {
       keyTree.restoreLazily();
       writer.downloadTree(Run.KEY_TREE);
     }
-    RestoredState.loadTrees(runs, keyTree, timerTree, writer.getReader(), executor);
+    RestoredState.loadTrees(runs, keyTree, timerTree, writer.getReader(), resources);
     account.releaseReservation();
     timers.rebuildLists();
   }

@@ -74,7 +74,7 @@ public final class RunWriter {
     blockBytes = isDense ? 2 * sizes.blockBytes() : sizes.blockBytes();
     tableBytes = sizes.tableBytes();
     sectionBlockCount = isDense ? Integer.MAX_VALUE : sizes.getSectionBlockCount();
-    table = new ByteArrayOutput(Math.clamp(expectedBytes, 256, tableBytes + tableBytes / 8));
+    table = new ByteArrayOutput(Math.clamp(expectedBytes, 0, tableBytes + tableBytes / 8));
   }
 
   /**

@@ -20,7 +20,13 @@ public record TableSizes(int blockBytes, int tableBytes, int denseTimeBytes) {
    * Returns the blocks of a section. Dense runs have none, so that late reads need fewer requests.
    */
   int getSectionBlockCount() {
-    return Math.max(4, tableBytes / blockBytes / 64);
+    return blockBytes / 32;
+  }
+
+  /** Returns sizes whose tables fit {@code bufferBytes}, down to a 32nd of their usual size. */
+  public TableSizes limitTableBytes(long bufferBytes) {
+    return new TableSizes(
+        blockBytes, Math.clamp(bufferBytes, tableBytes / 32, tableBytes), denseTimeBytes);
   }
 
   /** Returns the size from which a dense run is never packed with others. */

@@ -10,6 +10,7 @@ import dev.weir.runtime.coordinator.CoordinatorSettings;
 import dev.weir.runtime.metadata.EmbeddedZooKeeper;
 import dev.weir.runtime.network.NettyTransport;
 import dev.weir.runtime.network.TransportSettings;
+import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.platform.ProtocolObserver;
 import dev.weir.runtime.platform.ThreadScheduler;
@@ -69,14 +70,15 @@ final class ProfileJobBenchmark implements Callable<Integer> {
     ClusterCredentials credentials = ClusterCredentials.createInMemory();
     try (EmbeddedZooKeeper zooKeeper =
             EmbeddedZooKeeper.start(directory.resolve("zookeeper"), credentials);
+        MetadataStore metadata = zooKeeper.openStore();
         ThreadScheduler scheduler = new ThreadScheduler(parallelism);
         Coordinator coordinator =
             new Coordinator(
-                createPlatform(scheduler, zooKeeper, credentials, directory),
+                createPlatform(scheduler, metadata, credentials, directory),
                 new CoordinatorSettings("coordinator", 0, "", false));
         Worker worker =
             new Worker(
-                createPlatform(scheduler, zooKeeper, credentials, directory),
+                createPlatform(scheduler, metadata, credentials, directory),
                 new WorkerSettings("worker", 0, parallelism, 256 << 20),
                 backendOptions.createBackend(
                     directory.resolve("local"), parallelism, scheduler.getBlockingExecutor()),
@@ -90,14 +92,14 @@ final class ProfileJobBenchmark implements Callable<Integer> {
 
   private static Platform createPlatform(
       ThreadScheduler scheduler,
-      EmbeddedZooKeeper zooKeeper,
+      MetadataStore metadata,
       ClusterCredentials credentials,
       Path directory)
       throws IOException {
     return new Platform(
         scheduler,
         NettyTransport.start(TransportSettings.LOOPBACK, credentials),
-        zooKeeper.openStore(),
+        metadata,
         new DirectoryObjectStore(directory.resolve("objects")),
         ProtocolObserver.NONE);
   }
