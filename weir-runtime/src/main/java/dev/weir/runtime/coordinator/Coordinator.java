@@ -86,7 +86,6 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   }
 
   private void handleFenced() {
-    staleWrites.countRefusal(StaleWriteCounter.Boundary.METADATA);
     LOG.warn("The metadata store refused a write of term {}", lastLedTerm);
     election.resignTerm(lastLedTerm);
     endTerm();

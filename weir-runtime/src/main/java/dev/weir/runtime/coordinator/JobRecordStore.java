@@ -3,6 +3,7 @@ package dev.weir.runtime.coordinator;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.platform.MetadataStore;
+import dev.weir.runtime.protocol.StaleWriteCounter;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -84,7 +85,7 @@ final class JobRecordStore {
         .runBlocking(
             () ->
                 retrier.callUntilSuccess(
-                    "use the metadata store", () -> writeRecord(previous, next)),
+                    "use the metadata store", () -> writeOrCountRefusal(previous, next)),
             isWritten -> {
               if (!isWritten) {
                 context.fenceHandler().run();
@@ -114,5 +115,12 @@ final class JobRecordStore {
             .filter(
                 entry -> entry.version() == next.version() && Arrays.equals(entry.value(), bytes))
             .isPresent();
+  }
+
+  /** Counts here because the election may end the term, and its event loop, before the reply. */
+  private boolean writeOrCountRefusal(Versioned previous, Versioned next) throws IOException {
+    if (writeRecord(previous, next)) return true;
+    context.staleWrites().countRefusal(StaleWriteCounter.Boundary.METADATA);
+    return false;
   }
 }

@@ -116,6 +116,7 @@ final class Leader {
                           () -> JobRecordStore.claimJob(context, retrier, name)),
                   store -> {
                     if (store.isEmpty()) {
+                      context.staleWrites().countRefusal(StaleWriteCounter.Boundary.METADATA);
                       context.fenceHandler().run();
                       return;
                     }

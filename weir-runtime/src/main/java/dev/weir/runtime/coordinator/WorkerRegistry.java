@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -35,6 +36,7 @@ final class WorkerRegistry {
   private final SortedMap<String, WorkerSession> sessionsByName = new TreeMap<>();
   private final Map<Connection, WorkerSession> sessionsByConnection = new HashMap<>();
   private final Map<Connection, ClusterStatus.CoordinatorStatus> standbys = new LinkedHashMap<>();
+  private final Map<String, Map<String, Long>> staleWriteCountsByInstance = new HashMap<>();
   private int tickCount;
 
   WorkerRegistry(StaleWriteCounter staleWrites, BiConsumer<WorkerSession, String> lossHandler) {
@@ -103,8 +105,12 @@ final class WorkerRegistry {
 
   void recordHeartbeat(WorkerSession session, Report.Heartbeat heartbeat) {
     if (!session.isResponsive()) LOG.info("Worker {} is available", session.getName());
+    // A worker reports its totals, also after it has reconnected.
+    Map<String, Long> previousCounts =
+        staleWriteCountsByInstance.put(
+            session.getAddress().instanceId(), heartbeat.staleWriteCounts());
     staleWrites.addIncrease(
-        session.getHeartbeat().staleWriteCounts(), heartbeat.staleWriteCounts());
+        Objects.requireNonNullElse(previousCounts, Map.of()), heartbeat.staleWriteCounts());
     session.recordHeartbeat(heartbeat);
   }
 
