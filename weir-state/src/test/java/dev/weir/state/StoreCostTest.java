@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -159,6 +160,43 @@ class StoreCostTest {
               });
       assertThat(visitedCount).hasValue(entryCount);
     }
+  }
+
+  @Test
+  void firesMoreTimersThanFitIntoMemory() throws IOException {
+    int timerCount = 100_000;
+    try (TestStores stores = new TestStores(null, MIB, 0)) {
+      TestTask task = stores.restoreTask();
+      for (long key = 0; key < timerCount; key++) {
+        task.selectKey(key);
+        task.store().registerTimer(getTimestamp(key));
+        if (key % 64 == 0 && task.store().needsCheckpoint()) stores.takeCheckpoint();
+        assertThat(stores.backend.getNativeByteCount()).isLessThan(MIB * 5 / 4);
+      }
+      BitSet firedKeys = new BitSet();
+      long previousTimestamp = 0;
+      for (int count = 1; task.store().selectDueTimer(Long.MAX_VALUE); count++) {
+        long key = task.store().decodeSelectedKey(Codecs.LONG);
+        assertThat(task.store().getSelectedTimer())
+            .isEqualTo(getTimestamp(key))
+            .isGreaterThanOrEqualTo(previousTimestamp);
+        assertThat(firedKeys.get((int) key)).isFalse();
+        firedKeys.set((int) key);
+        previousTimestamp = getTimestamp(key);
+        if (count % 64 == 0 && task.store().needsCheckpoint()) stores.takeCheckpoint();
+        if (count % 30_000 == 0) {
+          stores.takeCheckpoint();
+          task = stores.restoreTask();
+        }
+        assertThat(stores.backend.getNativeByteCount()).isLessThan(MIB * 5 / 4);
+      }
+      assertThat(firedKeys.cardinality()).isEqualTo(timerCount);
+    }
+  }
+
+  /** Half of the keys share one timestamp. */
+  private static long getTimestamp(long key) {
+    return key % 2 == 0 ? 500 : Math.floorMod(KeyGroups.hashLongKey(key), 1000);
   }
 
   @Test

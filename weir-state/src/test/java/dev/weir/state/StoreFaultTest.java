@@ -90,6 +90,26 @@ class StoreFaultTest {
   }
 
   @Test
+  void keepsValueDeletedWhenMemoryFillsDuringUpload() throws IOException {
+    try (TestStores stores = new TestStores(null, MEMORY_BYTES, 0)) {
+      TestTask task = stores.restoreTask();
+      task.writeValues(3000, 0);
+      stores.takeCheckpoint();
+      task.selectKey(0);
+      task.values().getFirst().clearValue();
+      PendingSnapshot snapshot = task.store().freezeSnapshot(3);
+      task.writeHistory(20_000, 1);
+      assertThat(task.store().needsCheckpoint()).isTrue();
+      task.selectKey(0);
+      assertThat(task.values().getFirst().getValue()).isNull();
+      snapshot.uploadSnapshot();
+      task.store().needsCheckpoint();
+      task.selectKey(0);
+      assertThat(task.values().getFirst().getValue()).isNull();
+    }
+  }
+
+  @Test
   void keepsUndeclaredStateAndRefusesIncompatibleDeclarations() throws IOException {
     try (TestStores stores = new TestStores(null, MEMORY_BYTES, 0)) {
       TestTask task = stores.restoreTask();

@@ -29,6 +29,7 @@ final class StoreSimulation {
   private final List<Runnable> backgroundJobs = new ArrayList<>();
   private final List<String> keys;
   private final int operationsPerStep;
+  private final int timerSpan;
   private final double crashRate;
   private final List<TestTask> tasks = new ArrayList<>();
   private TieredStateBackend backend;
@@ -50,6 +51,7 @@ final class StoreSimulation {
             .mapToObj(i -> i % 3 == 2 ? "key-" + "x".repeat(i % 20) + i : "" + (1_000_000 + i))
             .toList();
     operationsPerStep = 4 << random.nextInt(6);
+    timerSpan = 4 << random.nextInt(6);
     crashRate = random.nextBoolean() ? 0.02 : 0.2;
     double putFailureRate = random.nextBoolean() ? 0 : 0.15;
     objects.failsPut = () -> random.nextDouble() < putFailureRate;
@@ -280,7 +282,7 @@ final class StoreSimulation {
       int index = random.nextInt(2);
       long mapKey = random.nextInt(200);
       long time = drawTime();
-      long timer = watermark + 1 + random.nextInt(20);
+      long timer = watermark + 1 + random.nextInt(timerSpan);
       switch (random.nextInt(16)) {
         case 0, 1 -> setValue(key, index);
         case 2 -> assertThat(task.values().get(index).getValue()).isEqualTo(model.values[index]);

@@ -167,7 +167,12 @@ public final class MemoryBudget {
      */
     public boolean shouldEvict(long cachedBytes) {
       return usedBytes + Math.max(0, changedBytes - copyBytes) > limitBytes
-          && cachedBytes > limitBytes / 8 / Math.max(1, accountCount);
+          && cachedBytes > getSmallStoreBytes();
+    }
+
+    /** Returns the size up to which a tree evicts nothing. */
+    public long getSmallStoreBytes() {
+      return limitBytes / 8 / Math.max(1, accountCount);
     }
 
     /** Stops counting this account. Its memory may be freed later. */

@@ -20,6 +20,10 @@ final class RowIndex {
     this.account = account;
   }
 
+  long getByteCount() {
+    return (mask + 1L) * Long.BYTES;
+  }
+
   int getRowCount() {
     return rowCount;
   }
@@ -91,7 +95,7 @@ final class RowIndex {
               .formatted(expectedRowCount));
     }
     long oldAddress = slotsAddress;
-    long oldBytes = (mask + 1L) * Long.BYTES;
+    long oldBytes = getByteCount();
     slotsAddress = account.allocateBytes(capacity * Long.BYTES);
     mask = (int) capacity - 1;
     NativeMemory.clearBytes(slotsAddress, capacity * Long.BYTES);
@@ -103,7 +107,7 @@ final class RowIndex {
   }
 
   void freeSlots() {
-    if (slotsAddress != 0) account.freeBytes(slotsAddress, (mask + 1L) * Long.BYTES);
+    if (slotsAddress != 0) account.freeBytes(slotsAddress, getByteCount());
     slotsAddress = 0;
     mask = -1;
     rowCount = 0;

@@ -62,6 +62,10 @@ public final class RowTable {
     return arena.getLiveBytes();
   }
 
+  public long getIndexBytes() {
+    return index.getByteCount();
+  }
+
   public long getDirtyBytes() {
     return dirtyBytes;
   }

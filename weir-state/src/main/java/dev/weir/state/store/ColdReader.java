@@ -2,6 +2,7 @@ package dev.weir.state.store;
 
 import dev.weir.state.snapshot.SnapshotWriter;
 import dev.weir.state.table.EntryKey;
+import dev.weir.state.table.MergeCursor;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.RunLookup;
 import java.io.IOException;
@@ -49,10 +50,20 @@ final class ColdReader {
   }
 
   private boolean lookUpEntry(RunLookup target, int treeId, EntryKey key, boolean readsRemotely) {
+    return readWithRetry(() -> target.findEntry(getRuns(treeId), key, readsRemotely));
+  }
+
+  /** Scans a tree from {@code startKey} or a little earlier, and blocks for remote reads. */
+  MergeCursor scanTree(int treeId, EntryKey startKey, int bufferBytes) throws IOException {
+    return new MergeCursor(writer.getReader(), getRuns(treeId), startKey, bufferBytes);
+  }
+
+  /** Runs {@code read}, which must get the current runs itself. */
+  <T> T readWithRetry(ReadAhead.Read<T> read) {
     while (true) {
       int sequence = getDurableSequence();
       try {
-        return target.findEntry(getRuns(treeId), key, readsRemotely);
+        return read.readValue();
       } catch (IOException e) {
         // After another snapshot, the collector may have deleted a table of the previous one.
         if (sequence == getDurableSequence()) throw new UncheckedIOException(e);

@@ -52,9 +52,12 @@ final class HotTree {
     return isResident;
   }
 
-  /** Leaves the restored entries in the runs, from which they are read on demand. */
-  void restoreLazily() {
-    isResident = false;
+  void setResident(boolean resident) {
+    isResident = resident;
+  }
+
+  boolean isUploading() {
+    return coldReader.getDurableSequence() < frozenSequence;
   }
 
   /** Applies a restored entry. A key's entries arrive from the oldest to the newest. */
@@ -63,17 +66,22 @@ final class HotTree {
     if (entry.getValueLength() == Rows.TOMBSTONE) {
       if (row != NO_ROW) table.removeRow(row);
     } else {
-      row =
-          table.writeRow(
-              row,
-              entry.getKey(),
-              entry.getBytes(),
-              entry.getValueOffset(),
-              entry.getValueLength());
-      Rows.setSequence(table.getAddress(row), entry.getSequence());
-      Rows.addFlag(table.getAddress(row), Rows.STORED);
+      insertStoredEntry(row, entry);
     }
     if (table.hasGrown()) table.collectGarbage();
+  }
+
+  /** Writes {@code entry} as a clean row, in place of {@code oldRow} or {@code NO_ROW}. */
+  void insertStoredEntry(int oldRow, BlockCursor entry) {
+    int row =
+        table.writeRow(
+            oldRow,
+            entry.getKey(),
+            entry.getBytes(),
+            entry.getValueOffset(),
+            entry.getValueLength());
+    Rows.setSequence(table.getAddress(row), entry.getSequence());
+    Rows.addFlag(table.getAddress(row), Rows.STORED);
   }
 
   /**
@@ -104,13 +112,25 @@ final class HotTree {
       table.removeRow(row);
       return NO_ROW;
     }
-    if (treeId == Run.TIMER_TREE) {
-      table.moveTombstone(row, deletedRows);
-      return NO_ROW;
-    }
     int tombstone = table.resizeValue(row, Rows.TOMBSTONE);
     table.setDirty(tombstone);
     return tombstone;
+  }
+
+  /** Deletes an entry that will not be looked up in the runs. */
+  void removeRowAndLogTombstone(int row) {
+    if (Rows.hasAnyFlag(table.getAddress(row), Rows.STORED)) {
+      table.moveTombstone(row, deletedRows);
+    } else {
+      table.removeRow(row);
+    }
+  }
+
+  /** Empties the log. The caller releases the result. */
+  RowArena takeLoggedTombstones() {
+    RowArena rows = deletedRows;
+    deletedRows = table.createArena();
+    return rows;
   }
 
   /** Returns the bytes that only a checkpoint can make evictable. */
@@ -144,8 +164,7 @@ final class HotTree {
     boolean keepsRuns = !runs.isEmpty() && runs.getFirst().getMaxSequence() > retiredSequence;
     frozenSequence = sequence;
     frozenBytes = table.getDirtyBytes();
-    RowArena rows = deletedRows;
-    deletedRows = table.createArena();
+    RowArena rows = takeLoggedTombstones();
     if (!keepsRuns) {
       rows.releaseReference();
       rows = table.createArena();

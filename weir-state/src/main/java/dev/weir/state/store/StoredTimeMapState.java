@@ -102,7 +102,7 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
   }
 
   long getChangedBytes() {
-    return activeTable.getLiveBytes();
+    return activeTable.getLiveBytes() + activeTable.getIndexBytes();
   }
 
   void releaseUploadedTable() {

@@ -35,6 +35,8 @@ public final class TieredStore implements KeyedStore {
   /** The index's size for each row when it is a third full. */
   private static final int INDEX_BYTES_PER_ROW = 24;
 
+  private static final int BYTES_PER_TIMER = 32 + INDEX_BYTES_PER_ROW;
+
   private static final Duration MAX_RETENTION = Duration.ofMillis(Long.MAX_VALUE);
 
   private final MemoryBudget.Account account;
@@ -45,6 +47,7 @@ public final class TieredStore implements KeyedStore {
   private final RowTable keyTable;
   private final HotTree timerTree;
   private final KeySelection selection;
+  private final TimerTree timerSet;
   private final TimerQueue timers;
   private final List<StoredTimeMapState<?>> timeMaps = new ArrayList<>();
   private int sequence;
@@ -61,11 +64,12 @@ public final class TieredStore implements KeyedStore {
     keyTable = keyTree.getTable();
     timerTree = new HotTree(Run.TIMER_TREE, account, coldReader);
     selection = new KeySelection(keyTree);
-    timers = new TimerQueue(timerTree, keyTable);
+    timerSet = new TimerTree(timerTree, account, coldReader);
+    timers = new TimerQueue(timerSet, keyTable);
     sequence = coldReader.getDurableSequence();
   }
 
-  /** Restores the timers, and the key tree if it fits into memory. Time maps are read on demand. */
+  /** Loads the key tree and the timers if they fit into memory. The rest is read on demand. */
   public static TieredStore openStore(StoreSpec spec, SharedResources resources)
       throws IOException {
     RestoredState restored = RestoredState.loadRoots(spec, resources.executor());
@@ -81,15 +85,23 @@ public final class TieredStore implements KeyedStore {
   }
 
   private void loadHotTier(RestoredState restored, SharedResources resources) throws IOException {
-    List<Run> runs = new ArrayList<>(coldReader.getRuns(Run.TIMER_TREE));
+    List<Run> runs = new ArrayList<>();
     List<Run> keyRuns = coldReader.getRuns(Run.KEY_TREE);
     long expectedBytes = restored.rowBytes() + restored.rowCount() * INDEX_BYTES_PER_ROW;
     if (keyRuns.isEmpty() || account.tryReserveBytes(expectedBytes)) {
       runs.addAll(keyRuns);
       keyTable.reserveCapacity(restored.rowCount(), restored.rowBytes());
     } else {
-      keyTree.restoreLazily();
+      keyTree.setResident(false);
       writer.downloadTree(Run.KEY_TREE);
+    }
+    List<Run> timerRuns = coldReader.getRuns(Run.TIMER_TREE);
+    long timerCount =
+        timerRuns.stream().mapToLong(run -> run.estimateOwnShare(run.getEntryCount())).sum();
+    if (timerRuns.isEmpty() || account.tryReserveBytes(timerCount * BYTES_PER_TIMER)) {
+      runs.addAll(timerRuns);
+    } else {
+      timerSet.lowerHorizon(Long.MIN_VALUE);
     }
     RestoredState.loadTrees(runs, keyTree, timerTree, writer.getReader(), resources);
     account.releaseReservation();
@@ -148,6 +160,7 @@ public final class TieredStore implements KeyedStore {
     timeMaps.forEach(StoredTimeMapState::releaseUploadedTable);
     reportChangedBytes();
     keyTree.reclaimMemory();
+    timers.reclaimMemory();
     selection.forgetRow();
   }
 

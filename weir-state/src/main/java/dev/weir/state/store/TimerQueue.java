@@ -6,14 +6,14 @@ import dev.weir.state.memory.RowArena;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.table.EntryKey;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The timers of a store. A resident tree with one empty entry for each timer is the truth, and is
- * what snapshots contain. The order comes from lists of keys, grouped by timestamp.
+ * Orders the timers of a {@link TimerTree} in lists of keys, grouped by timestamp.
  *
- * <p>Invariant: every timer is in its timestamp's list. A list may also name deleted timers, which
- * are skipped.
+ * <p>Invariant: every timer that has a row is in its timestamp's list. A list may also name deleted
+ * timers, which are skipped.
  */
 final class TimerQueue {
   private static final int PREFETCH_COUNT = 64;
@@ -27,7 +27,7 @@ final class TimerQueue {
     int prefetchOffset;
   }
 
-  private final HotTree tree;
+  private final TimerTree tree;
   private final RowTable table;
   private final RowTable keyTable;
   private final TreeMap<Long, TimerGroup> groups = new TreeMap<>();
@@ -42,7 +42,7 @@ final class TimerQueue {
   private long listedCount;
   private long removedTimestamp;
 
-  TimerQueue(HotTree tree, RowTable keyTable) {
+  TimerQueue(TimerTree tree, RowTable keyTable) {
     this.tree = tree;
     this.keyTable = keyTable;
     table = tree.getTable();
@@ -58,20 +58,38 @@ final class TimerQueue {
   }
 
   private void addTimer(int row, EntryKey key) {
-    if (row != RowTable.NO_ROW) return;
-    table.setDirty(table.insertRow(key, 0));
+    if (tree.hasTimer(row)) return;
+    tree.addTimer(row, key);
     listTimer(key);
     if (listedCount > 2L * table.getRowCount() + MIN_REBUILD_COUNT) rebuildLists();
   }
 
-  /** Deletes a timer, and returns whether it existed. */
-  boolean deleteTimer(long timestamp, EntryKey recordKey) {
+  void deleteTimer(long timestamp, EntryKey recordKey) {
     applyRegistrations();
     timerKey.setTimeKey(timestamp, recordKey);
-    int row = table.findRow(timerKey);
-    if (row == RowTable.NO_ROW) return false;
-    tree.deleteEntry(row);
-    return true;
+    tree.deleteTimer(table.findRow(timerKey), timerKey);
+  }
+
+  /** Evicts the later half of the timers if the budget is full, and collects garbage. */
+  void reclaimMemory() {
+    if (tree.sweepRows()) rebuildLists();
+    if (tree.shouldEvict()) {
+      tree.lowerHorizon(findMedianTimestamp());
+      if (tree.sweepRows()) rebuildLists();
+    }
+    table.collectGarbage();
+  }
+
+  /** Returns the median of the timers before the horizon, so that each eviction lowers it. */
+  private long findMedianTimestamp() {
+    SortedMap<Long, TimerGroup> earlyGroups = groups.headMap(tree.getHorizonTimestamp());
+    long remainingBytes =
+        earlyGroups.values().stream().mapToLong(group -> group.keys.getLength()).sum() / 2;
+    for (Map.Entry<Long, TimerGroup> group : earlyGroups.entrySet()) {
+      remainingBytes -= group.getValue().keys.getLength();
+      if (remainingBytes < 0) return group.getKey();
+    }
+    return tree.getHorizonTimestamp();
   }
 
   private void listTimer(EntryKey key) {
@@ -87,6 +105,7 @@ final class TimerQueue {
     RowArena arena = table.getArena();
     arena.forEachRow(
         row -> {
+          if (!tree.hasTimer(row)) return;
           RowTable.readKey(arena.getAddress(row), scratchKey);
           listTimer(scratchKey);
         });
@@ -95,21 +114,32 @@ final class TimerQueue {
   /** Removes the earliest timer up to {@code watermark}, and copies its key to {@code target}. */
   boolean removeDueTimer(long watermark, EntryKey target) {
     applyRegistrations();
-    for (Map.Entry<Long, TimerGroup> first;
-        (first = groups.firstEntry()) != null && first.getKey() <= watermark; ) {
+    while (true) {
+      Map.Entry<Long, TimerGroup> first = groups.firstEntry();
+      if (first == null || first.getKey() > watermark) {
+        if (!tree.mayLackTimers(watermark)) return false;
+        tree.loadTimers(this::listTimer);
+        continue;
+      }
+      if (first.getKey() > Long.MIN_VALUE && tree.mayLackTimers(first.getKey() - 1)) {
+        tree.loadTimers(this::listTimer);
+        continue;
+      }
       long timestamp = first.getKey();
       TimerGroup group = first.getValue();
       if (group.readOffset == group.prefetchOffset) prefetchRows(timestamp, group);
       group.readOffset = readKey(group, group.readOffset);
       if (group.readOffset == group.keys.getLength()) groups.remove(timestamp);
       listedCount--;
-      if (deleteTimer(timestamp, scratchKey)) {
+      timerKey.setTimeKey(timestamp, scratchKey);
+      int row = table.findRow(timerKey);
+      if (tree.hasTimer(row)) {
+        tree.deleteTimer(row, timerKey);
         target.copyFrom(scratchKey);
         removedTimestamp = timestamp;
         return true;
       }
     }
-    return false;
   }
 
   long getRemovedTimestamp() {

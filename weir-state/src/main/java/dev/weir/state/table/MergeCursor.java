@@ -15,9 +15,19 @@ public final class MergeCursor {
   private @Nullable RunCursor current;
 
   public MergeCursor(TableReader reader, List<Run> runs) throws IOException {
-    int chunkBytes = BUFFER_BYTES / Math.max(4, runs.size());
+    this(reader, runs, null, BUFFER_BYTES);
+  }
+
+  /**
+   * Creates a cursor that skips the blocks before {@code startKey}; see {@link RunCursor#skipTo}.
+   */
+  public MergeCursor(
+      TableReader reader, List<Run> runs, @Nullable EntryKey startKey, int bufferBytes)
+      throws IOException {
+    int chunkBytes = bufferBytes / Math.max(4, runs.size());
     for (Run run : runs) {
       RunCursor cursor = new RunCursor(reader, run, run.getTables(), chunkBytes);
+      if (startKey != null) cursor.skipTo(startKey);
       if (cursor.advanceEntry()) waitingCursors.add(cursor);
     }
   }

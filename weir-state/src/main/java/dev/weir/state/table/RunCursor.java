@@ -16,6 +16,8 @@ public final class RunCursor {
   private final Iterator<Table> remainingTables;
   private final int chunkBytes;
   private final BlockCursor entry = new BlockCursor();
+  private EntryKey startKey;
+  private final @Nullable EntryKey endKey;
   private @Nullable Table table;
   private @Nullable TableIndex index;
   private byte[] chunk = {};
@@ -33,6 +35,15 @@ public final class RunCursor {
     this.run = run;
     this.chunkBytes = chunkBytes;
     remainingTables = tables.iterator();
+    boolean isHashOrdered = run.getTreeId() == Run.KEY_TREE;
+    int endGroup = run.getKeyGroups().end();
+    startKey = createFirstKey(isHashOrdered ? run.getKeyGroups().start() : 0);
+    endKey = isHashOrdered && endGroup < KeyGroups.COUNT ? createFirstKey(endGroup) : null;
+  }
+
+  /** Before the first entry, skips the blocks that have only keys below {@code key}. */
+  void skipTo(EntryKey key) {
+    startKey = key;
   }
 
   /** Returns the current entry, which the next {@link #advanceEntry} overwrites. */
@@ -75,32 +86,20 @@ public final class RunCursor {
     } else {
       sectionIndex = index.parseSectionIndex(nextBlock++, chunk, offset);
       sectionOffset = offset;
-      nextSectionBlock = 0;
+      nextSectionBlock = sectionIndex.findBlock(startKey);
     }
     return true;
   }
 
   private void openTable(Table next) throws IOException {
-    boolean isHashOrdered = run.getTreeId() == Run.KEY_TREE;
-    int startGroup = run.getKeyGroups().start();
-    int endGroup = run.getKeyGroups().end();
-    if (isHashOrdered
-        && (getKeyGroup(next.lastKey) < startGroup || getKeyGroup(next.firstKey) >= endGroup)) {
-      return;
-    }
+    if (next.lastKey.compareKey(startKey) < 0
+        || (endKey != null && next.firstKey.compareKey(endKey) >= 0)) return;
     TableIndex nextIndex = reader.readIndex(next);
     table = next;
     index = nextIndex;
     chunkEndBlock = 0;
-    nextBlock = isHashOrdered ? nextIndex.findBlock(createFirstKey(startGroup)) : 0;
-    endBlock =
-        isHashOrdered && endGroup < KeyGroups.COUNT
-            ? nextIndex.findBlock(createFirstKey(endGroup)) + 1
-            : nextIndex.getBlockCount();
-  }
-
-  private static int getKeyGroup(EntryKey key) {
-    return KeyGroups.getKeyGroup(key.getLong(0));
+    nextBlock = nextIndex.findBlock(startKey);
+    endBlock = endKey == null ? nextIndex.getBlockCount() : nextIndex.findBlock(endKey) + 1;
   }
 
   private static EntryKey createFirstKey(int keyGroup) {

@@ -1,0 +1,167 @@
+package dev.weir.state.store;
+
+import static dev.weir.state.memory.RowTable.NO_ROW;
+
+import dev.weir.state.memory.MemoryBudget;
+import dev.weir.state.memory.RowArena;
+import dev.weir.state.memory.RowTable;
+import dev.weir.state.memory.Rows;
+import dev.weir.state.table.BlockCursor;
+import dev.weir.state.table.EntryKey;
+import dev.weir.state.table.MergeCursor;
+import dev.weir.state.table.Run;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The set of a store's timers, as empty entries whose keys start with the timestamp. If they do not
+ * fit into memory, the later ones are left in the runs.
+ *
+ * <p>Invariant: up to the <em>horizon</em>, a timer exists exactly if it has a row with a value.
+ * Beyond it, a row overrides the runs, and stays until an uploaded snapshot contains it. Writes
+ * there need no read, because they are idempotent.
+ */
+final class TimerTree {
+  private static final int MIN_LOADED_BYTES = 256;
+
+  private final HotTree tree;
+  private final RowTable table;
+  private final MemoryBudget.Account account;
+  private final ColdReader coldReader;
+  private final EntryKey scratchKey = new EntryKey();
+
+  /** The last key up to which all timers are in memory, or null if all are. */
+  private @Nullable EntryKey horizon;
+
+  private int sweptSequence;
+
+  TimerTree(HotTree tree, MemoryBudget.Account account, ColdReader coldReader) {
+    this.tree = tree;
+    this.account = account;
+    this.coldReader = coldReader;
+    table = tree.getTable();
+  }
+
+  RowTable getTable() {
+    return table;
+  }
+
+  boolean hasTimer(int row) {
+    return tree.hasValue(row);
+  }
+
+  /** Returns whether the runs may hold timers up to {@code timestamp} that are not in memory. */
+  boolean mayLackTimers(long timestamp) {
+    return horizon != null && horizon.getTime() <= timestamp;
+  }
+
+  long getHorizonTimestamp() {
+    return horizon == null ? Long.MAX_VALUE : horizon.getTime();
+  }
+
+  private boolean isBeyondHorizon(EntryKey key) {
+    return horizon != null && key.compareKey(horizon) > 0;
+  }
+
+  /** Adds the timer of {@code key}, whose {@code row} is a tombstone or {@code NO_ROW}. */
+  void addTimer(int row, EntryKey key) {
+    int newRow = row == NO_ROW ? table.insertRow(key, 0) : table.resizeValue(row, 0);
+    if (isBeyondHorizon(key)) Rows.addFlag(table.getAddress(newRow), Rows.STORED);
+    table.setDirty(newRow);
+  }
+
+  void deleteTimer(int row, EntryKey key) {
+    if (isBeyondHorizon(key)) {
+      writeTombstone(row, key);
+    } else if (hasTimer(row)) {
+      tree.removeRowAndLogTombstone(row);
+    }
+  }
+
+  private void writeTombstone(int row, EntryKey key) {
+    int tombstone =
+        row == NO_ROW
+            ? table.insertRow(key, Rows.TOMBSTONE)
+            : table.resizeValue(row, Rows.TOMBSTONE);
+    Rows.addFlag(table.getAddress(tombstone), Rows.STORED);
+    table.setDirty(tombstone);
+  }
+
+  /** Returns whether the later timers should be evicted, which needs all snapshots uploaded. */
+  boolean shouldEvict() {
+    long liveBytes = table.getLiveBytes();
+    return account.shouldEvict(liveBytes - table.getDirtyBytes())
+        && table.getDirtyBytes() < liveBytes / 4 * 3
+        && !tree.isUploading();
+  }
+
+  /**
+   * Leaves the timers from {@code timestamp} on, which is at most that of the horizon, to the runs.
+   * No upload may be pending.
+   */
+  void lowerHorizon(long timestamp) {
+    horizon = new EntryKey();
+    horizon.setTimeKey(timestamp, new EntryKey());
+    tree.setResident(false);
+    sweptSequence = -1;
+    // Otherwise a later load would bring back the timers that were deleted since the last snapshot.
+    RowArena tombstones = tree.takeLoggedTombstones();
+    tombstones.forEachRow(
+        tombstone -> {
+          RowTable.readKey(tombstones.getAddress(tombstone), scratchKey);
+          int row = table.findRow(scratchKey);
+          if (hasTimer(row)) {
+            Rows.addFlag(table.getAddress(row), Rows.STORED);
+          } else {
+            writeTombstone(row, scratchKey);
+          }
+        });
+    tombstones.releaseReference();
+  }
+
+  /** Once for each snapshot, removes the rows that it made unnecessary. Returns whether it ran. */
+  boolean sweepRows() {
+    if (horizon == null || tree.isUploading() || sweptSequence == coldReader.getDurableSequence())
+      return false;
+    sweptSequence = coldReader.getDurableSequence();
+    table
+        .getArena()
+        .forEachRow(
+            row -> {
+              if (Rows.hasAnyFlag(table.getAddress(row), Rows.DIRTY)) return;
+              RowTable.readKey(table.getAddress(row), scratchKey);
+              if (!hasTimer(row) || isBeyondHorizon(scratchKey)) table.removeRow(row);
+            });
+    return true;
+  }
+
+  /**
+   * Raises the horizon by one batch of timers, and passes those that had no row to {@code action}.
+   */
+  void loadTimers(Consumer<EntryKey> action) {
+    var _ = coldReader.readWithRetry(() -> loadBatch(action));
+    table.collectGarbage();
+  }
+
+  private boolean loadBatch(Consumer<EntryKey> action) throws IOException {
+    EntryKey lastKey = horizon;
+    if (lastKey == null) return false;
+    int batchBytes = Math.clamp(account.getSmallStoreBytes() / 2, MIN_LOADED_BYTES, 4 << 20);
+    scratchKey.copyFrom(lastKey);
+    MergeCursor cursor = coldReader.scanTree(Run.TIMER_TREE, scratchKey, batchBytes);
+    long endBytes = table.getLiveBytes() + batchBytes;
+    for (BlockCursor entry; (entry = cursor.readNextEntry()) != null; ) {
+      if (!isBeyondHorizon(entry.getKey())) continue;
+      if (entry.getValueLength() != Rows.TOMBSTONE && table.findRow(entry.getKey()) == NO_ROW) {
+        tree.insertStoredEntry(NO_ROW, entry);
+        action.accept(entry.getKey());
+      }
+      lastKey.copyFrom(entry.getKey());
+      if (table.getLiveBytes() >= endBytes) return true;
+    }
+    horizon = null;
+    tree.setResident(true);
+    return false;
+  }
+}
