@@ -186,7 +186,8 @@ public final class PeerLinks implements ConnectionListener {
     synchronized void recordFrame(byte[] frame) {
       if (frame[0] != ACKNOWLEDGEMENT) receivedCount++;
       long peerReceivedCount = LittleEndian.getLong(frame, 1);
-      if (peerReceivedCount > acknowledgedCount) stalledTickCount = 0;
+      // A HELLO acknowledges nothing, but the time of the TLS handshake before it is no stall.
+      if (peerReceivedCount > acknowledgedCount || frame[0] == HELLO) stalledTickCount = 0;
       acknowledgedCount = peerReceivedCount;
     }
 
