@@ -1,0 +1,36 @@
+# shellcheck shell=bash disable=SC2034
+# Source this file with a deployment's configuration file as its argument.
+
+ZOOKEEPER_PORT=2281 ZOOKEEPER_QUORUM_PORT=2888 ZOOKEEPER_ELECTION_PORT=3888
+KAFKA_PORT=9092 KAFKA_CONTROLLER_PORT=9093
+MINIO_PORT=9000
+HTTP_PORT=7400
+BUCKET=weir
+# The ZooKeeper root and the prefix in the bucket. Clusters with different names can share the servers.
+CLUSTER_NAME=weir
+KAFKA_CLUSTER_ID=d2Vpci1ob3N0cy1rYWZrYQ
+KAFKA_HEAP=2g
+KAFKA_PROPERTIES=()
+# Each object is spread over MINIO_SET_SIZE hosts, of which MINIO_PARITY may be lost. The size must divide the host count.
+MINIO_SET_SIZE=4 MINIO_PARITY=1
+# Flags for "weir worker".
+WORKER_FLAGS=()
+
+project_directory=$(readlink -f "${BASH_SOURCE[0]%/*}/../..")
+weir=$project_directory/bin/weir
+# shellcheck source=deploy/hosts/hosts.example.conf
+. "$1"
+
+# Prints PREFIX HOST SUFFIX for each HOST, separated by commas.
+join_hosts() {
+  local prefix=$1 suffix=$2 list
+  shift 2
+  list=$(printf -- "$prefix%s$suffix," "$@")
+  echo "${list%,}"
+}
+
+kafka_servers=$(join_hosts "" ":$KAFKA_PORT" "${KAFKA_HOSTS[@]}")
+cluster_flags=(
+  --coordinator "$(join_hosts https:// ":$HTTP_PORT" "${COORDINATOR_HOSTS[@]}")"
+  --credentials "$CREDENTIALS_DIRECTORY"
+)
