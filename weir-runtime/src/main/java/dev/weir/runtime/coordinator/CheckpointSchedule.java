@@ -10,10 +10,11 @@ import java.util.BitSet;
  */
 final class CheckpointSchedule {
   /**
-   * After a recovery, output is already late, so the first checkpoint does not wait long for the
-   * replay.
+   * After a recovery, output is already late. Replay is many times faster than the input, so a
+   * short first interval covers the oldest seconds of the backlog. Intervals then double until
+   * replay has caught up. See journal/recovery-lag.md.
    */
-  private static final int RECOVERY_INTERVAL_DIVISOR = 5;
+  private static final int RECOVERY_INTERVAL_DIVISOR = 20;
 
   private final long intervalNanos;
   private final int workerCount;
@@ -21,6 +22,7 @@ final class CheckpointSchedule {
   private final BitSet finishedWorkers = new BitSet();
   private long requestedCheckpoint;
   private boolean hasTriggeredCaughtUp;
+  private long currentIntervalNanos;
   private long dueNanos;
 
   CheckpointSchedule(Duration interval, int workerCount) {
@@ -37,7 +39,9 @@ final class CheckpointSchedule {
   /** Starts the next interval, and returns its length. */
   Duration recordTrigger(long nowNanos) {
     hasTriggeredCaughtUp = caughtUpWorkers.cardinality() == workerCount;
-    return startInterval(nowNanos, intervalNanos);
+    return startInterval(
+        nowNanos,
+        hasTriggeredCaughtUp ? intervalNanos : Math.min(intervalNanos, 2 * currentIntervalNanos));
   }
 
   void recordIntake(int workerIndex, Report.IntakeChanged intake) {
@@ -58,6 +62,7 @@ final class CheckpointSchedule {
   }
 
   private Duration startInterval(long nowNanos, long lengthNanos) {
+    currentIntervalNanos = lengthNanos;
     dueNanos = nowNanos + lengthNanos;
     return Duration.ofNanos(lengthNanos);
   }

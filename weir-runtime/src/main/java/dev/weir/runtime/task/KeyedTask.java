@@ -100,6 +100,7 @@ public final class KeyedTask<K, T, R> extends Task {
     store.advanceWatermark(watermark);
     alignedNanos = getNanos();
     phase = current.barrier() == Progress.NO_BARRIER ? Phase.POLLING : Phase.RUNNING_CALLBACKS;
+    if (phase == Phase.RUNNING_CALLBACKS) chain.beginBarrier();
     return true;
   }
 

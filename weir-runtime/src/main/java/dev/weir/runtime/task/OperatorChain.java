@@ -113,6 +113,11 @@ final class OperatorChain {
     return () -> outputs.stream().flatMap(output -> output.get().stream()).toList();
   }
 
+  /** Announces that only checkpoint callbacks precede the next {@link #detachOutput}. */
+  void beginBarrier() {
+    stagers.forEach(OutputStager::beginBarrier);
+  }
+
   private List<Node> getNodes() {
     return environment.plan().getGraph().nodes();
   }

@@ -25,13 +25,14 @@ final class OutputStager<T> implements Operator<T> {
   private long checkpoint;
   private @Nullable ChunkBuilder<T> appends;
   private UpsertTable<T> upserts;
+  private boolean isAtBarrier;
 
   OutputStager(TaskEnvironment environment, OutputSchema<T> schema, int task) {
     this.environment = environment;
     this.schema = schema;
     this.task = task;
     checkpoint = environment.deployment().firstCheckpoint();
-    upserts = new UpsertTable<>(schema.keyColumns(), 0);
+    upserts = new UpsertTable<>(schema.keyColumns());
   }
 
   @Override
@@ -44,8 +45,20 @@ final class OutputStager<T> implements Operator<T> {
     }
   }
 
+  /**
+   * Until {@link #detachRows} the task takes no input, so upserts are merged later, off its thread.
+   */
+  void beginBarrier() {
+    isAtBarrier = true;
+  }
+
   private int stageUpsert(T row) {
-    return upserts.putRow(row) && upserts.getRows().size() % UPSERT_ACCOUNTING_ROWS == 0
+    if (isAtBarrier) {
+      upserts.deferRow(row);
+    } else if (!upserts.putRow(row)) {
+      return 0;
+    }
+    return upserts.getRowCount() % UPSERT_ACCOUNTING_ROWS == 0
         ? UPSERT_ACCOUNTING_ROWS * UPSERT_ROW_BYTES
         : 0;
   }
@@ -61,12 +74,13 @@ final class OutputStager<T> implements Operator<T> {
    */
   Supplier<List<Chunk>> detachRows() {
     ChunkBuilder<T> builder = appends == null ? createBuilder() : appends;
-    List<T> rows = upserts.getRows();
+    UpsertTable<T> detachedUpserts = upserts;
     checkpoint++;
     appends = null;
-    upserts = new UpsertTable<>(schema.keyColumns(), rows.size());
+    upserts = new UpsertTable<>(schema.keyColumns());
+    isAtBarrier = false;
     return () -> {
-      rows.forEach(builder::appendRow);
+      detachedUpserts.mergeRows().forEach(builder::appendRow);
       return builder.finishChunks();
     };
   }

@@ -5,24 +5,44 @@ import dev.weir.state.KeyGroups;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Keeps the last row of each key, in the order of first appearance. */
+/**
+ * Keeps the last row of each key, in the order of first appearance. Not thread-safe.
+ *
+ * <p>Invariant: {@link #deferredRows} are newer than all of {@link #rows}.
+ */
 final class UpsertTable<T> {
   private final List<Column<T>> keyColumns;
-  private final List<T> rows;
+  private final ArrayList<T> rows = new ArrayList<>();
+  private final List<T> deferredRows = new ArrayList<>();
 
   /**
    * Open addressing. A slot holds the key's hash in its high half and the row index plus one in its
    * low half.
    */
-  private long[] slots;
+  private long[] slots = new long[8];
 
-  UpsertTable(List<Column<T>> keyColumns, int expectedRowCount) {
+  UpsertTable(List<Column<T>> keyColumns) {
     this.keyColumns = keyColumns;
-    rows = new ArrayList<>(expectedRowCount);
-    slots = new long[Integer.highestOneBit(expectedRowCount + expectedRowCount / 2 + 4) * 2];
   }
 
-  List<T> getRows() {
+  /** Returns the number of retained rows, with deferred ones that may replace others. */
+  int getRowCount() {
+    return rows.size() + deferredRows.size();
+  }
+
+  /** Adds a row without a lookup of its key. Only this method and {@link #mergeRows} may follow. */
+  void deferRow(T row) {
+    deferredRows.add(row);
+  }
+
+  /** Applies the deferred rows, and returns one row for each key. */
+  List<T> mergeRows() {
+    int maxRowCount = getRowCount();
+    rows.ensureCapacity(maxRowCount);
+    int slotCount = Integer.highestOneBit(maxRowCount + maxRowCount / 2 + 4) * 2;
+    if (slotCount > slots.length) resizeSlots(slotCount);
+    deferredRows.forEach(this::putRow);
+    deferredRows.clear();
     return rows;
   }
 
@@ -40,13 +60,13 @@ final class UpsertTable<T> {
     }
     rows.add(row);
     slots[slot] = ((long) hash << 32) | rows.size();
-    if (rows.size() > slots.length / 4 * 3) growSlots();
+    if (rows.size() > slots.length / 4 * 3) resizeSlots(slots.length * 4);
     return true;
   }
 
-  private void growSlots() {
+  private void resizeSlots(int slotCount) {
     long[] previousSlots = slots;
-    slots = new long[previousSlots.length * 4];
+    slots = new long[slotCount];
     int mask = slots.length - 1;
     for (long entry : previousSlots) {
       if (entry == 0) continue;
