@@ -4,12 +4,15 @@ import dev.weir.cli.cluster.ClusterDirectory;
 import dev.weir.cli.http.ApiClient;
 import dev.weir.runtime.control.JobStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -20,7 +23,8 @@ final class EngineCluster implements AutoCloseable {
 
   private final Testbed testbed;
   private final ClusterDirectory directory;
-  private final Collection<ProcessHandle> processes;
+  private final List<String> startArguments;
+  private final Set<ProcessHandle> processes = ConcurrentHashMap.newKeySet();
   private final Map<Long, Duration> cpuTimesByPid = new HashMap<>();
   private final ApiClient client;
 
@@ -33,10 +37,39 @@ final class EngineCluster implements AutoCloseable {
             List.of(
                 "cluster", "start", "--directory=" + directory.root(), "--workers=" + workerCount));
     arguments.addAll(flags);
-    testbed.runEngineCommand(arguments);
-    processes = directory.findProcesses().values();
+    startArguments = arguments;
+    startProcesses();
     client = directory.connectClient(Duration.ofSeconds(30));
     testbed.addResource(this);
+  }
+
+  /** Starts the processes that are not running. */
+  void startProcesses() throws IOException, InterruptedException {
+    testbed.runEngineCommand(startArguments);
+    processes.addAll(directory.findProcesses().values());
+  }
+
+  /** Ends the processes whose name starts with {@code namePrefix}, even if they are paused. */
+  void killProcesses(String namePrefix) throws IOException, InterruptedException {
+    while (true) {
+      List<ProcessHandle> matches =
+          directory.findProcesses().entrySet().stream()
+              .filter(entry -> entry.getKey().startsWith(namePrefix))
+              .map(Map.Entry::getValue)
+              .toList();
+      if (matches.isEmpty()) return;
+      matches.forEach(ProcessHandle::destroyForcibly);
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Returns the size of all workers' local files. */
+  long measureDiskBytes() {
+    try {
+      return PathUtils.sizeOfDirectory(directory.getLocalDirectory(""));
+    } catch (IOException | UncheckedIOException _) {
+      return 0; // A file was deleted during the scan.
+    }
   }
 
   ApiClient getClient() {
@@ -64,8 +97,15 @@ final class EngineCluster implements AutoCloseable {
     }
   }
 
-  void deleteDisk(String workerName) throws IOException {
-    PathUtils.deleteDirectory(directory.getLocalDirectory(workerName));
+  /** Takes a worker's files away in one rename, which does not delay the next lag sample. */
+  void detachDisk(String workerName) throws IOException {
+    Files.move(
+        directory.getLocalDirectory(workerName),
+        directory.getLocalDirectory(workerName + "-lost-" + System.nanoTime()));
+  }
+
+  void deleteDisks() throws IOException {
+    PathUtils.deleteDirectory(directory.getLocalDirectory(""));
   }
 
   /**

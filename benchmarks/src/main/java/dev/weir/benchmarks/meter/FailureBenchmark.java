@@ -1,7 +1,10 @@
 package dev.weir.benchmarks.meter;
 
+import dev.weir.api.ConfigurationException;
+import dev.weir.benchmarks.meter.FaultInjector.Fault;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.JobStatus.CheckpointStatus;
 import dev.weir.runtime.control.JobStatus.RecoveryStatus;
 import dev.weir.tools.DurationConverter;
 import dev.weir.tools.io.KafkaLocation;
@@ -14,7 +17,6 @@ import dev.weir.tools.load.LoadTarget;
 import dev.weir.tools.load.Schedule;
 import dev.weir.tools.load.Workload;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,14 +46,7 @@ final class FailureBenchmark extends Scenario {
    * The load starts this many rounds before a window ends, so that all meters' windows close in the
    * run.
    */
-  private static final int ROUNDS_BEFORE_WINDOW_END = 3;
-
-  /** How the worker is lost. */
-  enum Fault {
-    NONE,
-    KILL,
-    STOP
-  }
+  private static final int ROUNDS_BEFORE_WINDOW_END = 2;
 
   @Option(names = "--meters", description = "Default: ${DEFAULT-VALUE}.")
   int meterCount = 3_000_000;
@@ -82,8 +77,12 @@ final class FailureBenchmark extends Scenario {
   @Option(names = "--worker-memory", description = "Default: ${DEFAULT-VALUE}.")
   String workerMemory = "8g";
 
-  @Option(names = "--fault", description = "none, kill (SIGKILL; the default) or stop (SIGSTOP).")
-  Fault fault = Fault.KILL;
+  @Option(
+      names = "--fault",
+      split = ",",
+      description =
+          "none, kill (SIGKILL; the default), stop (SIGSTOP), or several, about 30 s apart.")
+  List<Fault> faults = List.of(Fault.KILL);
 
   @Option(
       names = "--fault-after",
@@ -104,16 +103,31 @@ final class FailureBenchmark extends Scenario {
       description = "The fraction of extra readings that are late, spread over the aged windows.")
   double lateFraction;
 
-  /**
-   * The samples of a run. {@code faultSeconds} is on their clock, and infinite if there was no
-   * fault.
-   */
+  @Option(
+      names = "--save-aged",
+      paramLabel = "DIR",
+      description =
+          "Only age the state, and keep the servers' and workers' data in this new directory.")
+  @Nullable Path savedImageDirectory;
+
+  @Option(
+      names = "--from-aged",
+      paramLabel = "DIR",
+      description =
+          "Start from a copy of --save-aged. Repeat its --meters, --aged-windows and --seed.")
+  @Nullable Path imageDirectory;
+
+  /** The samples of a run. {@code faultSeconds} are on their clock. */
   private record Measurement(
       List<LagMonitor.Sample> samples,
       long startEpochMillis,
-      double faultSeconds,
+      List<Double> faultSeconds,
       long eventCount,
       double cpuSeconds) {
+    double getFaultSeconds(int index) {
+      return index < faultSeconds.size() ? faultSeconds.get(index) : Double.POSITIVE_INFINITY;
+    }
+
     List<LagMonitor.Sample> selectSamples(double fromSeconds, double toSeconds) {
       return samples.stream()
           .filter(sample -> sample.seconds() >= fromSeconds && sample.seconds() < toSeconds)
@@ -131,6 +145,20 @@ final class FailureBenchmark extends Scenario {
   }
 
   @Override
+  Testbed createTestbed(CoreLayout cores) throws IOException, InterruptedException {
+    faults = faults.stream().filter(fault -> fault != Fault.NONE).toList();
+    if ((savedImageDirectory != null || imageDirectory != null)
+        && (agedWindowCount == 0 || brokerCount > 1)) {
+      throw new ConfigurationException(
+          "--save-aged and --from-aged need --aged-windows and one broker");
+    }
+    if (savedImageDirectory != null) return Testbed.createImage(savedImageDirectory, cores);
+    if (imageDirectory != null)
+      return Testbed.copyImage(imageDirectory, keptDirectory != null, cores);
+    return super.createTestbed(cores);
+  }
+
+  @Override
   void runScenario(Testbed testbed, KafkaLocation kafka, Report report) throws Exception {
     KafkaLocation input = resolveTopic(kafka, testbed.getRunName() + "-readings");
     KafkaLocation output = resolveTopic(kafka, testbed.getRunName());
@@ -145,7 +173,7 @@ final class FailureBenchmark extends Scenario {
         .addValue("rate", rate)
         .addValue("workers", workerCount);
     report
-        .addValue("fault", fault)
+        .addValue("faults", faults)
         .addValue("aged_windows", (long) agedWindowCount * meterCount)
         .addValue("late", lateFraction);
 
@@ -161,16 +189,30 @@ final class FailureBenchmark extends Scenario {
         History history =
             new History(
                 fleet, new Schedule(start, Duration.ofMillis(WINDOW_MILLIS)), agedWindowCount);
-        jobFlags.addAll(
-            List.of(
-                "--from-savepoint=" + ageState(testbed, cluster, history, report),
-                "--replace-input"));
+        if (imageDirectory == null)
+          jobFlags.addAll(
+              List.of(
+                  "--from-savepoint=" + ageState(testbed, cluster, history, report),
+                  "--replace-input"));
         verifyFlags.add("--history=" + history);
         workload = Workload.continueHistory(history, dirtyFraction, lateFraction);
       }
-      LoadTarget.openTarget(input.toString(), null, null).createPartitions(partitionCount);
-      cluster.submitJob(jobFlags);
-      cluster.waitUntil(JOB_NAME, job -> job.state() == JobState.RUNNING);
+      if (imageDirectory == null) {
+        LoadTarget.openTarget(input.toString(), null, null).createPartitions(partitionCount);
+        cluster.submitJob(jobFlags);
+      }
+      cluster.waitUntil(
+          JOB_NAME, job -> job.state() == JobState.RUNNING && !job.checkpoints().isEmpty());
+      if (agedWindowCount > 0 && imageDirectory == null) {
+        testbed.deleteJobObjects(cluster.getClient().getJob(HISTORY_JOB_NAME).id());
+        awaitLocalCopies(cluster);
+      }
+      if (savedImageDirectory != null) {
+        report.addValue(
+            "state_bytes",
+            cluster.getClient().getJob(JOB_NAME).checkpoints().getLast().stateByteCount());
+        return;
+      }
       Measurement measurement = applyLoad(testbed, cluster, workload, input, output);
       reportFigures(measurement, cluster.getClient().getJob(JOB_NAME), report);
     }
@@ -200,7 +242,20 @@ final class FailureBenchmark extends Scenario {
     cluster.waitUntil(HISTORY_JOB_NAME, job -> job.consumedOffsetCount() >= history.countRecords());
     long savepoint = cluster.getClient().stopJob(HISTORY_JOB_NAME);
     report.addValue("aging_seconds", (System.nanoTime() - startNanos) / 1e9);
+    // The next job cannot use this job's local copies.
+    cluster.killProcesses("worker");
+    cluster.deleteDisks();
+    cluster.startProcesses();
     return HISTORY_JOB_NAME + ":" + savepoint;
+  }
+
+  /** Waits until the workers' disks stop growing, as they have in a job that has run for days. */
+  private static void awaitLocalCopies(EngineCluster cluster) throws InterruptedException {
+    long previousBytes = -1;
+    for (long bytes = 0; bytes != previousBytes; bytes = cluster.measureDiskBytes()) {
+      previousBytes = bytes;
+      Thread.sleep(Duration.ofSeconds(2));
+    }
   }
 
   /** Samples the lag until the whole load is written and published. */
@@ -228,7 +283,14 @@ final class FailureBenchmark extends Scenario {
                     1,
                     Math.ceilDiv(rate, 100_000)));
     FaultInjector injector =
-        new FaultInjector(testbed.getRunDirectory().resolve("fault." + faultWorkerName), cluster);
+        new FaultInjector(
+            testbed.getRunDirectory().resolve("fault." + faultWorkerName),
+            cluster,
+            faultWorkerName,
+            faults,
+            (double)
+                (faultDelay == null ? duration.multipliedBy(2).dividedBy(3) : faultDelay)
+                    .toSeconds());
     List<LagMonitor.Sample> samples = new ArrayList<>();
     try (LagMonitor monitor =
         new LagMonitor(input, OutputReader.openOutput(output.toString(), null))) {
@@ -252,7 +314,7 @@ final class FailureBenchmark extends Scenario {
         injector.advanceTo(sample.seconds());
         if (isLoadWritten && sample.lagSeconds() == 0)
           return new Measurement(
-              samples, startEpochMillis, injector.faultSeconds, load.get(), cpuSeconds);
+              samples, startEpochMillis, injector.getFaultSeconds(), load.get(), cpuSeconds);
         if (sample.lagSeconds() > CATCH_UP_TIMEOUT.toSeconds()) {
           throw new IOException(
               "The lag exceeds %d s: %s"
@@ -266,7 +328,7 @@ final class FailureBenchmark extends Scenario {
 
   private void reportFigures(Measurement measurement, JobStatus job, Report report)
       throws IOException {
-    double faultSeconds = measurement.faultSeconds();
+    double faultSeconds = measurement.getFaultSeconds(0);
     double warmupSeconds = (double) warmup.toSeconds();
     LagMonitor.Summary steady =
         LagMonitor.Summary.fromSamples(measurement.selectSamples(warmupSeconds, faultSeconds));
@@ -285,51 +347,46 @@ final class FailureBenchmark extends Scenario {
         job.recoveries().stream()
             .filter(recovery -> measurement.toSeconds(recovery.epochMillis()) > 0)
             .toList();
+    job.checkpoints().forEach(checkpoint -> printCheckpoint(measurement, checkpoint));
     recoveries.forEach(System.out::println);
     report
         .addValue("recoveries", recoveries.size())
         .addValue("steady_lag_p50", steady.p50())
         .addValue("steady_lag_max", steady.max());
-    if (fault == Fault.NONE) return;
-    if (Double.isInfinite(faultSeconds) || recoveries.isEmpty())
-      throw new IOException("The fault caused no recovery before the load ended");
-    RecoveryStatus recovery = recoveries.getLast();
-    report.addValue(
-        "fault_to_running_seconds",
-        measurement.toSeconds(recovery.epochMillis() + recovery.durationMillis()) - faultSeconds);
-    report.addValue(
-        "fault_lag_max",
-        LagMonitor.Summary.fromSamples(
-                measurement.selectSamples(faultSeconds, Double.POSITIVE_INFINITY))
-            .max());
+    for (int index = 0; index < faults.size(); index++) {
+      double fromSeconds = measurement.getFaultSeconds(index);
+      String name = faults.get(index).name().toLowerCase(Locale.ROOT);
+      RecoveryStatus recovery =
+          recoveries.stream()
+              .filter(candidate -> measurement.toSeconds(candidate.epochMillis()) > fromSeconds - 1)
+              .filter(candidate -> !candidate.isPlanned() && candidate.durationMillis() >= 0)
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new IOException(
+                          "The fault %s caused no recovery before the load ended".formatted(name)));
+      report.addValue(
+          name + "_to_running_seconds",
+          measurement.toSeconds(recovery.epochMillis() + recovery.durationMillis()) - fromSeconds);
+      report.addValue(
+          name + "_lag_max",
+          LagMonitor.Summary.fromSamples(
+                  measurement.selectSamples(fromSeconds, measurement.getFaultSeconds(index + 1)))
+              .max());
+    }
   }
 
-  /** Writes the worker's trigger file. The worker deletes it just before it signals itself. */
-  private final class FaultInjector {
-    private final Path triggerFile;
-    private final EngineCluster cluster;
-    private final long armingSeconds =
-        faultDelay == null ? duration.toSeconds() * 2 / 3 : faultDelay.toSeconds();
-    private boolean isArmed;
-    private double faultSeconds = Double.POSITIVE_INFINITY;
-
-    FaultInjector(Path triggerFile, EngineCluster cluster) {
-      this.triggerFile = triggerFile;
-      this.cluster = cluster;
-    }
-
-    void advanceTo(double seconds) throws IOException {
-      if (fault == Fault.NONE || seconds < armingSeconds || Double.isFinite(faultSeconds)) return;
-      if (!isArmed) {
-        Files.writeString(
-            triggerFile, "SNAPSHOTS_UPLOADED " + (fault == Fault.KILL ? "kill" : "pause"));
-        isArmed = true;
-      } else if (!Files.exists(triggerFile)) {
-        // The fault happened since the previous sample; assume the earliest moment.
-        faultSeconds = seconds - LagMonitor.SAMPLE_INTERVAL.toMillis() / 1e3;
-        System.out.printf(Locale.ROOT, "t=%.1f %s %s%n", seconds, fault, faultWorkerName);
-        cluster.deleteDisk(faultWorkerName);
-      }
-    }
+  private static void printCheckpoint(Measurement measurement, CheckpointStatus checkpoint) {
+    System.out.printf(
+        Locale.ROOT,
+        "trigger=%.1f checkpoint=%d alignment=%d pause=%d upload=%d save=%d publish=%d mb=%d%n",
+        measurement.toSeconds(checkpoint.triggerEpochMillis()),
+        checkpoint.checkpoint(),
+        checkpoint.alignmentMillis(),
+        checkpoint.pauseMillis(),
+        checkpoint.uploadMillis(),
+        checkpoint.triggerToSaveMillis(),
+        checkpoint.publishMillis(),
+        checkpoint.uploadedByteCount() / 1_000_000);
   }
 }

@@ -1,6 +1,7 @@
 package dev.weir.benchmarks.meter;
 
 import dev.weir.tools.io.KafkaLocation;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,10 @@ abstract class Scenario implements Callable<Integer> {
 
   abstract int getEngineCoreCount();
 
+  Testbed createTestbed(CoreLayout cores) throws IOException, InterruptedException {
+    return new Testbed(keptDirectory, cores);
+  }
+
   /** Runs the job and verifies its output. {@code kafka} has an empty topic name. */
   abstract void runScenario(Testbed testbed, KafkaLocation kafka, Report report) throws Exception;
 
@@ -74,14 +79,16 @@ abstract class Scenario implements Callable<Integer> {
         .addValue("skew", skew)
         .addValue("dirty", dirtyFraction)
         .addValue("engine_flags", engineFlags);
-    try (Testbed testbed = new Testbed(keptDirectory, cores)) {
+    try (Testbed testbed = createTestbed(cores)) {
       String servers =
           bootstrapServers == null ? testbed.startKafka(brokerCount) : bootstrapServers;
       KafkaLocation kafka = new KafkaLocation(servers, "", Map.of());
-      testbed.addResource(() -> deleteTopics(kafka, testbed.getRunName()));
+      if (!testbed.keepsData())
+        testbed.addResource(() -> deleteTopics(kafka, testbed.getRunName()));
       runScenario(testbed, kafka, report);
+      report.addValue("verified", !testbed.keepsData());
     }
-    System.out.println(report.addValue("verified", true).formatJson());
+    System.out.println(report.formatJson());
     return 0;
   }
 

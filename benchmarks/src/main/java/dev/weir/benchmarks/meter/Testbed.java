@@ -1,15 +1,19 @@
 package dev.weir.benchmarks.meter;
 
+import dev.weir.api.ConfigurationException;
+import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.servers.KafkaCluster;
 import dev.weir.servers.MinioServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -20,17 +24,30 @@ import org.jspecify.annotations.Nullable;
  */
 final class Testbed implements AutoCloseable {
   private static final Path LAUNCHER = Path.of(System.getProperty("weir.launcher", "bin/weir"));
+  private static final String IMAGE_RUN_NAME = "aged";
+  private static final String KAFKA_PORT_FILE = "kafka-port";
+
+  /** These files are preallocated and sparse, and a broker rebuilds them. */
+  private static final Pattern KAFKA_INDEX_FILE = Pattern.compile(".*/\\d{20}\\.(time)?index");
+
   private static final double CLOCK_TICKS_PER_SECOND = 100;
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final Map<String, String> environment = new HashMap<>(Map.of("WEIR_SKIP_BUILD", "1"));
-  private final String runName = "run-" + System.currentTimeMillis();
+  private final String runName;
   private final Path rootDirectory;
   private final CoreLayout cores;
+  private boolean keepsData;
 
   /** Works in a temporary directory if {@code keptDirectory} is null. */
   Testbed(@Nullable Path keptDirectory, CoreLayout cores) throws IOException, InterruptedException {
+    this(keptDirectory, "run-" + System.currentTimeMillis(), cores);
+  }
+
+  private Testbed(@Nullable Path keptDirectory, String runName, CoreLayout cores)
+      throws IOException, InterruptedException {
     this.cores = cores;
+    this.runName = runName;
     rootDirectory =
         keptDirectory == null
             ? Files.createTempDirectory("weir-benchmark")
@@ -40,6 +57,62 @@ final class Testbed implements AutoCloseable {
     addResource(this::deleteEngineData);
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     CoreLayout.pinProcess(ProcessHandle.current().pid(), cores.generator());
+  }
+
+  /** Creates a testbed whose servers' and cluster's data stay in {@code imageDirectory}. */
+  static Testbed createImage(Path imageDirectory, CoreLayout cores)
+      throws IOException, InterruptedException {
+    if (Files.exists(imageDirectory))
+      throw new ConfigurationException("The directory %s exists already".formatted(imageDirectory));
+    Testbed testbed = new Testbed(imageDirectory, IMAGE_RUN_NAME, cores);
+    testbed.keepsData = true;
+    return testbed;
+  }
+
+  /**
+   * Works in a copy of an image, beside it. Stored objects and their local copies are immutable, so
+   * they are hard links.
+   */
+  static Testbed copyImage(Path imageDirectory, boolean keepsLogs, CoreLayout cores)
+      throws IOException, InterruptedException {
+    Path image = imageDirectory.toAbsolutePath();
+    if (!Files.exists(image.resolve(KAFKA_PORT_FILE)))
+      throw new ConfigurationException("The directory %s holds no aged state".formatted(image));
+    Path copy = image.resolveSibling(image.getFileName() + "-" + System.currentTimeMillis());
+    Testbed testbed = new Testbed(copy, IMAGE_RUN_NAME, cores);
+    if (!keepsLogs) testbed.resources.addLast(() -> PathUtils.deleteDirectory(copy));
+    Path runDirectory = image.resolve(IMAGE_RUN_NAME);
+    List<Path> immutableDirectories =
+        List.of(
+            runDirectory.resolve("minio").resolve(MinioServer.BUCKET),
+            runDirectory.resolve("engine/local"));
+    try (Stream<Path> paths = Files.walk(image)) {
+      for (Path path : paths.toList()) {
+        Path target = copy.resolve(image.relativize(path));
+        if (Files.isDirectory(path)) {
+          if (!Files.exists(target)) Files.copy(path, target, StandardCopyOption.COPY_ATTRIBUTES);
+        } else if (immutableDirectories.stream().anyMatch(path::startsWith)) {
+          Files.createLink(target, path);
+        } else if (!KAFKA_INDEX_FILE.matcher(path.toString()).matches()) {
+          Files.copy(path, target, StandardCopyOption.COPY_ATTRIBUTES);
+        }
+      }
+    }
+    return testbed;
+  }
+
+  boolean keepsData() {
+    return keepsData;
+  }
+
+  /** Deletes the objects of a job that has ended from MinIO's directory. */
+  void deleteJobObjects(String jobId) throws IOException {
+    PathUtils.deleteDirectory(
+        getRunDirectory()
+            .resolve("minio")
+            .resolve(MinioServer.BUCKET)
+            .resolve("snapshots")
+            .resolve(JobRecord.getPrefix(jobId)));
   }
 
   String getRunName() {
@@ -69,9 +142,12 @@ final class Testbed implements AutoCloseable {
    * their addresses.
    */
   String startKafka(int brokerCount) throws IOException, InterruptedException {
+    // The job in an image has the broker's address among its parameters.
+    Path portFile = rootDirectory.resolve(KAFKA_PORT_FILE);
     KafkaCluster kafka =
         KafkaCluster.createBuilder(rootDirectory.resolve("kafka-" + brokerCount))
             .setBrokerCount(brokerCount)
+            .setFirstPort(Files.exists(portFile) ? Integer.parseInt(Files.readString(portFile)) : 0)
             .setJvmOptions(
                 List.of(
                     "-Xms2g",
@@ -92,7 +168,9 @@ final class Testbed implements AutoCloseable {
     addResource(kafka);
     for (int index = 0; index < brokerCount; index++)
       CoreLayout.pinProcess(kafka.getBroker(index).getPid(), cores.servers());
-    return kafka.getBootstrapServers();
+    String servers = kafka.getBootstrapServers();
+    if (keepsData) Files.writeString(portFile, servers.substring(servers.lastIndexOf(':') + 1));
+    return servers;
   }
 
   /** Starts MinIO and returns a snapshot location on it. */
@@ -167,6 +245,7 @@ final class Testbed implements AutoCloseable {
 
   /** Keeps only the logs of a run. */
   private void deleteEngineData() throws IOException {
+    if (keepsData) return;
     for (Path path :
         List.of(
             getRunDirectory().resolve("minio"),
