@@ -346,6 +346,61 @@ class MeterEndToEndTest {
     verifyOutput(flags, "--history", history);
   }
 
+  /** Each parallelism closes windows, and revises windows that the earlier ones have archived. */
+  @Test
+  void rescalesFrom16To64To5Tasks() throws Exception {
+    String cluster = "--cluster=" + directory.resolve("cluster");
+    String output = resolveTopic("rescaled-output");
+    List<Object> flags = List.of("--input", resolveTopic("rescaled"), "--output", output, LIMIT);
+    List<Object> load =
+        List.of(
+            "--output",
+            resolveTopic("rescaled"),
+            "--meters=2000",
+            "--partitions=9",
+            "--dirty=0.05",
+            "--skew=0.3",
+            "--late=0.02",
+            "--late-span=1h",
+            "--rounds=80");
+    generateLoad(load);
+    try {
+      runWeir(
+              "cluster",
+              "start",
+              "--directory",
+              directory.resolve("cluster"),
+              "--workers=3",
+              "--worker-memory=1g")
+          .assertSuccess();
+      try (WeirProcess job =
+          startWeir(
+              "submit",
+              "meter",
+              cluster,
+              flags,
+              "--parallelism=16",
+              "--checkpoint-interval=500ms",
+              "--wait")) {
+        int firstRound = 80;
+        for (int parallelism : List.of(64, 5)) {
+          job.waitUntil(() -> countPublishedRecords(output) == countRecords("rescaled"));
+          assertThat(
+                  runWeir("rescale", "meter", cluster, "--parallelism", parallelism, "--json")
+                      .output())
+              .contains("\"parallelism\":" + parallelism);
+          generateLoad(load, "--first-round", firstRound);
+          firstRound += 80;
+        }
+        job.waitUntil(() -> countPublishedRecords(output) == countRecords("rescaled"));
+      }
+    } finally {
+      runWeir("cluster", "stop", "--directory", directory.resolve("cluster")).assertSuccess();
+    }
+
+    verifyOutput(flags);
+  }
+
   private void runAndVerifyJob(List<Object> sharedFlags, Object... runFlags) throws Exception {
     runWeir(
             "run",
