@@ -24,6 +24,7 @@ On a shared 32-core machine at a load average of 50 to 110, so the wall times ar
 | Command | Result |
 | --- | --- |
 | `scripts/simulate --seeds 100000 --cores 12`, at `dbc2270` | 0 failed, 704 s, 57 CPU-minutes (34 ms a seed) |
+| Seeds 100,000 to 139,999 on 6 cores, at `ee38c28` | 1 failed, on a wrong check (seed 111971, below), 194 s |
 | Seeds 0 to 999 in two JVMs, with 4 and 3 threads | All 235 event counts equal |
 
 The 100,000 seeds checked 1,003,717 publications. They had 76,021 cluster power-offs, 74,796 splits, 643,679 calls that took effect after
@@ -46,6 +47,9 @@ The first scenario (one job, temporary faults) passed 26,000 seeds of the runtim
   worker on its predecessor's port refuses a stale hello that way. Only `IllegalArgumentException` is tolerated; any other still fails the seed.
 - The lag check failed in a seed with an 11 KiB memory budget, where nearly every record needed a remote read. That is overload, to which
   the lag promise does not apply, so the check now requires the large budget. Its limit is unchanged.
+- Seed 111971 missed the two-minute deadline while it advanced steadily at 40 records/s, in its first epoch: a 14 KiB budget and no disk cost
+  about 14 remote reads a record, and it had 11,224 entries. No correct engine meets a fixed deadline for every such load. Past the unchanged
+  deadline, a job with a small budget must now publish more input every 30 s, without a recovery, until all is visible; any other job still fails there.
 - The model first had a new partition join at the job watermark. It joins at its source's watermark, which is right when a function reads only one of two sources.
 
 ## Mutations

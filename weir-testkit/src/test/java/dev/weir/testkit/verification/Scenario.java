@@ -2,6 +2,7 @@ package dev.weir.testkit.verification;
 
 import static dev.weir.testkit.verification.Checks.checkThat;
 
+import dev.weir.api.sink.CommitRecord;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.testkit.simulation.EventLoop;
 import dev.weir.testkit.simulation.FaultInjector;
@@ -24,6 +25,9 @@ final class Scenario {
 
   /** The time in which a job must catch up after the last fault has ended. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
+
+  /** After that time, an overloaded job with a backlog must publish more input this often. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(1);
 
@@ -110,9 +114,22 @@ final class Scenario {
                   .filter(current -> job.isComplete(current, input.getEndOffsets()))
                   .isPresent();
       if (isComplete) completedJobCount++;
+      if (isComplete || loop.getNanos() < deadline.toNanos()) continue;
       checkThat(
-          loop.getNanos() < deadline.toNanos(), "No progress after the faults stopped: %s", status);
+          settings.mayBeOverloaded() && isCatchingUp(job),
+          "No progress after the faults stopped: %s",
+          status);
     }
+  }
+
+  /** Returns whether more input becomes visible soon, with no recovery in between. Blocks. */
+  private boolean isCatchingUp(MonitoredJob job) {
+    if (job.findLastCommit().isEmpty()) return false;
+    CommitRecord start = job.findLastCommit().orElseThrow();
+    return loop.waitUntil(
+            () -> !job.findLastCommit().orElseThrow().offsets().equals(start.offsets()),
+            STALL_TIMEOUT)
+        && job.findLastCommit().orElseThrow().epoch() == start.epoch();
   }
 
   private void checkRecoveries(JobStatus status) {

@@ -43,8 +43,13 @@ record ScenarioSettings(
         && !hasOperations
         && !hasClockJumps
         && addedPartitionCount == 0
-        && cluster.memoryBudgetBytes() == LARGE_MEMORY_BYTES
+        && !mayBeOverloaded()
         && job.maxDriftMillis() == DEFAULT_MAX_DRIFT_MILLIS;
+  }
+
+  /** Returns whether state may exceed memory so far that remote reads limit the rate. */
+  boolean mayBeOverloaded() {
+    return cluster.memoryBudgetBytes() < LARGE_MEMORY_BYTES;
   }
 
   static ScenarioSettings drawSettings(SeededRandom random) {
