@@ -58,7 +58,8 @@ public final class SubmitCommands {
       client.submitJob(submission);
       String name = submission.name();
       if (!shouldWait) {
-        return new Result(client.getJob(name), "Submitted the job %s.".formatted(name));
+        String verb = this instanceof Resume ? "Resumed" : "Submitted";
+        return new Result(client.getJob(name), "%s the job %s.".formatted(verb, name));
       }
       JobStatus status =
           JobWatcher.waitUntilEnded(() -> client.getJob(name), POLL_INTERVAL, System.err);
