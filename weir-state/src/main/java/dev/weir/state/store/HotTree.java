@@ -11,7 +11,6 @@ import dev.weir.state.table.BlockCursor;
 import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.RunLookup;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -185,7 +184,7 @@ final class HotTree {
    */
   private int retireRuns(List<Run> runs) {
     long dirtyBytes = getChangedBytes();
-    // The scans below cost time in proportion to the whole table.
+    // The scan below costs time in proportion to the whole table.
     if (runs.isEmpty() || dirtyBytes < table.getLiveBytes() / 8) return 0;
     if (table.getDirtyBytes() == table.getLiveBytes()) return runs.getFirst().getMaxSequence();
     int[] boundaries =
@@ -198,27 +197,7 @@ final class HotTree {
                         .noneMatch(
                             run -> run.getMinSequence() <= end && end < run.getMaxSequence()))
             .toArray();
-    long[] cleanBytes = new long[boundaries.length + 1];
-    RowArena arena = table.getArena();
-    arena.forEachRow(
-        row -> {
-          long address = arena.getAddress(row);
-          if (Rows.hasAnyFlag(address, Rows.DIRTY)) return;
-          int index = Arrays.binarySearch(boundaries, Rows.getSequence(address));
-          cleanBytes[index < 0 ? -index - 1 : index] += Rows.getRowBytes(address);
-        });
-    int count = 0;
-    long rewrittenBytes = 0;
-    while (count < boundaries.length && rewrittenBytes + cleanBytes[count] <= dirtyBytes / 4) {
-      rewrittenBytes += cleanBytes[count++];
-    }
-    int retiredSequence = count == 0 ? 0 : boundaries[count - 1];
-    if (rewrittenBytes > 0) {
-      arena.forEachRow(
-          row -> {
-            if (Rows.getSequence(arena.getAddress(row)) <= retiredSequence) table.setDirty(row);
-          });
-    }
-    return retiredSequence;
+    int count = new RetirementScan(table, boundaries, dirtyBytes / 4).dirtyOldestRows();
+    return count == 0 ? 0 : boundaries[count - 1];
   }
 }
