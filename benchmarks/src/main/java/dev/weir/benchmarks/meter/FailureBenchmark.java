@@ -37,7 +37,7 @@ import picocli.CommandLine.Option;
     name = "failure",
     description = "Hold a live load on a cluster with MinIO, and lose a worker just before a save.")
 final class FailureBenchmark extends Scenario {
-  private static final String JOB_NAME = "meter";
+  static final String JOB_NAME = "meter";
   private static final String HISTORY_JOB_NAME = "history";
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(5);
   private static final long WINDOW_MILLIS = 900_000;

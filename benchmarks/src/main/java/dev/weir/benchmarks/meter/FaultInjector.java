@@ -4,6 +4,7 @@ import dev.weir.tools.lag.LagMonitor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -13,13 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Loses one worker and its disk once for each fault, by writing the worker's trigger file. The
- * worker deletes that file just before it signals itself. Between two faults it is started again.
+ * worker deletes that file just before it signals itself. Between two faults it is started again,
+ * and gets its tasks back.
  */
 final class FaultInjector {
   private static final double RESTART_DELAY_SECONDS = 5;
 
-  /** Covers the restart, the rebalance 10 s later, and the checkpoints of its replay. */
-  private static final double FAULT_GAP_SECONDS = 24;
+  /** Covers the early checkpoints of a replay, so that the next fault hits a regular one. */
+  private static final Duration REPLAY_DURATION = Duration.ofSeconds(5);
 
   /** How the worker is lost. */
   enum Fault {
@@ -32,8 +34,8 @@ final class FaultInjector {
   private final EngineCluster cluster;
   private final String workerName;
   private final List<Fault> faults;
+  private final double armingSeconds;
   private final List<Double> faultSeconds = new ArrayList<>();
-  private double armingSeconds;
   private boolean isArmed;
   private @Nullable FutureTask<Boolean> restart;
 
@@ -62,7 +64,7 @@ final class FaultInjector {
       if (!Files.exists(triggerFile)) recordFault(fault, seconds);
     } else if (!faultSeconds.isEmpty() && restart == null) {
       if (seconds >= faultSeconds.getLast() + RESTART_DELAY_SECONDS) restartWorker();
-    } else if (seconds >= armingSeconds) {
+    } else if (restart == null ? seconds >= armingSeconds : restart.isDone()) {
       if (restart != null) restart.get();
       Files.writeString(
           triggerFile, "SNAPSHOTS_UPLOADED " + (fault == Fault.KILL ? "kill" : "pause"));
@@ -75,7 +77,6 @@ final class FaultInjector {
     faultSeconds.add(seconds - LagMonitor.SAMPLE_INTERVAL.toMillis() / 1e3);
     System.out.printf(Locale.ROOT, "t=%.1f %s %s%n", seconds, fault, workerName);
     cluster.detachDisk(workerName);
-    armingSeconds = seconds + FAULT_GAP_SECONDS;
     isArmed = false;
     restart = null;
   }
@@ -86,6 +87,12 @@ final class FaultInjector {
             () -> {
               cluster.killProcesses(workerName);
               cluster.startProcesses();
+              cluster.waitUntil(
+                  FailureBenchmark.JOB_NAME,
+                  job ->
+                      job.recoveries().getLast().isPlanned()
+                          && job.recoveries().getLast().durationMillis() >= 0);
+              Thread.sleep(REPLAY_DURATION);
               return true;
             });
     Thread.ofPlatform().daemon().name("restart").start(restart);
