@@ -37,7 +37,7 @@ Single runs on 4 cores, one engine after the other, at a load average of 35 to 1
 | 40 M events, query 11: parallelism 4, 2, 1; and 2 with a 20 ms watermark interval | | 0.44, 0.46, 0.44; 0.48 |
 
 - **Query 3 missed the target at first, with 1.4.** It passes on 2% of its events, so it mostly measures start-up and the generator.
-  Weir's JIT compilation takes 7 to 13 CPU-seconds in any run, and the generator 20% to 30% of the rest. Longer runs closed the gap, so
+  Weir's JIT compilation took 5 to 13 CPU-seconds of each profiled run, and the generator a fifth to a quarter. Longer runs closed the gap, so
   **a job of a few seconds does not get these ratios.** The engine was not changed for it.
 - Wrong guess: that mispredicted branches made the generator slow. Without them it still takes about 18 ns for each event. The change
   is kept, and serves both engines.
