@@ -24,10 +24,21 @@ public final class CommitRecordJson {
   private static final JsonFactory JSON_FACTORY =
       JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
+  /** Writes fields into an open object. */
+  @FunctionalInterface
+  public interface FieldWriter {
+    void writeFields(JsonGenerator generator) throws IOException;
+  }
+
   private CommitRecordJson() {}
 
   /** Returns the JSON object in UTF-8, with no line break. */
   public static byte[] encodeCommit(CommitRecord commit) {
+    return encodeCommit(commit, _ -> {});
+  }
+
+  /** Like {@link #encodeCommit(CommitRecord)}, with fields of one kind of sink at the end. */
+  public static byte[] encodeCommit(CommitRecord commit, FieldWriter extraFields) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator = JSON_FACTORY.createGenerator(output)) {
       generator.writeStartObject();
@@ -43,6 +54,7 @@ public final class CommitRecordJson {
       generator.writeStringField("job_id", commit.jobId());
       generator.writeNumberField("epoch", commit.epoch());
       generator.writeNumberField("format_version", FORMAT_VERSION);
+      extraFields.writeFields(generator);
       generator.writeEndObject();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

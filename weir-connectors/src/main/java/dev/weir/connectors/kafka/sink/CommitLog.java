@@ -1,9 +1,7 @@
 package dev.weir.connectors.kafka.sink;
 
 import dev.weir.api.JobHaltedException;
-import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.FencedException;
-import dev.weir.connectors.json.CommitRecordJson;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -31,7 +29,7 @@ final class CommitLog {
   /**
    * Returns the last committed record before {@code endOffset}, or empty if there never was one.
    */
-  Optional<CommitRecord> findLastCommit(long endOffset) throws IOException {
+  Optional<byte[]> findLastValue(long endOffset) throws IOException {
     if (endOffset == 0) return Optional.empty();
     long logStartOffset = reader.readStartOffset(partition);
     long rangeEnd = endOffset;
@@ -40,7 +38,7 @@ final class CommitLog {
         offsetCount *= 2) {
       long rangeStart = Math.max(logStartOffset, rangeEnd - offsetCount);
       List<byte[]> values = reader.readValues(partition, rangeStart, rangeEnd, Integer.MAX_VALUE);
-      if (!values.isEmpty()) return Optional.of(CommitRecordJson.decodeCommit(values.getLast()));
+      if (!values.isEmpty()) return Optional.of(values.getLast());
       rangeEnd = rangeStart;
     }
     if (logStartOffset > 0) {

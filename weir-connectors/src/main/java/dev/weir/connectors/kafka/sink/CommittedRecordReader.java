@@ -14,12 +14,18 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.apache.kafka.common.utils.Utils;
 
 /** Reads offsets and a few records as a {@code read_committed} consumer sees them. */
@@ -38,11 +44,12 @@ final class CommittedRecordReader {
 
   long readStartOffset(TopicPartition partition) throws IOException {
     return Objects.requireNonNull(
-        listOffsets(
-                List.of(partition),
-                ListOffsetsRequest.EARLIEST_TIMESTAMP,
-                IsolationLevel.READ_UNCOMMITTED)
-            .get(partition));
+            listOffsets(
+                    List.of(partition),
+                    ListOffsetsRequest.EARLIEST_TIMESTAMP,
+                    IsolationLevel.READ_UNCOMMITTED)
+                .get(partition))
+        .offset();
   }
 
   long readEndOffset(TopicPartition partition, IsolationLevel isolation) throws IOException {
@@ -52,7 +59,45 @@ final class CommittedRecordReader {
   /** Returns last stable offsets for {@code READ_COMMITTED}, and high watermarks otherwise. */
   Map<TopicPartition, Long> readEndOffsets(
       List<TopicPartition> partitions, IsolationLevel isolation) throws IOException {
-    return listOffsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP, isolation);
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    listOffsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP, isolation)
+        .forEach((partition, result) -> offsets.put(partition, result.offset()));
+    return offsets;
+  }
+
+  /** Returns each partition's high watermark and current leader epoch. */
+  Map<TopicPartition, ListOffsetsPartitionResponse> readLogEnds(List<TopicPartition> partitions)
+      throws IOException {
+    return listOffsets(
+        partitions, ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  /** Returns where the first epoch after {@code leaderEpoch} starts, or -1 if that is unknown. */
+  long readEpochEndOffset(TopicPartition partition, int leaderEpoch) throws IOException {
+    OffsetForLeaderTopicCollection queries = new OffsetForLeaderTopicCollection();
+    queries.add(
+        new OffsetForLeaderTopic()
+            .setTopic(partition.topic())
+            .setPartitions(
+                List.of(
+                    new OffsetForLeaderPartition()
+                        .setPartition(partition.partition())
+                        .setLeaderEpoch(leaderEpoch))));
+    return client.executeWithRetries(
+        "read the leader epochs of " + partition,
+        () ->
+            client
+                .executeRequest(
+                    client.findLeader(partition),
+                    OffsetsForLeaderEpochRequest.Builder.forConsumer(queries),
+                    OffsetsForLeaderEpochResponse.class)
+                .data()
+                .topics()
+                .iterator()
+                .next()
+                .partitions()
+                .getFirst()
+                .endOffset());
   }
 
   /**
@@ -124,7 +169,7 @@ final class CommittedRecordReader {
                     () -> new IOException("another producer has an open transaction there")));
   }
 
-  private Map<TopicPartition, Long> listOffsets(
+  private Map<TopicPartition, ListOffsetsPartitionResponse> listOffsets(
       List<TopicPartition> partitions, long timestamp, IsolationLevel isolation)
       throws IOException {
     if (partitions.isEmpty()) return Map.of();
@@ -141,7 +186,7 @@ final class CommittedRecordReader {
                         .setPartitionIndex(partition.partition())
                         .setTimestamp(timestamp));
           }
-          Map<TopicPartition, Long> offsets = new HashMap<>();
+          Map<TopicPartition, ListOffsetsPartitionResponse> offsets = new HashMap<>();
           for (var queries : queriesByLeader.entrySet()) {
             ListOffsetsRequest.Builder request =
                 ListOffsetsRequest.Builder.forConsumer(false, isolation)
@@ -155,8 +200,7 @@ final class CommittedRecordReader {
                   .forEach(
                       result ->
                           offsets.put(
-                              new TopicPartition(topic.name(), result.partitionIndex()),
-                              result.offset()));
+                              new TopicPartition(topic.name(), result.partitionIndex()), result));
             }
           }
           return offsets;

@@ -10,6 +10,7 @@ import dev.weir.api.sink.SessionContext;
 import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
+import dev.weir.connectors.json.CommitRecordJson;
 import dev.weir.connectors.json.JsonRowEncoder;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
@@ -67,7 +68,9 @@ public final class KafkaSink implements Sink {
         return Optional.empty();
       }
       CommitLog commitLog = new CommitLog(client, settings.getCommitsTopicName());
-      return commitLog.findLastCommit(commitLog.readEndOffset(IsolationLevel.READ_COMMITTED));
+      return commitLog
+          .findLastValue(commitLog.readEndOffset(IsolationLevel.READ_COMMITTED))
+          .map(CommitRecordJson::decodeCommit);
     }
   }
 

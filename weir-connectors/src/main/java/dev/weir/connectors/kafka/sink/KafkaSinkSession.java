@@ -42,18 +42,26 @@ final class KafkaSinkSession implements SinkSession {
   private final RetryingClient client;
   private final TransactionalWriter writer;
   private final CommitLog commitLog;
+  private final RowLossDetector lossDetector;
+  private final Optional<byte[]> lastCommitJson;
   private final Optional<CommitRecord> lastCommit;
   private long knownEndOffset;
   private boolean canBeginTransaction = true;
 
-  private KafkaSinkSession(RetryingClient client, TransactionalWriter writer, CommitLog commitLog)
+  private KafkaSinkSession(
+      RetryingClient client,
+      TransactionalWriter writer,
+      CommitLog commitLog,
+      RowLossDetector lossDetector)
       throws IOException {
     this.client = client;
     this.writer = writer;
     this.commitLog = commitLog;
+    this.lossDetector = lossDetector;
     // The last stable offset could precede the last commit, if another producer has a transaction.
     knownEndOffset = commitLog.readEndOffset(IsolationLevel.READ_UNCOMMITTED);
-    lastCommit = commitLog.findLastCommit(knownEndOffset);
+    lastCommitJson = commitLog.findLastValue(knownEndOffset);
+    lastCommit = lastCommitJson.map(CommitRecordJson::decodeCommit);
   }
 
   static KafkaSinkSession openSession(SinkSettings settings, SessionContext context)
@@ -69,8 +77,12 @@ final class KafkaSinkSession implements SinkSession {
       context.checkEpoch();
       KafkaSinkSession session =
           new KafkaSinkSession(
-              client, writer, new CommitLog(client, settings.getCommitsTopicName()));
+              client,
+              writer,
+              new CommitLog(client, settings.getCommitsTopicName()),
+              new RowLossDetector(client, topics));
       session.checkLastCommit(context, topics.values());
+      session.checkPublishedRows(context, settings.acceptedLossCheckpoint());
       return session;
     } catch (IOException | RuntimeException exception) {
       if (writer != null) writer.close();
@@ -114,6 +126,20 @@ final class KafkaSinkSession implements SinkSession {
     }
   }
 
+  private void checkPublishedRows(SessionContext context, long acceptedLossCheckpoint)
+      throws IOException {
+    Optional<CommitRecord> checkedCommit =
+        lastCommit.filter(
+            commit ->
+                commit.jobId().equals(context.getJobId())
+                    && commit.checkpoint() != acceptedLossCheckpoint);
+    lossDetector.checkCommit(
+        lastCommit.map(CommitRecord::checkpoint).orElse(0L),
+        checkedCommit.isEmpty()
+            ? Map.of()
+            : RowPosition.parsePositions(lastCommitJson.orElseThrow()));
+  }
+
   @Override
   public Optional<CommitRecord> getLastCommit() {
     return lastCommit;
@@ -140,6 +166,7 @@ final class KafkaSinkSession implements SinkSession {
 
   private final class Transaction implements SinkTransaction {
     private final CommitRecord commit;
+    private final List<Shard> shards;
     private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
 
     /** Counts the writes that are in progress or have failed, and the commit. */
@@ -147,6 +174,7 @@ final class KafkaSinkSession implements SinkSession {
 
     Transaction(CommitRecord commit, List<Shard> shards) {
       this.commit = commit;
+      this.shards = shards;
       unwrittenShards.addAll(shards);
     }
 
@@ -179,8 +207,12 @@ final class KafkaSinkSession implements SinkSession {
             "Cannot commit checkpoint %d after a failed write or an earlier commit"
                 .formatted(commit.checkpoint()));
       }
+      Map<String, RowPosition> positions = lossDetector.prepareCommit(commit.checkpoint(), shards);
       ArrayDeque<byte[]> chunks = new ArrayDeque<>();
-      chunks.add(ChunkBuilder.encodeValue(CommitRecordJson.encodeCommit(commit)));
+      chunks.add(
+          ChunkBuilder.encodeValue(
+              CommitRecordJson.encodeCommit(
+                  commit, generator -> RowPosition.writePositions(positions, generator))));
       long recordOffset = writer.writeChunks(COMMITS_SHARD, chunks::poll);
       commitLog.checkNoCommitBetween(knownEndOffset, recordOffset);
       writer.commitTransaction();

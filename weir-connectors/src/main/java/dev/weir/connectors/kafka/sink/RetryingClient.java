@@ -86,6 +86,12 @@ final class RetryingClient implements AutoCloseable {
     }
   }
 
+  /** Makes the next request look up its leader again, at any broker. */
+  void forgetRoutes() {
+    leadersByPartition.clear();
+    client.selectRandomBroker();
+  }
+
   /** Sends a request once, and throws the library's exception for any error in the response. */
   <R extends AbstractResponse> R executeRequest(
       Node broker, AbstractRequest.Builder<?> request, Class<R> responseType) throws IOException {

@@ -13,7 +13,8 @@ record SinkSettings(
     KafkaClientConfig clientConfig,
     WriterType writerType,
     Optional<Integer> partitionCount,
-    Duration transactionTimeout) {
+    Duration transactionTimeout,
+    long acceptedLossCheckpoint) {
   private static final int MIN_DEFAULT_PARTITION_COUNT = 4;
   private static final int MAX_DEFAULT_PARTITION_COUNT = 64;
   private static final int MAX_PARTITION_COUNT = 1024;
@@ -43,7 +44,10 @@ record SinkSettings(
         // The default is the brokers' default maximum. A long timeout delays no reader, because the
         // next session aborts an abandoned transaction.
         arguments.getSetting(
-            "kafka-transaction-timeout", "15m", SinkSettings::parseTransactionTimeout));
+            "kafka-transaction-timeout", "15m", SinkSettings::parseTransactionTimeout),
+        // Off by default, because it continues an incomplete output. It names one checkpoint, so a
+        // later loss halts the job again. See journal/fault-suite.md.
+        arguments.getSetting("accept-lost-rows", "0", Long::valueOf));
   }
 
   /** Returns the same id for every job and epoch, so that each session fences all earlier ones. */

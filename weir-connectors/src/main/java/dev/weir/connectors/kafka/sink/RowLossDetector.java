@@ -1,0 +1,141 @@
+package dev.weir.connectors.kafka.sink;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.Shard;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Notices that brokers have lost published rows, as they do when all replicas lose power before a
+ * sync. Each commit record holds the {@link RowPosition} of every partition, and the log must still
+ * reach it. Leader epochs show a truncation even if the log has grown back since.
+ *
+ * <p>Invariant: nothing is committed after a loss was noticed, unless the operator accepted it.
+ */
+final class RowLossDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(RowLossDetector.class);
+
+  /** A deposed leader reports old offsets, so a loss counts only if it persists for this long. */
+  private static final Duration CONFIRMATION_TIME = Duration.ofSeconds(10);
+
+  private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(250);
+
+  private final RetryingClient client;
+  private final CommittedRecordReader reader;
+  private final Map<String, OutputTopic> topicsByStream;
+  private final List<TopicPartition> partitions;
+  private long checkpoint;
+  private Map<String, RowPosition> positions = Map.of();
+
+  /** {@code topicsByStream} may include the commits topic, which is ignored. */
+  RowLossDetector(RetryingClient client, Map<String, OutputTopic> topicsByStream) {
+    this.client = client;
+    this.reader = new CommittedRecordReader(client);
+    this.topicsByStream = topicsByStream;
+    partitions =
+        topicsByStream.entrySet().stream()
+            .filter(entry -> !entry.getKey().equals(OutputTopics.COMMITS))
+            .flatMap(entry -> entry.getValue().listPartitions().stream())
+            .toList();
+  }
+
+  /** Checks the positions of the last commit, when all earlier transactions are settled. */
+  void checkCommit(long lastCheckpoint, Map<String, RowPosition> lastPositions) throws IOException {
+    checkpoint = lastCheckpoint;
+    positions = lastPositions;
+    positions = readPositions(List.of());
+  }
+
+  /**
+   * Checks the positions of the previous commit, and returns those of {@code nextCheckpoint}, whose
+   * rows are written. After an exception, or if the commit fails, this object must not be used.
+   */
+  Map<String, RowPosition> prepareCommit(long nextCheckpoint, List<Shard> shards)
+      throws IOException {
+    positions = readPositions(shards);
+    checkpoint = nextCheckpoint;
+    return positions;
+  }
+
+  private Map<String, RowPosition> readPositions(List<Shard> writtenShards) throws IOException {
+    Set<TopicPartition> writtenPartitions = new HashSet<>();
+    for (Shard shard : writtenShards) {
+      writtenPartitions.add(
+          Objects.requireNonNull(topicsByStream.get(shard.stream())).getPartition(shard.index()));
+    }
+    Map<String, RowPosition> current = new TreeMap<>();
+    readCheckedEnds()
+        .forEach(
+            (partition, end) -> {
+              RowPosition previous = positions.get(partition.toString());
+              // A shard without rows may get no marker.
+              boolean getsMarker =
+                  writtenPartitions.contains(partition)
+                      && previous != null
+                      && end.offset() > previous.endOffset();
+              current.put(
+                  partition.toString(),
+                  new RowPosition(
+                      end.offset(), end.leaderEpoch(), end.offset() + (getsMarker ? 1 : 0)));
+            });
+    return current;
+  }
+
+  private Map<TopicPartition, ListOffsetsPartitionResponse> readCheckedEnds() throws IOException {
+    long startNanos = 0;
+    for (int attempt = 0; ; attempt++) {
+      Map<TopicPartition, ListOffsetsPartitionResponse> ends = reader.readLogEnds(partitions);
+      Optional<String> loss = findLoss(ends);
+      if (loss.isEmpty()) return ends;
+      if (attempt == 0) {
+        startNanos = System.nanoTime();
+        LOG.warn("Checking again whether Kafka has lost published rows: {}", loss.get());
+      } else if (System.nanoTime() - startNanos > CONFIRMATION_TIME.toNanos()) {
+        throw new JobHaltedException(
+            "Kafka has lost published rows: %s. Restore the partition, or resume the job without those rows with --accept-lost-rows %d."
+                .formatted(loss.get(), checkpoint));
+      }
+      try {
+        Thread.sleep(CONFIRMATION_INTERVAL);
+      } catch (InterruptedException exception) {
+        throw KafkaErrors.translateFailure("check for lost rows", exception);
+      }
+      client.forgetRoutes();
+    }
+  }
+
+  private Optional<String> findLoss(Map<TopicPartition, ListOffsetsPartitionResponse> ends)
+      throws IOException {
+    for (TopicPartition partition : partitions) {
+      RowPosition expected = positions.get(partition.toString());
+      if (expected == null) continue;
+      ListOffsetsPartitionResponse end = Objects.requireNonNull(ends.get(partition));
+      if (end.offset() < expected.endOffset()) {
+        return Optional.of(describeLoss(partition, end.offset(), expected.endOffset()));
+      }
+      if (expected.leaderEpoch() >= 0 && end.leaderEpoch() > expected.leaderEpoch()) {
+        long epochEndOffset = reader.readEpochEndOffset(partition, expected.leaderEpoch());
+        if (epochEndOffset >= 0 && epochEndOffset < expected.rowEndOffset()) {
+          return Optional.of(describeLoss(partition, epochEndOffset, expected.rowEndOffset()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private String describeLoss(TopicPartition partition, long offset, long expectedOffset) {
+    return "topic %s partition=%d was truncated to offset=%d, but reached offset=%d at checkpoint %d"
+        .formatted(partition.topic(), partition.partition(), offset, expectedOffset, checkpoint);
+  }
+}
