@@ -192,6 +192,10 @@ final class FaultTestCluster implements AutoCloseable {
     void stopAndVerify() throws Exception {
       waitUntilCaughtUp();
       client.stopJob(name);
+      verifyOutput();
+    }
+
+    void verifyOutput() throws IOException {
       assertSuccess(
           cluster.runCommand(
               List.of(

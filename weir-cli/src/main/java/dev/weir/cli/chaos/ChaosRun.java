@@ -198,7 +198,8 @@ final class ChaosRun implements AutoCloseable {
   }
 
   private static String checkSuccess(CommandResult result) {
-    if (result.exitCode() != 0) throw new VerificationException(result.output());
+    if (result.exitCode() != 0)
+      throw new VerificationException(result.output().replaceFirst("^FAILED: ", ""));
     return result.output();
   }
 

@@ -78,7 +78,7 @@ public final class SubmitCommands {
     @Option(
         names = "--from-savepoint",
         paramLabel = "JOB:N",
-        description = "Start with a copy of another job's state.")
+        description = "Start with a copy of another job's state. JOB is its name or its id.")
     private @Nullable String savepoint;
 
     @Option(

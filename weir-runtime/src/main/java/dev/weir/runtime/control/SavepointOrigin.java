@@ -1,8 +1,10 @@
 package dev.weir.runtime.control;
 
 /**
- * A savepoint of another job in the same cluster. Its objects are copied.
+ * A savepoint of another job. Its objects are copied.
  *
+ * @param jobName a job of this cluster, or else the id of a job in the snapshot store, of which any
+ *     stored checkpoint may be named
  * @param isInputReplaced whether to read the new job's input from its start instead of from the
  *     saved positions
  */

@@ -23,6 +23,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -175,13 +176,30 @@ final class Leader {
 
   CompletableFuture<Void> submitJob(JobSubmission submission) {
     SavepointOrigin requested = submission.origin();
-    Command.Origin origin =
-        requested == null
-            ? null
-            : new Command.Origin(
-                findJob(requested.jobName()).controller().getContext().getRecord().id(),
-                findJob(requested.jobName()).findSavepoint(requested.checkpoint()),
-                requested.isInputReplaced());
+    if (requested == null) return submitJob(submission, null);
+    if (jobsByName.containsKey(requested.jobName())) {
+      JobOperations job = findJob(requested.jobName());
+      return submitJob(
+          submission,
+          new Command.Origin(
+              job.controller().getContext().getRecord().id(),
+              job.findSavepoint(requested.checkpoint()),
+              requested.isInputReplaced()));
+    }
+    CompletableFuture<Command.Origin> storedOrigin = new CompletableFuture<>();
+    long epochMillis = context.platform().scheduler().getEpochMillis();
+    context
+        .loop()
+        .runBlocking(
+            () ->
+                StoredCheckpoints.findOrigin(context.platform().objects(), requested, epochMillis),
+            storedOrigin::complete,
+            storedOrigin::completeExceptionally);
+    return storedOrigin.thenCompose(origin -> submitJob(submission, origin));
+  }
+
+  private CompletableFuture<Void> submitJob(
+      JobSubmission submission, Command.@Nullable Origin origin) {
     return claimJob(submission.name())
         .thenCompose(job -> new JobOperations(job).submitJob(submission, origin));
   }

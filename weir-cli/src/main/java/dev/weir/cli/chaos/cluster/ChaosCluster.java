@@ -236,7 +236,9 @@ public final class ChaosCluster implements AutoCloseable {
 
   private ServerProcess createProcess(
       String logName, Path workingDirectory, List<String> arguments, String javaOptions) {
-    ProcessBuilder builder = Launcher.createBuilder(arguments, javaOptions);
+    ProcessBuilder builder =
+        Launcher.createBuilder(
+            arguments, javaOptions + " " + Servers.formatTemporaryDirectoryOption(directory));
     builder.environment().putAll(servers.getClientEnvironment());
     // ServerProcess creates the session itself, so the command starts at the launcher.
     List<String> command = builder.command();

@@ -46,6 +46,8 @@ public final class Servers implements AutoCloseable {
             .setBrokerCount(replicaCount)
             .setAdvertisedHost(ProxyNetwork.HOST)
             .addProperties(BROKER_PROPERTIES)
+            .setJvmOptions(
+                List.of("-Xmx1g", "-XX:+UseSerialGC", formatTemporaryDirectoryOption(directory)))
             .start();
     postgres = hasPostgres ? PostgresServer.start() : null;
   }
@@ -82,6 +84,11 @@ public final class Servers implements AutoCloseable {
   public String getPostgresLocation(String schema) {
     return "postgresql://%s@%s:%d/postgres?schema=%s"
         .formatted(getPostgres().getUser(), ProxyNetwork.HOST, getPostgres().getPort(), schema);
+  }
+
+  /** A killed JVM leaves the native libraries behind that it has unpacked. */
+  static String formatTemporaryDirectoryOption(Path directory) {
+    return "-Djava.io.tmpdir=" + directory;
   }
 
   String getZooKeeperAddress() {
