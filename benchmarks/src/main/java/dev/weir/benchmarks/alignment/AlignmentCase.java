@@ -21,9 +21,9 @@ enum AlignmentCase {
   OVERLOAD,
   /** The windows of all 3 million meters close at once, every 20 s. */
   CLOSING_WINDOWS,
-  /** The sink accepts a fifth of the rows. */
+  /** The sink accepts a third of the rows. */
   SLOW_SINK,
-  /** The sink accepts nothing for 60 s. */
+  /** The sink accepts nothing for 75 s. */
   STOPPED_SINK,
   /** In a day's replay, one partition starts 10 s late and is fetched slowly. */
   LAGGING_PARTITION,
@@ -47,9 +47,9 @@ enum AlignmentCase {
       case CLOSING_WINDOWS -> new MeterLoad("meters=3000000&rounds=96", 150_000, Duration.ZERO);
       case SLOW_SINK ->
           new CounterLoad(
-              taskCount, 200_000, 0, "--emit-events=true", "--sink-bytes-per-second=2000000");
+              taskCount, 300_000, 0, "--emit-events=true", "--sink-bytes-per-second=1000000");
       case STOPPED_SINK ->
-          new CounterLoad(taskCount, 200_000, 0, "--emit-events=true", "--sink-outage=60s");
+          new CounterLoad(taskCount, 300_000, 0, "--emit-events=true", "--sink-outage=75s");
       case LAGGING_PARTITION ->
           new MeterLoad(
               "meters=20000&rounds=288&step=5m&partitions=8", 100_000, Duration.ofSeconds(10));
