@@ -113,11 +113,20 @@ public final class Exchange {
   }
 
   /** Reports that {@code batch} was processed, if its sender asked for that. */
-  public void returnCredit(Batch batch, boolean wasHeld) {
+  public void returnCredit(Batch batch, boolean wasHeld, long residenceNanos) {
     if (!batch.requestsCredit()) return;
     peers
         .get(taskOwners[batch.channel().senderTask()])
-        .sendMessage(new Credit(batch.channel(), batch.sentByteCount(), wasHeld), true);
+        .sendMessage(
+            new Credit(batch.channel(), batch.sentByteCount(), wasHeld, residenceNanos), true);
+  }
+
+  /** Tells the sender of {@code batch} that it joined a long queue, unless its credit will. */
+  public void signalCongestion(Batch batch) {
+    if (batch.requestsCredit()) return;
+    peers
+        .get(taskOwners[batch.channel().senderTask()])
+        .sendMessage(Credit.createCongestionSignal(batch.channel()), true);
   }
 
   /** Delivers a frame of this attempt from another worker. */

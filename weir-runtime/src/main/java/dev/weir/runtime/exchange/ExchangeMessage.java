@@ -23,9 +23,20 @@ public sealed interface ExchangeMessage {
    *
    * @param wasHeld whether alignment delayed the batch, so that its delay says nothing about the
    *     drain rate
+   * @param residenceNanos the time for which the receiver queued and processed the batch; the rest
+   *     of its delay is the round trip
    */
-  record Credit(Channel channel, long processedByteCount, boolean wasHeld)
-      implements ExchangeMessage {}
+  record Credit(Channel channel, long processedByteCount, boolean wasHeld, long residenceNanos)
+      implements ExchangeMessage {
+    /** Returns a credit of no bytes, which tells the sender that the receiver has a long queue. */
+    static Credit createCongestionSignal(Channel channel) {
+      return new Credit(channel, 0, false, 0);
+    }
+
+    boolean isCongestionSignal() {
+      return processedByteCount == 0;
+    }
+  }
 
   /**
    * The merged progress of some senders. It follows all batches that it covers.

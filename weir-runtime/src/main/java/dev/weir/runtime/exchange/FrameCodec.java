@@ -46,6 +46,7 @@ public final class FrameCodec {
         case Credit credit -> {
           writeChannel(headers, CREDIT, credit.channel(), credit.wasHeld());
           headers.writeVarLong(credit.processedByteCount());
+          headers.writeVarLong(credit.residenceNanos());
         }
         case Progress progress -> {
           headers.writeByte(PROGRESS);
@@ -95,7 +96,7 @@ public final class FrameCodec {
         case CREDIT -> {
           Channel channel = readChannel(input);
           boolean wasHeld = input.readByte() != 0;
-          messages.add(new Credit(channel, input.readVarLong(), wasHeld));
+          messages.add(new Credit(channel, input.readVarLong(), wasHeld, input.readVarLong()));
         }
         case PROGRESS ->
             messages.add(

@@ -95,9 +95,10 @@ public final class ShuffleWriter<K, T> {
 
   public void handleCredit(ExchangeMessage.Credit credit) {
     int receiverTask = credit.channel().receiverTask();
-    CreditWindow window = Objects.requireNonNull(channels[receiverTask]).window;
-    window.recordCredit(credit, exchange.getNanos());
-    blockedTasks.set(receiverTask, window.isExhausted());
+    OutputChannel channel = Objects.requireNonNull(channels[receiverTask]);
+    channel.window.recordCredit(credit, exchange.getNanos());
+    channel.batchBytes = Math.min(channel.batchBytes, channel.window.getBatchBytes());
+    blockedTasks.set(receiverTask, channel.window.isExhausted());
   }
 
   public int getReceiverStage() {
@@ -106,6 +107,13 @@ public final class ShuffleWriter<K, T> {
 
   public boolean isBlocked() {
     return !blockedTasks.isEmpty();
+  }
+
+  /** Returns whether some channel has far more in flight than its window allows. */
+  public boolean isOverdrawn() {
+    return isBlocked()
+        && blockedTasks.stream()
+            .anyMatch(task -> Objects.requireNonNull(channels[task]).window.isOverdrawn());
   }
 
   /** Returns a channel that is out of credit, provided that {@link #isBlocked}. */

@@ -2,6 +2,7 @@ package dev.weir.runtime.task;
 
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.ExchangeMessage.Batch;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -14,19 +15,23 @@ import org.jspecify.annotations.Nullable;
  * the latter back.
  */
 final class AlignedInput {
-  private final Deque<ExchangeMessage> ready = new ArrayDeque<>();
+  private static final long CONGESTION_NANOS = Duration.ofMillis(500).toNanos();
+
+  private record Entry(ExchangeMessage message, long readyNanos, boolean wasHeld) {}
+
+  private final Deque<Entry> ready = new ArrayDeque<>();
   private final Deque<Batch> held = new ArrayDeque<>();
   private long checkpoint;
-  private int releasedCount;
   private boolean wasHeld;
+  private long readyNanos;
 
   AlignedInput(long firstCheckpoint) {
     checkpoint = firstCheckpoint;
   }
 
-  void addMessage(ExchangeMessage message) {
+  void addMessage(ExchangeMessage message, long nowNanos) {
     if (!(message instanceof Batch batch) || batch.checkpoint() == checkpoint) {
-      ready.addLast(message);
+      ready.addLast(new Entry(message, nowNanos, false));
     } else if (batch.checkpoint() == checkpoint + 1) {
       held.addLast(batch);
     } else {
@@ -37,9 +42,18 @@ final class AlignedInput {
   }
 
   @Nullable ExchangeMessage pollMessage() {
-    wasHeld = releasedCount > 0;
-    if (wasHeld) releasedCount--;
-    return ready.pollFirst();
+    Entry entry = ready.pollFirst();
+    if (entry == null) return null;
+    wasHeld = entry.wasHeld();
+    readyNanos = entry.readyNanos();
+    return entry.message();
+  }
+
+  /**
+   * Returns whether the next message has waited for long. Time spent in alignment does not count.
+   */
+  boolean isCongested(long nowNanos) {
+    return !ready.isEmpty() && nowNanos - ready.getFirst().readyNanos() > CONGESTION_NANOS;
   }
 
   /** Returns whether alignment delayed the last polled message. */
@@ -47,10 +61,14 @@ final class AlignedInput {
     return wasHeld;
   }
 
+  /** Returns when the last polled message arrived, or was released. */
+  long getReadyNanos() {
+    return readyNanos;
+  }
+
   /** Releases the held batches, ahead of the watermarks that followed the barrier. */
-  void passBarrier() {
+  void passBarrier(long nowNanos) {
     checkpoint++;
-    releasedCount = held.size();
-    while (!held.isEmpty()) ready.addFirst(held.removeLast());
+    while (!held.isEmpty()) ready.addFirst(new Entry(held.removeLast(), nowNanos, true));
   }
 }

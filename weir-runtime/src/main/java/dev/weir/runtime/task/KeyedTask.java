@@ -55,7 +55,10 @@ public final class KeyedTask<K, T, R> extends Task {
 
   @Override
   void acceptInput(ExchangeMessage message) {
-    input.addMessage(message);
+    long nowNanos = getNanos();
+    input.addMessage(message, nowNanos);
+    if (message instanceof Batch added && input.isCongested(nowNanos))
+      environment.exchange().signalCongestion(added);
   }
 
   @Override
@@ -86,7 +89,9 @@ public final class KeyedTask<K, T, R> extends Task {
   private boolean processBatch(Batch current) {
     recordCount += operator.processGroup(reader);
     if (!reader.hasRecords()) {
-      environment.exchange().returnCredit(current, input.wasHeld());
+      environment
+          .exchange()
+          .returnCredit(current, input.wasHeld(), getNanos() - input.getReadyNanos());
       batch = null;
       phase = Phase.POLLING;
     }
@@ -124,7 +129,7 @@ public final class KeyedTask<K, T, R> extends Task {
         new TaskSnapshot.KeyedState(watermark, snapshot),
         new CheckpointTimings(
             0, environment.gate().getMillisSinceTrigger(alignedNanos), pauseMillis, 0, channel));
-    input.passBarrier();
+    input.passBarrier(getNanos());
     phase = Phase.POLLING;
     return true;
   }

@@ -82,6 +82,13 @@ final class OperatorChain {
     return null;
   }
 
+  boolean isOverdrawn() {
+    for (ShuffleWriter<?, ?> writer : writers) {
+      if (writer.isOverdrawn()) return true;
+    }
+    return false;
+  }
+
   /** Returns the lowest pace watermark of the stages that this task sends to. */
   long getPaceWatermark() {
     long paceWatermark = Long.MAX_VALUE;

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * before a record that halts the job.
  */
 final class PartitionCursor<T> implements RecordConsumer<T> {
+  /** The pace watermark of a partition that has a backlog and has not delivered a record yet. */
+  static final long UNKNOWN_PACE = Long.MIN_VALUE;
+
   private final int partition;
   private final String partitionName;
   private final ToLongFunction<? super T> clockFunction;
@@ -38,6 +41,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   private final PartitionPosition restoredPosition;
   private long clock;
   private long watermark;
+  private long firstWatermark;
   private long recordCount;
   private ReadStatus status;
   private boolean hasCaughtUp;
@@ -64,6 +68,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     this.outputs = outputs;
     clock = restored.clock();
     watermark = restored.watermark();
+    firstWatermark = watermark;
     status = restoredPosition.isFinished() ? ReadStatus.FINISHED : ReadStatus.FETCHING;
     hasCaughtUp = isFinished();
   }
@@ -73,6 +78,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     long previousCount = recordCount;
     status = reader.readRecords(partition, maxRecordCount, this);
     position.partition = RecordPosition.NONE;
+    if (firstWatermark == Long.MIN_VALUE) firstWatermark = watermark;
     hasCaughtUp |= !hasBacklog();
     return (int) (recordCount - previousCount);
   }
@@ -153,7 +159,15 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
    * nothing to read.
    */
   long getPaceWatermark() {
-    return hasBacklog() && watermark != Long.MIN_VALUE ? watermark : Long.MAX_VALUE;
+    if (!hasBacklog()) return Long.MAX_VALUE;
+    if (watermark != Long.MIN_VALUE) return watermark;
+    return recordCount == 0 ? UNKNOWN_PACE : Long.MAX_VALUE;
+  }
+
+  /** While the pace is unknown, the drift counts from where this partition started. */
+  boolean isTooFarAhead(long paceWatermark, long maxDriftMillis) {
+    long reference = paceWatermark == UNKNOWN_PACE ? firstWatermark : paceWatermark;
+    return watermark > reference && watermark - reference > maxDriftMillis;
   }
 
   boolean isReadable() {

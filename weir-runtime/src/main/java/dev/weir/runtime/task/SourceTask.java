@@ -103,10 +103,8 @@ public final class SourceTask<T> extends Task {
     for (int visitCount = 0; visitCount < cursors.size() && !hasProgress; visitCount++) {
       PartitionCursor<T> cursor = cursors.get(nextCursorIndex);
       nextCursorIndex = (nextCursorIndex + 1) % cursors.size();
-      boolean isTooFarAhead =
-          cursor.getWatermark() > paceWatermark
-              && cursor.getWatermark() - paceWatermark > maxDriftMillis;
-      if (cursor.isReadable() && !isTooFarAhead) hasProgress = readPartition(openReader, cursor);
+      if (cursor.isReadable() && !cursor.isTooFarAhead(paceWatermark, maxDriftMillis))
+        hasProgress = readPartition(openReader, cursor);
     }
     publishPace();
     return hasProgress;
@@ -119,8 +117,8 @@ public final class SourceTask<T> extends Task {
     long startNanos = getNanos();
     int count = cursor.readRecords(openReader, readCount);
     recordCount += count;
-    // A slow function gets fewer records at a time, so that it does not delay a barrier.
-    if (getNanos() - startNanos > MAX_READ_NANOS) {
+    // A slow function, here or downstream, gets fewer records at a time and so delays no barrier.
+    if (getNanos() - startNanos > MAX_READ_NANOS || chain.isOverdrawn()) {
       readCount = Math.max(1, readCount / 2);
     } else if (count >= readCount) {
       readCount = Math.min(MAX_READ_COUNT, readCount * 2);
@@ -136,10 +134,13 @@ public final class SourceTask<T> extends Task {
    */
   private void publishPace() {
     long paceWatermark = computePaceWatermark();
-    if (paceWatermark == Long.MAX_VALUE) return;
-    if (sentPaceWatermark == Long.MAX_VALUE) {
+    if ((paceWatermark == PartitionCursor.UNKNOWN_PACE)
+        != (sentPaceWatermark == PartitionCursor.UNKNOWN_PACE)) {
+      sendProgress(ExchangeMessage.Progress.NO_BARRIER, true);
+    } else if (sentPaceWatermark == Long.MAX_VALUE) {
       sentPaceWatermark = paceWatermark;
-    } else if (paceWatermark - sentPaceWatermark > maxDriftMillis / 4) {
+    } else if (paceWatermark != Long.MAX_VALUE
+        && paceWatermark - sentPaceWatermark > maxDriftMillis / 4) {
       sendProgress(ExchangeMessage.Progress.NO_BARRIER, true);
     }
   }
