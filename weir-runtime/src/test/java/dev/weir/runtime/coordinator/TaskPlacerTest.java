@@ -1,0 +1,68 @@
+package dev.weir.runtime.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.runtime.protocol.Placement;
+import dev.weir.runtime.protocol.WorkerAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+
+class TaskPlacerTest {
+  @Property(seed = "1", tries = 300)
+  void spreadsTasksEvenlyAfterAnyChange(@ForAll long seed) {
+    Random random = new Random(seed);
+    Placement placement = null;
+    int parallelism = 16;
+    for (int step = 0; step < 10; step++) {
+      if (random.nextInt(3) == 0) parallelism = 1 + random.nextInt(100);
+      List<WorkerAddress> workers = createWorkers(20, "instance-" + step);
+      Collections.shuffle(workers, random);
+      workers = workers.subList(0, 1 + random.nextInt(workers.size()));
+      placement = TaskPlacer.placeTasks(parallelism, workers, placement);
+      assertThat(placement.getParallelism()).isEqualTo(parallelism);
+      int workerCount = Math.min(parallelism, workers.size());
+      assertThat(placement.workers())
+          .hasSize(workerCount)
+          .isSubsetOf(workers)
+          .doesNotHaveDuplicates();
+      for (int index = 0; index < workerCount; index++) {
+        assertThat(placement.listTasks(index).size())
+            .isBetween(parallelism / workerCount, Math.ceilDiv(parallelism, workerCount));
+      }
+    }
+  }
+
+  @Property(seed = "2", tries = 300)
+  void movesOnlyTheTasksOfALostWorker(
+      @ForAll @IntRange(min = 1, max = 100) int parallelism,
+      @ForAll @IntRange(min = 2, max = 20) int workerCount,
+      @ForAll long seed) {
+    Random random = new Random(seed);
+    Placement before = TaskPlacer.placeTasks(parallelism, createWorkers(workerCount, "old"), null);
+    List<WorkerAddress> survivors = createWorkers(workerCount, "restarted");
+    String lostName = survivors.remove(random.nextInt(workerCount)).name();
+    Collections.shuffle(survivors, random);
+    Placement after = TaskPlacer.placeTasks(parallelism, survivors, before);
+    for (int task = 0; task < parallelism; task++) {
+      assertThat(getOwnerName(before, task)).isIn(lostName, getOwnerName(after, task));
+    }
+  }
+
+  private static String getOwnerName(Placement placement, int task) {
+    return placement.workers().get(placement.taskOwners().get(task)).name();
+  }
+
+  private static List<WorkerAddress> createWorkers(int count, String instancePrefix) {
+    return new ArrayList<>(
+        IntStream.range(0, count)
+            .mapToObj(
+                index -> new WorkerAddress("worker-" + index, instancePrefix + "-" + index, ""))
+            .toList());
+  }
+}

@@ -1,0 +1,120 @@
+package dev.weir.runtime.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.runtime.exchange.ExchangeMessage.Batch;
+import dev.weir.runtime.exchange.ExchangeMessage.Credit;
+import dev.weir.runtime.exchange.ExchangeMessage.Progress;
+import dev.weir.runtime.exchange.FrameCodec.Frame;
+import dev.weir.runtime.protocol.AttemptId;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class FrameCodecTest {
+  private static final int PREFIX_BYTES = 9;
+
+  @Property(seed = "1", tries = 300)
+  void decodesWhatWasEncoded(@ForAll long seed) {
+    Frame frame = createFrame(new SplittableRandom(seed));
+    Frame decoded = FrameCodec.decodeFrame(encodeFrame(frame), PREFIX_BYTES);
+    assertThat(decoded.attempt()).isEqualTo(frame.attempt());
+    assertThat(decoded.sequenceNumber()).isEqualTo(frame.sequenceNumber());
+    assertThat(describeMessages(decoded)).isEqualTo(describeMessages(frame));
+  }
+
+  @Property(seed = "2", tries = 50)
+  void refusesATruncatedOrExtendedFrame(@ForAll long seed) {
+    byte[] bytes = encodeFrame(createFrame(new SplittableRandom(seed)));
+    for (int length = PREFIX_BYTES; length < bytes.length + 10; length++) {
+      if (length == bytes.length) continue;
+      byte[] resized = Arrays.copyOf(bytes, length);
+      assertThatThrownBy(() -> FrameCodec.decodeFrame(resized, PREFIX_BYTES))
+          .isInstanceOf(RuntimeException.class);
+    }
+  }
+
+  @Property(seed = "3", tries = 3000)
+  void damagedFrameIsRefusedOrStaysWithinItsBytes(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    byte[] bytes = encodeFrame(createFrame(random));
+    for (int count = 1 + random.nextInt(3); count > 0; count--)
+      bytes[random.nextInt(PREFIX_BYTES, bytes.length)] = (byte) random.nextInt();
+    Frame decoded;
+    try {
+      decoded = FrameCodec.decodeFrame(bytes, PREFIX_BYTES);
+    } catch (RuntimeException _) {
+      return; // The transport closes the connection. An Error would fail the test.
+    }
+    for (ExchangeMessage message : decoded.messages()) {
+      if (message instanceof Batch batch) {
+        assertThat(batch.offset()).isGreaterThan(PREFIX_BYTES);
+        assertThat(batch.length()).isBetween(0, bytes.length - batch.offset());
+      }
+    }
+  }
+
+  private static Frame createFrame(SplittableRandom random) {
+    return new Frame(
+        new AttemptId("job-" + random.nextInt(), createCount(random)),
+        createCount(random),
+        Stream.generate(() -> createMessage(random)).limit(random.nextInt(6)).toList());
+  }
+
+  private static ExchangeMessage createMessage(SplittableRandom random) {
+    Channel channel =
+        new Channel(
+            random.nextInt(4), random.nextInt(4096), random.nextInt(4), random.nextInt(4096));
+    byte[] bytes = new byte[60];
+    random.nextBytes(bytes);
+    return switch (random.nextInt(3)) {
+      case 0 ->
+          new Batch(
+              channel,
+              createCount(random),
+              createCount(random),
+              random.nextBoolean(),
+              bytes,
+              random.nextInt(30),
+              random.nextInt(30));
+      case 1 -> new Credit(channel, createCount(random), random.nextBoolean(), createCount(random));
+      default ->
+          new Progress(
+              random.nextInt(4), createCount(random), random.nextLong(), random.nextLong(), 0);
+    };
+  }
+
+  private static long createCount(SplittableRandom random) {
+    return random.nextLong() >>> random.nextInt(1, Long.SIZE);
+  }
+
+  private static byte[] encodeFrame(Frame frame) {
+    List<ByteBuffer> parts = FrameCodec.encodeFrame(frame);
+    ByteBuffer bytes =
+        ByteBuffer.allocate(PREFIX_BYTES + parts.stream().mapToInt(ByteBuffer::remaining).sum());
+    bytes.position(PREFIX_BYTES);
+    parts.forEach(bytes::put);
+    return bytes.array();
+  }
+
+  /** Replaces each batch with a value that compares its content, not its array. */
+  private static List<Object> describeMessages(Frame frame) {
+    return frame.messages().stream()
+        .<Object>map(
+            message ->
+                message instanceof Batch batch
+                    ? List.of(
+                        batch.channel(),
+                        batch.checkpoint(),
+                        batch.sentByteCount(),
+                        batch.requestsCredit(),
+                        ByteBuffer.wrap(batch.bytes(), batch.offset(), batch.length()))
+                    : message)
+        .toList();
+  }
+}

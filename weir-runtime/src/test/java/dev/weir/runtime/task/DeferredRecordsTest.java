@@ -1,0 +1,75 @@
+package dev.weir.runtime.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.runtime.exchange.RecordPosition;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class DeferredRecordsTest {
+  @Property(seed = "1", tries = 200)
+  void keepsEachKeysOrderWhenLoadsCompleteInAnyOrder(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    DeferredRecords<Integer> deferred = new DeferredRecords<>(() -> {});
+    List<CompletableFuture<String>> loads = new ArrayList<>();
+    Map<Byte, List<Integer>> expectedByKey = new HashMap<>();
+    Map<Byte, List<Integer>> processedByKey = new HashMap<>();
+    RecordPosition position = new RecordPosition();
+    byte[] reusedBatch = new byte[3];
+    for (int record = 0; record < 300 || !loads.isEmpty(); record++) {
+      if (record < 300) {
+        byte key = (byte) random.nextInt(10);
+        reusedBatch[1] = key;
+        appendRecord(expectedByKey, key, record);
+        position.moveTo(key, record, -record);
+        if (!deferred.appendIfWaiting(ByteBuffer.wrap(reusedBatch, 1, 1), record, position)) {
+          loads.add(new CompletableFuture<>());
+          deferred.deferRecord(
+              ByteBuffer.wrap(reusedBatch, 1, 1), record, position, loads.getLast());
+        }
+      }
+      assertThat(deferred.pollLoadedKey()).isNull();
+      if (random.nextInt(3) != 0) continue;
+      loads.remove(random.nextInt(loads.size())).complete("");
+      ByteBuffer key = Objects.requireNonNull(deferred.pollLoadedKey());
+      while (deferred.peekRecord(key) != null) {
+        DeferredRecords.Entry<Integer> entry = deferred.removeRecord(key);
+        int value = entry.record();
+        assertThat(entry).isEqualTo(new DeferredRecords.Entry<>(value, key.get(0), value, -value));
+        appendRecord(processedByKey, key.get(0), value);
+      }
+    }
+    assertThat(processedByKey).isEqualTo(expectedByKey);
+    assertThat(deferred.isEmpty()).isTrue();
+  }
+
+  @Example
+  void failedLoadWakesTheTaskAndOneKeyCanFillTheQueue() {
+    AtomicInteger wakeUpCount = new AtomicInteger();
+    DeferredRecords<Integer> deferred = new DeferredRecords<>(wakeUpCount::incrementAndGet);
+    CompletableFuture<String> load = new CompletableFuture<>();
+    deferred.deferRecord(ByteBuffer.allocate(1), 0, new RecordPosition(), load);
+    assertThat(deferred.isFull()).isFalse();
+    for (int record = 1; record < 100_000; record++)
+      deferred.appendIfWaiting(ByteBuffer.allocate(1), record, new RecordPosition());
+    assertThat(deferred.isFull()).isTrue();
+    load.completeExceptionally(new IOException("The store is down"));
+    assertThat(wakeUpCount).hasValue(1);
+    assertThat(deferred.pollLoadedKey()).isEqualTo(ByteBuffer.allocate(1));
+  }
+
+  private static void appendRecord(Map<Byte, List<Integer>> recordsByKey, byte key, int record) {
+    recordsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(record);
+  }
+}
