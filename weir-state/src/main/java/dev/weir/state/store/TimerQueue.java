@@ -42,6 +42,9 @@ final class TimerQueue {
   private long listedCount;
   private long removedTimestamp;
 
+  /** A lower bound of the timestamps in {@link #registrations}. */
+  private long minPendingTimestamp = Long.MAX_VALUE;
+
   TimerQueue(TimerTree tree, RowTable keyTable) {
     this.tree = tree;
     this.keyTable = keyTable;
@@ -49,12 +52,14 @@ final class TimerQueue {
   }
 
   void registerTimer(long timestamp, EntryKey recordKey) {
+    minPendingTimestamp = Math.min(minPendingTimestamp, timestamp);
     registrations.addWrite(table, timestamp, recordKey);
   }
 
-  /** Must precede any read of the tree. */
+  /** Must precede any read of the tree that a pending registration could change. */
   void applyRegistrations() {
     registrations.applyWrites(table);
+    minPendingTimestamp = Long.MAX_VALUE;
   }
 
   private void addTimer(int row, EntryKey key) {
@@ -113,9 +118,13 @@ final class TimerQueue {
 
   /** Removes the earliest timer up to {@code watermark}, and copies its key to {@code target}. */
   boolean removeDueTimer(long watermark, EntryKey target) {
-    applyRegistrations();
     while (true) {
       Map.Entry<Long, TimerGroup> first = groups.firstEntry();
+      // Later registrations stay batched, because many timers register their successor.
+      if (first == null || minPendingTimestamp <= first.getKey()) {
+        applyRegistrations();
+        first = groups.firstEntry();
+      }
       if (first == null || first.getKey() > watermark) {
         if (!tree.mayLackTimers(watermark)) return false;
         tree.loadTimers(this::listTimer);
