@@ -8,6 +8,8 @@ import dev.weir.cli.node.TemporaryDirectory;
 import dev.weir.tools.io.VerificationException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,18 @@ public final class ChaosCommand implements Callable<Integer> {
   @Option(names = "--keep", description = "Keep the logs and data also after a run that passes.")
   private boolean keepsDirectory;
 
+  @Option(
+      names = "--max-outage",
+      paramLabel = "DURATION",
+      description = "The longest cut, pause or downtime of a server, from 1s to 2m. Default: 6s.")
+  private Duration maxOutage = Duration.ofSeconds(6);
+
+  @Option(
+      names = "--job-flag",
+      paramLabel = "NAME=VALUE",
+      description = "A setting of the job, such as kafka-writer=producer. May be repeated.")
+  private List<String> jobFlags = new ArrayList<>();
+
   private volatile boolean hasFailed;
 
   @Override
@@ -76,7 +90,14 @@ public final class ChaosCommand implements Callable<Integer> {
             stateMemory,
             checkpointInterval,
             outputKind,
-            checkCommand);
+            checkCommand,
+            Duration.ofSeconds(
+                Ranges.checkRange(
+                    "--max-outage in seconds",
+                    Math.clamp(maxOutage.toSeconds(), 0, Integer.MAX_VALUE),
+                    1,
+                    120)),
+            jobFlags);
     TemporaryDirectory directory = TemporaryDirectory.createDirectory("weir-chaos");
     System.out.printf("Running with --seed %d in %s%n", seed, directory.path());
     ChaosRun run = new ChaosRun(settings, directory.path());

@@ -62,14 +62,16 @@ final class ChaosRun implements AutoCloseable {
     String input = cluster.getServers().getKafkaLocation("readings");
     String output = settings.outputKind().getLocation(cluster, JOB);
     checkSuccess(cluster.runCommand(buildGenerateArguments(input, 0, 1)));
-    checkSuccess(
-        cluster.runClientCommand(
+    List<String> submitArguments =
+        new ArrayList<>(
             List.of(
                 "submit",
                 JOB,
                 "--input=" + input,
                 "--output=" + output,
-                "--checkpoint-interval=" + settings.checkpointInterval().toMillis() + "ms")));
+                "--checkpoint-interval=" + settings.checkpointInterval().toMillis() + "ms"));
+    settings.jobFlags().forEach(flag -> submitArguments.add("--" + flag));
+    checkSuccess(cluster.runClientCommand(submitArguments));
 
     try (JobMonitor monitor =
         new JobMonitor(cluster.connectMetadata(), JOB, createObserver(cluster))) {
@@ -107,7 +109,13 @@ final class ChaosRun implements AutoCloseable {
       throws IOException, InterruptedException {
     FaultSchedule schedule =
         new FaultSchedule(
-            cluster, monitor, JOB, disks, settings.seed(), line -> printFault(line, monitor));
+            cluster,
+            monitor,
+            JOB,
+            disks,
+            settings.seed(),
+            settings.maxOutage(),
+            line -> printFault(line, monitor));
     try {
       monitor.waitForProgress();
       long loadStartNanos = System.nanoTime();

@@ -2,6 +2,7 @@ package dev.weir.cli.chaos;
 
 import dev.weir.cli.console.ByteCount;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The flags of {@link ChaosCommand}. */
@@ -14,4 +15,6 @@ record ChaosSettings(
     ByteCount stateMemory,
     Duration checkpointInterval,
     OutputKind outputKind,
-    @Nullable String checkCommand) {}
+    @Nullable String checkCommand,
+    Duration maxOutage,
+    List<String> jobFlags) {}

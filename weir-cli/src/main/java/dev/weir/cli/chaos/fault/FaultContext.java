@@ -19,7 +19,11 @@ import java.util.stream.Collectors;
 
 /** What one injection of a fault acts on. {@code random} belongs to this injection alone. */
 record FaultContext(
-    ChaosCluster cluster, JobMonitor monitor, Random random, AtomicInteger zombieCount) {
+    ChaosCluster cluster,
+    JobMonitor monitor,
+    Random random,
+    Duration maxOutage,
+    AtomicInteger zombieCount) {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
   <T> T chooseElement(List<T> elements) {
@@ -28,7 +32,7 @@ record FaultContext(
 
   /** Returns a duration that may be shorter or longer than the 3 s of failure detection. */
   Duration chooseOutageDuration() {
-    return Duration.ofMillis(random.nextLong(500, 6000));
+    return Duration.ofMillis(random.nextLong(500, maxOutage.toMillis()));
   }
 
   /** Returns the leader, or a worker. It is one with tasks if a leader names any. */

@@ -57,6 +57,7 @@ public final class FaultSchedule {
   private final ChaosCluster cluster;
   private final JobMonitor monitor;
   private final Random random;
+  private final Duration maxOutage;
   private final Consumer<String> printer;
   private final List<FaultGroup> groups = new ArrayList<>();
   private final AtomicInteger zombieCount = new AtomicInteger();
@@ -69,10 +70,12 @@ public final class FaultSchedule {
       String jobName,
       Map<String, FillableDisk> disksByName,
       long seed,
+      Duration maxOutage,
       Consumer<String> printer) {
     this.cluster = cluster;
     this.monitor = monitor;
     this.random = new Random(seed);
+    this.maxOutage = maxOutage;
     this.printer = printer;
     List<Fault> workerFaults = NodeFaults.listFaults(Role.WORKER);
     workerFaults.add(NetworkFaults.createIsolationFault(Role.WORKER));
@@ -116,7 +119,7 @@ public final class FaultSchedule {
     List<ParallelTasks.Task> tasks = new ArrayList<>();
     for (Fault fault : faults) {
       FaultContext context =
-          new FaultContext(cluster, monitor, new Random(random.nextLong()), zombieCount);
+          new FaultContext(cluster, monitor, new Random(random.nextLong()), maxOutage, zombieCount);
       tasks.add(() -> runFault(fault, context));
     }
     if (!tasks.isEmpty()) ParallelTasks.runTasks(tasks, tasks.size());

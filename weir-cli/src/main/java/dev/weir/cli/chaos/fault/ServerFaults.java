@@ -58,7 +58,7 @@ final class ServerFaults {
   private static String killServers(FaultContext context, List<ServerProcess> processes)
       throws IOException, InterruptedException {
     processes.parallelStream().forEach(ServerProcess::kill);
-    Thread.sleep(context.random().nextLong(3000));
+    Thread.sleep(context.random().nextLong(context.maxOutage().toMillis() / 2));
     ServerProcess.startAll(processes);
     return processes.stream().map(ServerFaults::getName).collect(Collectors.joining(", "));
   }
