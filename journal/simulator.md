@@ -19,15 +19,16 @@ The job's rows are a function of the checkpoint boundaries, so each commit is co
 
 ## Runs
 
-On a shared 32-core machine at a load average of 50 to 110, so the wall times are upper bounds.
+On a shared 32-core machine at a load average of up to 110, so the wall times are upper bounds.
 
 | Command | Result |
 | --- | --- |
 | `scripts/simulate --seeds 100000 --cores 12`, at `dbc2270` | 0 failed, 704 s, 57 CPU-minutes (34 ms a seed) |
 | Seeds 100,000 to 139,999 on 6 cores, at `ee38c28` | 1 failed, on a wrong check (seed 111971, below), 194 s |
+| `scripts/simulate --seeds 100000 --cores 6`, at `cce367b` | 0 failed, 555 s, 53 CPU-minutes |
 | Seeds 0 to 999 in two JVMs, with 4 and 3 threads | All 235 event counts equal |
 
-The 100,000 seeds checked 1,003,717 publications. They had 76,021 cluster power-offs, 74,796 splits, 643,679 calls that took effect after
+The first run checked 1,003,717 publications. They had 76,021 cluster power-offs, 74,796 splits, 643,679 calls that took effect after
 their timeout, 95,156 false 404s, 14,393 fenced sink writes, and at least 1,191 crashes and as many pauses at each protocol step.
 
 ## Bugs found
