@@ -1,0 +1,80 @@
+package dev.weir.runtime.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.api.source.EventTime;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.ReadStatus;
+import dev.weir.api.source.RecordConsumer;
+import dev.weir.api.source.SourceReader;
+import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.exchange.RecordPosition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PartitionCursorTest {
+  private static final PartitionPosition START = new PartitionPosition(0, 0, false, "");
+  private static final long MAX_DRIFT_MILLIS = 100;
+
+  @SuppressWarnings("NullAway") // No record is invalid, so the side outputs are unused.
+  private final PartitionCursor<Long> cursor =
+      new PartitionCursor<>(
+          new PartitionState(START, EventTime.NO_CLOCK, Long.MIN_VALUE),
+          "0",
+          EventTime.<Long>fromClock(clock -> clock, Duration.ZERO),
+          Map.of(),
+          new RecordPosition(),
+          _ -> {},
+          null);
+
+  @Test
+  void holdsOthersBackOnlyWhileItHasABacklog() throws IOException {
+    readClocks(ReadStatus.FETCHING);
+    assertThat(cursor.getPaceWatermark()).isEqualTo(PartitionCursor.UNKNOWN_PACE);
+    readClocks(ReadStatus.CAUGHT_UP);
+    assertThat(cursor.getPaceWatermark()).isEqualTo(Long.MAX_VALUE);
+    readClocks(ReadStatus.AVAILABLE, 1000);
+    assertThat(cursor.getPaceWatermark()).isEqualTo(1000);
+  }
+
+  @Test
+  void partitionWithNoEventTimeNeitherWaitsNorHoldsOthersBack() throws IOException {
+    readClocks(ReadStatus.AVAILABLE, EventTime.NO_CLOCK);
+    assertThat(cursor.getPaceWatermark()).isEqualTo(Long.MAX_VALUE);
+    assertThat(cursor.isTooFarAhead(PartitionCursor.UNKNOWN_PACE, MAX_DRIFT_MILLIS)).isFalse();
+  }
+
+  @Test
+  void driftCountsFromItsFirstWatermarkWhileThePaceIsUnknown() throws IOException {
+    readClocks(ReadStatus.AVAILABLE, 1000);
+    readClocks(ReadStatus.AVAILABLE, 1100);
+    assertThat(cursor.isTooFarAhead(PartitionCursor.UNKNOWN_PACE, MAX_DRIFT_MILLIS)).isFalse();
+    readClocks(ReadStatus.AVAILABLE, 1101);
+    assertThat(cursor.isTooFarAhead(PartitionCursor.UNKNOWN_PACE, MAX_DRIFT_MILLIS)).isTrue();
+    assertThat(cursor.isTooFarAhead(1001, MAX_DRIFT_MILLIS)).isFalse();
+    assertThat(cursor.isTooFarAhead(Long.MAX_VALUE, MAX_DRIFT_MILLIS)).isFalse();
+  }
+
+  private void readClocks(ReadStatus status, long... clocks) throws IOException {
+    cursor.readRecords(
+        new SourceReader<>() {
+          @Override
+          public ReadStatus readRecords(
+              int partition, int maxRecordCount, RecordConsumer<Long> consumer) {
+            for (long clock : clocks) consumer.acceptRecord(0, clock);
+            return status;
+          }
+
+          @Override
+          public PartitionPosition getPosition(int partition) {
+            return START;
+          }
+
+          @Override
+          public void close() {}
+        },
+        clocks.length);
+  }
+}
