@@ -4,6 +4,7 @@ import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.graph.CombinerNode;
 import dev.weir.api.graph.FunctionNode;
+import dev.weir.api.graph.LongKeySelector;
 import dev.weir.api.graph.OutputNode;
 import dev.weir.api.graph.Partitioning;
 import dev.weir.api.graph.Port;
@@ -109,6 +110,12 @@ public sealed class DataStream<T> permits FunctionStream, SourceStream, WindowRe
       ToLongFunction<? super T> timestampSelector,
       Windows windows) {
     return windowByKey(keySelector, Codecs.forClass(keyType), timestampSelector, windows);
+  }
+
+  /** Equals {@code partitionByKey} with {@link Codecs#LONG}, and allocates nothing for the key. */
+  public KeyedStream<Long, T> partitionByLongKey(
+      ToLongFunction<? super T> keySelector, Codec<T> recordCodec) {
+    return partitionByKey(new LongKeySelector<T>(keySelector), Codecs.LONG, recordCodec);
   }
 
   /** Writes every record as one row of the output stream {@code name}. */

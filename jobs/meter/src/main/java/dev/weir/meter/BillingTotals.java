@@ -8,12 +8,15 @@ import dev.weir.api.codec.Codecs;
 /** One meter's running totals in one billing period. */
 final class BillingTotals {
   static final Codec<BillingTotals> CODEC =
-      Codecs.createCodec("meter.BillingTotals/1", BillingTotals::writeTo, BillingTotals::readFrom);
+      Codecs.createCodec(
+          "meter.BillingTotals/1",
+          BillingTotals::writeTo,
+          input -> new BillingTotals(0).readFrom(input));
 
   /** A period has fewer than 2^18 timestamps, so its index and count share an {@code int}. */
   private static final int READING_COUNT_BITS = 18;
 
-  private final int periodIndex;
+  private int periodIndex;
   private int readingCount;
   private long importMilliwh;
   private long peakImportMilliwh;
@@ -56,13 +59,14 @@ final class BillingTotals {
     output.writeLong(exportMilliwh);
   }
 
-  static BillingTotals readFrom(BinaryInput input) {
+  /** Overwrites these totals and returns them. */
+  BillingTotals readFrom(BinaryInput input) {
     int periodAndCount = input.readInt();
-    BillingTotals totals = new BillingTotals(periodAndCount >>> READING_COUNT_BITS);
-    totals.readingCount = periodAndCount & ((1 << READING_COUNT_BITS) - 1);
-    totals.importMilliwh = input.readLong();
-    totals.peakImportMilliwh = input.readLong();
-    totals.exportMilliwh = input.readLong();
-    return totals;
+    periodIndex = periodAndCount >>> READING_COUNT_BITS;
+    readingCount = periodAndCount & ((1 << READING_COUNT_BITS) - 1);
+    importMilliwh = input.readLong();
+    peakImportMilliwh = input.readLong();
+    exportMilliwh = input.readLong();
+    return this;
   }
 }

@@ -24,7 +24,7 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   private final TariffCalendar calendar;
 
   MeterFunction(StateRegistry registry, MeterParameters parameters) {
-    meterState = registry.declareValueState("meter", MeterState.CODEC);
+    meterState = registry.declareValueState("meter", MeterState.createReusingCodec());
     archivedWindows =
         registry.declareTimeMapState("windows", Window.Archived.CODEC, parameters.retention());
     archivedPeriods =

@@ -7,7 +7,6 @@ import dev.weir.api.Job;
 import dev.weir.api.JobArguments;
 import dev.weir.api.Pipeline;
 import dev.weir.api.SourceStream;
-import dev.weir.api.codec.Codecs;
 import dev.weir.api.source.EventTime;
 
 /**
@@ -46,12 +45,12 @@ public final class MeterJob implements Job {
 
     FunctionStream<FeederEnergy> meters =
         screened
-            .partitionByKey(Reading::meterId, Codecs.LONG, Reading.CODEC)
+            .partitionByLongKey(Reading::meterId, Reading.CODEC)
             .applyFunction("meters", registry -> new MeterFunction(registry, parameters));
 
     meters
         .combineRecords(FeederEnergy.COMBINER)
-        .partitionByKey(FeederEnergy::getFeederId, Codecs.LONG, FeederEnergy.CODEC)
+        .partitionByLongKey(FeederEnergy::getFeederId, FeederEnergy.CODEC)
         .<AlarmRow>applyFunction(
             "feeders", registry -> new FeederFunction(registry, parameters.feederLimits()))
         .writeAppends("alarms", AlarmRow.FORMAT, "feeder_id");

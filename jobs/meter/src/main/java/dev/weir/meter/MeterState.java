@@ -3,7 +3,7 @@ package dev.weir.meter;
 import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.BinaryOutput;
 import dev.weir.api.codec.Codec;
-import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,44 +14,37 @@ final class MeterState {
   /** Bounds the cost of a reading while a stalled job watermark keeps every window open. */
   private static final int MAX_WINDOW_COUNT = 8;
 
-  static final Codec<MeterState> CODEC =
-      new Codec<>() {
-        @Override
-        public void writeValue(MeterState state, BinaryOutput output) {
-          state.billing.writeTo(output);
-          Intervals.writeWindowEnd(state.maxArchivedWindowEnd, output);
-          output.writeByte(state.windows.length);
-          for (Window window : state.windows) window.writeOpenWindow(output);
-        }
-
-        @Override
-        public MeterState readValue(BinaryInput input) {
-          BillingTotals billing = BillingTotals.readFrom(input);
-          long maxArchivedWindowEnd = Intervals.readWindowEnd(input);
-          Window[] windows = new Window[input.readByte()];
-          for (int index = 0; index < windows.length; index++)
-            windows[index] = Window.readOpenWindow(input);
-          return new MeterState(billing, maxArchivedWindowEnd, windows);
-        }
-
-        @Override
-        public String getSchema() {
-          return "meter.MeterState/1";
-        }
-      };
-
-  private BillingTotals billing;
+  private BillingTotals billing = new BillingTotals(0);
   private long maxArchivedWindowEnd;
-  private Window[] windows; // In insertion order.
 
-  MeterState() {
-    this(new BillingTotals(0), 0, new Window[0]);
-  }
+  /** The first {@code windowCount} are the open windows, in insertion order; the rest are spare. */
+  private final @Nullable Window[] windows = new Window[MAX_WINDOW_COUNT + 1];
 
-  private MeterState(BillingTotals billing, long maxArchivedWindowEnd, Window[] windows) {
-    this.billing = billing;
-    this.maxArchivedWindowEnd = maxArchivedWindowEnd;
-    this.windows = windows;
+  private int windowCount;
+
+  /**
+   * Returns a codec for one task. It decodes every value into the same objects, which saves half of
+   * the job's allocation; a value is valid until the next read.
+   */
+  static Codec<MeterState> createReusingCodec() {
+    MeterState reused = new MeterState();
+    return new Codec<>() {
+      @Override
+      public void writeValue(MeterState state, BinaryOutput output) {
+        state.writeTo(output);
+      }
+
+      @Override
+      public MeterState readValue(BinaryInput input) {
+        reused.readFrom(input);
+        return reused;
+      }
+
+      @Override
+      public String getSchema() {
+        return "meter.MeterState/1";
+      }
+    };
   }
 
   BillingTotals getBilling() {
@@ -63,20 +56,17 @@ final class MeterState {
   }
 
   @Nullable Window findWindow(long windowEnd) {
-    for (Window window : windows) {
-      if (window.getEnd() == windowEnd) return window;
-    }
-    return null;
+    int index = findWindowIndex(windowEnd);
+    return index < 0 ? null : getWindow(index);
   }
 
   /**
    * Adds an open window unless it is present. Returns a window to archive if there are too many.
    */
   @Nullable Window putWindow(Window window) {
-    if (findWindow(window.getEnd()) != null) return null;
-    windows = Arrays.copyOf(windows, windows.length + 1);
-    windows[windows.length - 1] = window;
-    return windows.length > MAX_WINDOW_COUNT ? windows[0] : null;
+    if (findWindowIndex(window.getEnd()) >= 0) return null;
+    windows[windowCount++] = window;
+    return windowCount > MAX_WINDOW_COUNT ? getWindow(0) : null;
   }
 
   /** Returns false if the archive cannot hold the window, so that a new window costs no lookup. */
@@ -87,12 +77,38 @@ final class MeterState {
   /** Records that the archive now holds the window, and removes it from this state. */
   void markArchived(long windowEnd) {
     maxArchivedWindowEnd = Math.max(maxArchivedWindowEnd, windowEnd);
-    if (findWindow(windowEnd) == null) return;
-    Window[] remaining = new Window[windows.length - 1];
-    int count = 0;
-    for (Window window : windows) {
-      if (window.getEnd() != windowEnd) remaining[count++] = window;
+    int index = findWindowIndex(windowEnd);
+    if (index < 0) return;
+    Window removed = windows[index];
+    windowCount--;
+    System.arraycopy(windows, index + 1, windows, index, windowCount - index);
+    windows[windowCount] = removed;
+  }
+
+  private int findWindowIndex(long windowEnd) {
+    int index = windowCount - 1;
+    while (index >= 0 && getWindow(index).getEnd() != windowEnd) index--;
+    return index;
+  }
+
+  private Window getWindow(int index) {
+    return Objects.requireNonNull(windows[index]);
+  }
+
+  private void writeTo(BinaryOutput output) {
+    billing.writeTo(output);
+    Intervals.writeWindowEnd(maxArchivedWindowEnd, output);
+    output.writeByte(windowCount);
+    for (int index = 0; index < windowCount; index++) getWindow(index).writeOpenWindow(output);
+  }
+
+  private void readFrom(BinaryInput input) {
+    billing.readFrom(input);
+    maxArchivedWindowEnd = Intervals.readWindowEnd(input);
+    windowCount = input.readByte();
+    for (int index = 0; index < windowCount; index++) {
+      if (windows[index] == null) windows[index] = new Window(0);
+      getWindow(index).readOpenWindow(input);
     }
-    windows = remaining;
   }
 }

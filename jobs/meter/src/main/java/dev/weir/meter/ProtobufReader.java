@@ -1,6 +1,5 @@
 package dev.weir.meter;
 
-import dev.weir.api.codec.LittleEndian;
 import dev.weir.api.source.InvalidRecordException;
 
 /**
@@ -8,7 +7,6 @@ import dev.weir.api.source.InvalidRecordException;
  * allocates nothing for them.
  */
 final class ProtobufReader {
-  static final long NO_MATCH = -1;
 
   private static final int VARINT = 0;
   private static final int FIXED64 = 1;
@@ -17,7 +15,6 @@ final class ProtobufReader {
   private static final int END_GROUP = 4;
   private static final int FIXED32 = 5;
   private static final int MAX_GROUP_DEPTH = 100;
-  private static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
 
   private final byte[] bytes;
   private final int end;
@@ -49,23 +46,6 @@ final class ProtobufReader {
     int tag = (int) readVarint();
     if (getFieldNumber(tag) == 0) throw createException("a tag has field number 0");
     return tag;
-  }
-
-  /**
-   * Reads the next field if it is the varint {@code fieldNumber}, at most 15, and has at most 8
-   * bytes; otherwise returns {@link #NO_MATCH}. It calls nothing and has no branch on the length.
-   */
-  long readShortVarintField(int fieldNumber) {
-    int start = position + 1;
-    if (start >= end || bytes.length < Long.BYTES || bytes[position] != fieldNumber << 3)
-      return NO_MATCH;
-    int wordStart = Math.min(start, bytes.length - Long.BYTES);
-    long word = LittleEndian.getLong(bytes, wordStart) >>> ((start - wordStart) * Byte.SIZE);
-    long lastByteBits = ~word & CONTINUATION_BITS;
-    int length = (Long.numberOfTrailingZeros(lastByteBits) >>> 3) + 1;
-    if (lastByteBits == 0 || length > end - start) return NO_MATCH;
-    position = start + length;
-    return Long.compress(word & (lastByteBits ^ (lastByteBits - 1)), ~CONTINUATION_BITS);
   }
 
   long readVarint() throws InvalidRecordException {

@@ -5,7 +5,6 @@ import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Decodes and validates input records (rule 1). */
 final class ReadingFormat implements InputFormat<Reading> {
@@ -36,29 +35,8 @@ final class ReadingFormat implements InputFormat<Reading> {
 
   @Override
   public Reading decodeBinary(byte[] bytes, int offset, int length) throws InvalidRecordException {
-    Reading reading = decodeUsualMessage(new ProtobufReader(bytes, offset, length));
+    Reading reading = UsualMessageDecoder.decodeMessage(bytes, offset, length);
     return reading != null ? reading : decodeAnyMessage(bytes, offset, length);
-  }
-
-  /**
-   * Decodes a valid reading whose five fields are in order, as serializers write them; else returns
-   * null.
-   */
-  private static @Nullable Reading decodeUsualMessage(ProtobufReader reader) {
-    long meterId = reader.readShortVarintField(1);
-    long feederId = reader.readShortVarintField(2);
-    long timestamp = reader.readShortVarintField(3);
-    long receivedAt = reader.readShortVarintField(4);
-    long encodedEnergy = reader.readShortVarintField(5);
-    long energyMilliwh = ProtobufReader.decodeZigZag(encodedEnergy);
-    // NO_MATCH is out of range for each of the first four fields.
-    if (reader.hasRemaining()
-        || encodedEnergy == ProtobufReader.NO_MATCH
-        || ReadingFields.findRangeViolation(meterId, feederId, timestamp, receivedAt, energyMilliwh)
-            != null) {
-      return null;
-    }
-    return new Reading(meterId, feederId, timestamp, receivedAt, (int) energyMilliwh);
   }
 
   private static Reading decodeAnyMessage(byte[] bytes, int offset, int length)

@@ -7,7 +7,7 @@ import dev.weir.api.codec.Codecs;
 
 /** One meter's usage in 15 minutes. It is open until its revision 0 is emitted or skipped. */
 final class Window {
-  private final long end;
+  private long end;
   private long readingMask; // One bit for each of the 60 timestamps.
   private long importMilliwh;
   private long exportMilliwh;
@@ -90,12 +90,13 @@ final class Window {
     output.writeLong(exportMilliwh);
   }
 
-  static Window readOpenWindow(BinaryInput input) {
-    Window window = new Window(Intervals.readWindowEnd(input));
-    window.readingMask = input.readLong();
-    window.importMilliwh = input.readLong();
-    window.exportMilliwh = input.readLong();
-    return window;
+  /** Overwrites this window. */
+  void readOpenWindow(BinaryInput input) {
+    end = Intervals.readWindowEnd(input);
+    readingMask = input.readLong();
+    importMilliwh = input.readLong();
+    exportMilliwh = input.readLong();
+    nextRevision = 0;
   }
 
   private long computeReadingBit(Reading reading) {

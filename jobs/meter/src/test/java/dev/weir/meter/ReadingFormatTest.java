@@ -30,7 +30,7 @@ class ReadingFormatTest {
     Random random = new Random(seed);
     byte[] message = createMutatedMessage(random);
     // The message lies inside other bytes, as in a Kafka batch.
-    byte[] buffer = new byte[3 + message.length + random.nextInt(12)];
+    byte[] buffer = new byte[3 + message.length + random.nextInt(64)];
     random.nextBytes(buffer);
     System.arraycopy(message, 0, buffer, 3, message.length);
 

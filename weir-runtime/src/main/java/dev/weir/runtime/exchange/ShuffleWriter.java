@@ -7,6 +7,7 @@ import dev.weir.state.KeyGroups;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ public final class ShuffleWriter<K, T> {
   private final int senderTask;
   private final int receiverStage;
   private final Function<? super T, ? extends K> keySelector;
+  private final @Nullable ToLongFunction<? super T> longKeySelector;
   private final Codec<K> keyCodec;
   private final Codec<T> recordCodec;
   private final RecordPosition position;
@@ -57,6 +59,7 @@ public final class ShuffleWriter<K, T> {
     this.receiverStage = receiverStage;
     this.position = position;
     keySelector = partitioning.keySelector();
+    longKeySelector = partitioning.findLongKeySelector().orElse(null);
     keyCodec = partitioning.keyCodec();
     recordCodec = partitioning.recordCodec();
     channels = new OutputChannel[exchange.getParallelism()];
@@ -65,7 +68,11 @@ public final class ShuffleWriter<K, T> {
 
   public void writeRecord(T record) {
     key.truncateTo(0);
-    keyCodec.writeValue(keySelector.apply(record), key);
+    if (longKeySelector == null) {
+      keyCodec.writeValue(keySelector.apply(record), key);
+    } else {
+      key.writeLong(longKeySelector.applyAsLong(record));
+    }
     int receiverTask =
         KeyGroups.getOwnerIndex(
             KeyGroups.hashKey(key.getArray(), 0, key.getLength()), channels.length);

@@ -20,7 +20,7 @@ public interface Scheduler {
    */
   Executor getControlExecutor();
 
-  /** Returns the executor of tasks, with one thread for each core. */
+  /** Returns an executor for one task. All of them share one thread for each core. */
   Executor getTaskExecutor();
 
   /** Returns the executor of actions that may block. */

@@ -2,7 +2,6 @@ package dev.weir.runtime.platform;
 
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -24,12 +23,11 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
       Executors.newCachedThreadPool(createThreadFactory("weir-io-"));
   private final ScheduledExecutorService timerThread =
       Executors.newSingleThreadScheduledExecutor(createThreadFactory("weir-timer-"));
-  private final ExecutorService taskThreads;
+  private final StickyThreadPool taskThreads;
   private volatile boolean isClosed;
 
   public ThreadScheduler(int taskThreadCount) {
-    // One shared FIFO queue: a busy task that resubmits itself cannot starve the others.
-    taskThreads = Executors.newFixedThreadPool(taskThreadCount, createThreadFactory("weir-task-"));
+    taskThreads = new StickyThreadPool(taskThreadCount, createThreadFactory("weir-task-"));
   }
 
   @Override
@@ -54,7 +52,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public Executor getTaskExecutor() {
-    return action -> submitAction(taskThreads, action);
+    return taskThreads.createExecutor();
   }
 
   @Override
@@ -86,7 +84,9 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   public void close() {
     isClosed = true;
     timerThread.shutdownNow();
-    List.of(controlThreads, taskThreads, blockingThreads).forEach(ExecutorService::shutdown);
+    taskThreads.close();
+    controlThreads.shutdown();
+    blockingThreads.shutdown();
   }
 
   private void submitAction(Executor executor, Runnable action) {

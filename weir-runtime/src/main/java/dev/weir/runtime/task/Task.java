@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public abstract sealed class Task permits SourceTask, KeyedTask {
   private static final Logger LOG = LoggerFactory.getLogger(Task.class);
   private static final long SLICE_NANOS = Duration.ofMillis(2).toNanos();
-  private static final int MAX_STEPS_PER_SLICE = 64;
+  private static final int MAX_STEPS_PER_SLICE = 256;
 
   final TaskEnvironment environment;
   final int stage;

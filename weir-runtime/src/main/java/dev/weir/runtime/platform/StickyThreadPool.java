@@ -1,0 +1,158 @@
+package dev.weir.runtime.platform;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs each task on the thread that ran it last, where its state is in the CPU cache. A task moves
+ * when it has waited briefly and another thread is idle, or when it has waited long. See
+ * journal/task-scheduling.md.
+ */
+final class StickyThreadPool {
+  private static final long IDLE_STEAL_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long BUSY_STEAL_NANOS = Duration.ofMillis(30).toNanos();
+
+  private record Entry(TaskExecutor owner, Runnable action, long enqueueNanos) {}
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Deque<Entry> entries = new ArrayDeque<>();
+  private final List<PoolThread> threads = new ArrayList<>();
+  private int executorCount;
+  private boolean isClosed;
+
+  StickyThreadPool(int threadCount, ThreadFactory threadFactory) {
+    for (int index = 0; index < threadCount; index++) threads.add(new PoolThread());
+    threads.forEach(thread -> threadFactory.newThread(thread::runEntries).start());
+  }
+
+  /** Returns the executor of one task. */
+  Executor createExecutor() {
+    lock.lock();
+    try {
+      return new TaskExecutor(threads.get(Math.floorMod(executorCount++, threads.size())));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Ends each thread when nothing is queued. */
+  void close() {
+    lock.lock();
+    try {
+      isClosed = true;
+      threads.forEach(PoolThread::wakeUp);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Makes sure that one idle thread, if there is any, times the oldest entry. */
+  private void ensureWatcher() {
+    PoolThread candidate = null;
+    for (PoolThread thread : threads) {
+      if (thread.state == ThreadState.WATCHING) return;
+      if (thread.state == ThreadState.IDLE) candidate = thread;
+    }
+    if (candidate != null) {
+      candidate.wakeUp();
+      candidate.state = ThreadState.WATCHING;
+    }
+  }
+
+  private enum ThreadState {
+    BUSY,
+    WATCHING,
+    IDLE
+  }
+
+  private final class TaskExecutor implements Executor {
+    PoolThread thread;
+
+    TaskExecutor(PoolThread thread) {
+      this.thread = thread;
+    }
+
+    @Override
+    public void execute(Runnable action) {
+      lock.lock();
+      try {
+        if (isClosed && thread.state != ThreadState.BUSY) return;
+        entries.addLast(new Entry(this, action, System.nanoTime()));
+        if (thread.state == ThreadState.BUSY) {
+          ensureWatcher();
+        } else {
+          thread.wakeUp();
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  private final class PoolThread {
+    private final Condition wakeUpCondition = lock.newCondition();
+    ThreadState state = ThreadState.BUSY;
+
+    void wakeUp() {
+      state = ThreadState.BUSY;
+      wakeUpCondition.signal();
+    }
+
+    void runEntries() {
+      try {
+        for (Entry entry = takeEntry(); entry != null; entry = takeEntry()) entry.action().run();
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    }
+
+    private @Nullable Entry takeEntry() throws InterruptedException {
+      Thread.interrupted(); // A function may have left the flag set.
+      lock.lock();
+      try {
+        while (!entries.isEmpty() || !isClosed) {
+          long waitedNanos =
+              entries.isEmpty() ? 0 : System.nanoTime() - entries.getFirst().enqueueNanos();
+          Entry entry = waitedNanos >= BUSY_STEAL_NANOS ? null : removeOwnEntry();
+          if (entry == null && waitedNanos >= IDLE_STEAL_NANOS) entry = entries.pollFirst();
+          if (entry != null) {
+            entry.owner().thread = this;
+            state = ThreadState.BUSY;
+            if (!entries.isEmpty()) ensureWatcher();
+            return entry;
+          }
+          if (entries.isEmpty()) {
+            state = ThreadState.IDLE;
+            wakeUpCondition.await();
+          } else {
+            state = ThreadState.WATCHING;
+            var _ = wakeUpCondition.awaitNanos(IDLE_STEAL_NANOS - waitedNanos);
+          }
+        }
+        return null;
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    private @Nullable Entry removeOwnEntry() {
+      for (Iterator<Entry> iterator = entries.iterator(); iterator.hasNext(); ) {
+        Entry entry = iterator.next();
+        if (entry.owner().thread.equals(this)) {
+          iterator.remove();
+          return entry;
+        }
+      }
+      return null;
+    }
+  }
+}
