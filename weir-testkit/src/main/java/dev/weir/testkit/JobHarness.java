@@ -152,9 +152,12 @@ public final class JobHarness {
     if (failureSeed.isPresent()) {
       FaultInjector injector = new FaultInjector(cluster);
       int uploadsPerCheckpoint = Math.min(parallelism, CLUSTER.workerCount());
+      // Random faults start after the crash. Earlier ones could delay the first save until the
+      // input has ended, so that no state is ever restored.
       injector.crashAtStep(
-          ProtocolStep.SNAPSHOTS_UPLOADED, CRASHED_CHECKPOINT * uploadsPerCheckpoint);
-      injector.startFaults(TestConnectors.INPUT_DURATION);
+          ProtocolStep.SNAPSHOTS_UPLOADED,
+          CRASHED_CHECKPOINT * uploadsPerCheckpoint,
+          () -> injector.startFaults(TestConnectors.INPUT_DURATION));
     }
     while (true) {
       Optional<JobStatus> status = client.findJobStatus(JOB_NAME);

@@ -135,8 +135,11 @@ final class JobHarnessTest {
 
     assertThat(harness.runJob().getRows("counts"))
         .containsExactlyInAnyOrderElementsOf(EXPECTED_COUNTS);
-    assertThat(harness.withFailures(1).runJob().getRows("counts"))
-        .doesNotContainAnyElementsOf(EXPECTED_COUNTS);
+    for (long seed = 0; seed < 20; seed++) {
+      assertThat(harness.withFailures(seed).runJob().getRows("counts"))
+          .as("seed=%d", seed)
+          .doesNotContainAnyElementsOf(EXPECTED_COUNTS);
+    }
   }
 
   @Test

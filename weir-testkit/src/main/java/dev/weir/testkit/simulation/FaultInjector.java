@@ -57,13 +57,15 @@ public final class FaultInjector {
   }
 
   /**
-   * Crashes the process that takes {@code step} for the {@code occurrence}th time in the cluster.
+   * Crashes the process that takes {@code step} for the {@code occurrence}th time in the cluster,
+   * and then runs {@code nextAction}.
    */
-  public void crashAtStep(ProtocolStep step, int occurrence) {
+  public void crashAtStep(ProtocolStep step, int occurrence, Runnable nextAction) {
     AtomicInteger count = new AtomicInteger();
     cluster.addObserver(
         observedStep -> {
           if (observedStep != step || count.incrementAndGet() != occurrence) return;
+          loop.scheduleAction(0, nextAction);
           faults.crashNode(getCallerNode(), "crash at " + step);
           loop.sleepFor(0);
         });
