@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * A PostgreSQL server with password authentication and the database {@code postgres}.
@@ -39,7 +40,7 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   private PostgresServer(Map<String, String> settings) throws IOException {
-    binDirectory = Executables.findProgram("postgresql", "initdb").resolveSibling("");
+    binDirectory = Executables.findProgram("postgresql", "initdb").toRealPath().resolveSibling("");
     directory = Files.createTempDirectory("weir-postgres-");
     dataDirectory = directory.resolve("data");
     isRoot = Files.getAttribute(directory, "unix:uid").equals(0);
@@ -85,6 +86,16 @@ public final class PostgresServer implements AutoCloseable {
     return process;
   }
 
+  /** Returns the statements that recreate the database's tables and rows through JDBC. */
+  public String dumpDatabase() throws IOException {
+    List<String> command = buildCommand("pg_dump", "--host=127.0.0.1", "--port=" + port);
+    command.addAll(List.of("--username=" + USER, "--rows-per-insert=1000", "postgres"));
+    return runProgram("pg_dump", command)
+        .lines()
+        .filter(line -> !line.isEmpty() && !line.matches("(--|\\\\|SET ).*")) // For psql only.
+        .collect(Collectors.joining("\n"));
+  }
+
   @Override
   public void close() throws IOException {
     if (process.isAlive()) {
@@ -108,13 +119,21 @@ public final class PostgresServer implements AutoCloseable {
     List<String> command = buildCommand("initdb", "--pgdata=" + dataDirectory, "--no-sync");
     command.addAll(List.of("--username=" + USER, "--pwfile=" + passwordFile));
     command.addAll(List.of("--auth=scram-sha-256", "--encoding=UTF8", "--locale=C"));
-    Process initdb =
-        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
-    String output = new String(initdb.getInputStream().readAllBytes(), UTF_8);
-    int exitCode = initdb.onExit().join().exitValue();
+    runProgram("initdb", command);
+  }
+
+  /** Returns the program's output. */
+  private String runProgram(String name, List<String> command) throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true);
+    builder.environment().put("PGPASSWORD", password);
+    Process program = builder.start();
+    String output = new String(program.getInputStream().readAllBytes(), UTF_8);
+    int exitCode = program.onExit().join().exitValue();
     if (exitCode != 0) {
-      throw new IOException("initdb failed with exit code " + exitCode + ": " + output);
+      throw new IOException(name + " failed with exit code " + exitCode + ": " + output);
     }
+    return output;
   }
 
   private List<String> buildCommand(String program, String... arguments) {

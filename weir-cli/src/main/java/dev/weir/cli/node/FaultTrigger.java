@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * ProtocolStep}, a space, and {@code kill} or {@code pause}. The file is deleted first, so each one
  * fires once, and its absence tells the writer that the fault has happened.
  */
-final class FaultTrigger implements ProtocolObserver {
+public final class FaultTrigger implements ProtocolObserver {
   private static final Logger LOGGER = LoggerFactory.getLogger(FaultTrigger.class);
   private static final int SIGKILL = 9;
   private static final int SIGSTOP = System.getProperty("os.name").equals("Linux") ? 19 : 17;
@@ -32,7 +33,12 @@ final class FaultTrigger implements ProtocolObserver {
   /** raise(3) stops the calling thread before it returns; a kill command would arrive late. */
   private final MethodHandle raiseFunction;
 
-  FaultTrigger(Path file) {
+  /** Returns an observer that does nothing if {@code file} is null. */
+  public static ProtocolObserver createObserver(@Nullable Path file) {
+    return file == null ? ProtocolObserver.NONE : new FaultTrigger(file);
+  }
+
+  private FaultTrigger(Path file) {
     this.file = file;
     Linker linker = Linker.nativeLinker();
     this.raiseFunction =

@@ -10,7 +10,6 @@ import dev.weir.runtime.network.TransportSettings;
 import dev.weir.runtime.network.TransportSettings.Encryption;
 import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.runtime.platform.Platform;
-import dev.weir.runtime.platform.ProtocolObserver;
 import dev.weir.runtime.platform.ThreadScheduler;
 import dev.weir.runtime.platform.Transport;
 import dev.weir.runtime.security.ClusterCredentials;
@@ -115,7 +114,7 @@ final class NodeOptions {
         transport,
         metadata,
         objects,
-        faultTrigger == null ? ProtocolObserver.NONE : new FaultTrigger(faultTrigger));
+        FaultTrigger.createObserver(faultTrigger));
   }
 
   /** No name is resolved, so the choice cannot differ between the machines of a cluster. */

@@ -38,6 +38,7 @@ public final class LocalEngine implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
   private final ClusterDirectory directory;
+  private final ProtocolObserver observer;
   private final PidFile pidFile;
   private final EmbeddedZooKeeper zooKeeper;
   private final MetadataStore metadata;
@@ -47,7 +48,11 @@ public final class LocalEngine implements AutoCloseable {
   private final Coordinator coordinator;
 
   /** Starts all but the worker. No job runs until one is submitted. */
-  public LocalEngine(ClusterDirectory directory, int taskThreadCount, @Nullable Integer httpPort)
+  public LocalEngine(
+      ClusterDirectory directory,
+      int taskThreadCount,
+      @Nullable Integer httpPort,
+      ProtocolObserver observer)
       throws IOException, InterruptedException {
     if (Files.exists(directory.getSettingsFile())) {
       throw new CommandException(
@@ -56,6 +61,7 @@ public final class LocalEngine implements AutoCloseable {
               .formatted(directory.root()));
     }
     this.directory = directory;
+    this.observer = observer;
     pidFile =
         PidFile.acquireFile(directory.getPidFile(ClusterDirectory.RUN_PROCESS), directory.root());
     zooKeeper =
@@ -121,8 +127,7 @@ public final class LocalEngine implements AutoCloseable {
   }
 
   private Platform createPlatform(String address) {
-    return new Platform(
-        scheduler, network.createTransport(address), metadata, objects, ProtocolObserver.NONE);
+    return new Platform(scheduler, network.createTransport(address), metadata, objects, observer);
   }
 
   /** Leaves the locks to the process's exit, so that no thread writes after their release. */

@@ -8,6 +8,7 @@ import dev.weir.cli.console.Ranges;
 import dev.weir.cli.job.JobJar;
 import dev.weir.cli.job.JobOptions;
 import dev.weir.cli.job.JobWatcher;
+import dev.weir.cli.node.FaultTrigger;
 import dev.weir.cli.node.WorkerOptions;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.JobDefinition;
@@ -64,6 +65,10 @@ public final class RunCommand implements Callable<Integer> {
       description = "Serve the API and dashboard on loopback, for commands with --cluster STATE.")
   private @Nullable Integer httpPort;
 
+  /** Off by default: it lets whoever can write the file kill the process. For fault tests only. */
+  @Option(names = "--fault-trigger", hidden = true)
+  private @Nullable Path faultTrigger;
+
   private volatile boolean hasJobEnded;
   private volatile boolean isTerminating;
 
@@ -78,7 +83,11 @@ public final class RunCommand implements Callable<Integer> {
           ExitCode.USAGE, "--min-workers is above 1, but weir run has one worker");
     }
     try (LocalEngine engine =
-        new LocalEngine(new ClusterDirectory(root), resources.getCoreCount(), httpPort)) {
+        new LocalEngine(
+            new ClusterDirectory(root),
+            resources.getCoreCount(),
+            httpPort,
+            FaultTrigger.createObserver(faultTrigger))) {
       List<JobStatus> jobs = engine.waitUntilLeader().jobs();
       for (JobStatus job : jobs) {
         if (!job.name().equals(jobType)) {

@@ -13,6 +13,7 @@ import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.platform.ProtocolObserver;
 import dev.weir.runtime.storage.ObjectStores;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
@@ -61,7 +62,8 @@ abstract class CheckpointCommand implements Callable<Integer> {
     if (!Files.isDirectory(directory.getZooKeeperDirectory())) {
       throw new CommandException(ExitCode.NOT_FOUND, root + " holds no state of weir run");
     }
-    try (LocalEngine engine = new LocalEngine(directory, /* taskThreadCount= */ 1, null)) {
+    try (LocalEngine engine =
+        new LocalEngine(directory, /* taskThreadCount= */ 1, null, ProtocolObserver.NONE)) {
       engine.waitUntilLeader();
       ClusterControl control = engine.getControl();
       return readLocation(

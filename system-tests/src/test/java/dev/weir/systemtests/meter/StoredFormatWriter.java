@@ -1,0 +1,108 @@
+package dev.weir.systemtests.meter;
+
+import static dev.weir.systemtests.meter.MeterCommands.generateLoad;
+import static dev.weir.systemtests.meter.StoredJob.FIRST_HALT_OFFSET;
+import static dev.weir.systemtests.meter.StoredJob.FIXTURE_DIRECTORY;
+import static dev.weir.systemtests.meter.StoredJob.SECOND_HALT_OFFSET;
+import static dev.weir.systemtests.meter.StoredJob.rejectClockJump;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.systemtests.meter.MeterCommands.WeirProcess;
+import dev.weir.systemtests.meter.StoredJob.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Writes the fixtures of {@link StoredFormatTest}. Only {@code scripts/write-format-fixtures} runs
+ * it, because its name does not end in Test.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+final class StoredFormatWriter {
+  /** Caches, process files, and Kafka's configuration, log and preallocated indexes. */
+  private static final Pattern OMITTED_FILE =
+      Pattern.compile("state/(local|pids)/.*|kafka/broker-0\\..*|kafka/.*\\.(time)?index");
+
+  private static final int KILLED_EXIT_CODE = 137;
+
+  @TempDir Path scratchDirectory;
+
+  @ParameterizedTest
+  @EnumSource(Kind.class)
+  void writeFixture(Kind kind) throws Exception {
+    Path directory = Files.createDirectory(scratchDirectory.resolve("job"));
+    List<String> lines = generateReadings();
+    try (StoredJob job = new StoredJob(kind, directory)) {
+      Files.write(job.getReadingsFile(), lines);
+      if (kind.readsKafka()) job.produceRecords(lines.subList(0, SECOND_HALT_OFFSET + 1));
+      try (WeirProcess process = job.startJob("--parallelism=2")) {
+        process.waitForExit().assertFailure("offset=" + FIRST_HALT_OFFSET);
+      }
+      if (kind == Kind.SAVEPOINT) {
+        job.runUntilPublished(
+            SECOND_HALT_OFFSET + 1,
+            rejectClockJump(FIRST_HALT_OFFSET),
+            rejectClockJump(SECOND_HALT_OFFSET));
+      } else {
+        killBeforePublication(job);
+      }
+    }
+    writeArchive(
+        directory, Files.createDirectories(FIXTURE_DIRECTORY).resolve(kind.getArchiveName()));
+  }
+
+  /** Each third of the readings closes a window, so that each checkpoint has all kinds of state. */
+  private List<String> generateReadings() throws IOException {
+    Path directory = scratchDirectory.resolve("generated");
+    generateLoad(
+        "--output",
+        directory,
+        "--format=json --partitions=1 --meters=6 --rounds=220 --dirty=0.1 --late=0.05".split(" "));
+    List<String> lines;
+    try (Stream<Path> files = Files.list(directory)) {
+      lines = new ArrayList<>(Files.readAllLines(files.findFirst().orElseThrow()));
+    }
+    String heartbeat =
+        "{\"received_at\":%d}".formatted(Instant.parse("2099-01-01T00:00:00Z").toEpochMilli());
+    lines.add(FIRST_HALT_OFFSET, heartbeat);
+    lines.add(SECOND_HALT_OFFSET, heartbeat);
+    return lines;
+  }
+
+  private void killBeforePublication(StoredJob job) throws Exception {
+    Path triggerFile =
+        Files.writeString(scratchDirectory.resolve("trigger"), "CHECKPOINT_SAVED kill");
+    try (WeirProcess process =
+        job.startJob(
+            "--parallelism=2",
+            "--fault-trigger",
+            triggerFile,
+            rejectClockJump(FIRST_HALT_OFFSET))) {
+      assertThat(process.waitForExit().exitCode()).isEqualTo(KILLED_EXIT_CODE);
+    }
+  }
+
+  private static void writeArchive(Path directory, Path archive) throws IOException {
+    try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(archive));
+        Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
+        String name = directory.relativize(path).toString();
+        if (OMITTED_FILE.matcher(name).matches()) continue;
+        output.putNextEntry(new ZipEntry(name));
+        Files.copy(path, output);
+      }
+    }
+  }
+}
