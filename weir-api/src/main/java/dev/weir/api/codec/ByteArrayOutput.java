@@ -9,7 +9,12 @@ public final class ByteArrayOutput implements BinaryOutput {
   private int length;
 
   public ByteArrayOutput(int initialCapacity) {
-    bytes = new byte[initialCapacity];
+    this(new byte[initialCapacity]);
+  }
+
+  /** Creates an empty output that overwrites {@code initialArray}. */
+  public ByteArrayOutput(byte[] initialArray) {
+    bytes = initialArray;
   }
 
   @Override

@@ -12,8 +12,8 @@ final class BatchWriter {
   private long offset;
   private long watermark;
 
-  BatchWriter(int initialCapacity) {
-    output = new ByteArrayOutput(initialCapacity);
+  BatchWriter(byte[] initialArray) {
+    output = new ByteArrayOutput(initialArray);
   }
 
   ByteArrayOutput getOutput() {

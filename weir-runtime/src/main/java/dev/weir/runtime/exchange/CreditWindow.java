@@ -23,7 +23,7 @@ final class CreditWindow {
   private static final long MAX_ROUND_TRIP_NANOS = Duration.ofMillis(400).toNanos();
   private static final int MIN_BYTES = 64;
   private static final int INITIAL_BYTES = 8 << 10;
-  private static final int MAX_BATCH_BYTES = 64 << 10;
+  static final int MAX_BATCH_BYTES = 64 << 10;
   private static final int MAX_GROWTH_FACTOR = 4;
   private static final int COALESCING_DELAYS_PER_WINDOW = 4;
   private static final int ROUND_TRIP_SMOOTHING = 4;

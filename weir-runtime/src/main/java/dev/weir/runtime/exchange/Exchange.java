@@ -29,7 +29,7 @@ public final class Exchange {
   private static final int MAX_OUTBOX_BYTES = 256 << 10;
   private static final int WORKER_WINDOW_BYTES = 128 << 20;
   private static final int MIN_CHANNEL_WINDOW_BYTES = 16 << 10;
-  private static final int MAX_LOCAL_WINDOW_BYTES = 1 << 20;
+  private static final int MAX_LOCAL_WINDOW_BYTES = 256 << 10;
   private static final int MAX_REMOTE_WINDOW_BYTES = 4 << 20;
 
   /**
@@ -62,6 +62,7 @@ public final class Exchange {
   private final List<ProgressMerger> taskMergers = new ArrayList<>();
   private final List<ProgressMerger> workerMergers = new ArrayList<>();
   private final AtomicLongArray paceWatermarks;
+  private final BatchArrayPool arrayPool = new BatchArrayPool();
   private final Duration coalescingDelay;
   private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
 
@@ -112,8 +113,13 @@ public final class Exchange {
     return paceWatermarks.get(stage);
   }
 
-  /** Reports that {@code batch} was processed, if its sender asked for that. */
+  /**
+   * Takes back a processed batch, whose bytes must not be used afterwards, and reports it if its
+   * sender asked for that.
+   */
   public void returnCredit(Batch batch, boolean wasHeld, long residenceNanos) {
+    if (taskOwners[batch.channel().senderTask()] == deployment.workerIndex())
+      arrayPool.releaseArray(batch.bytes());
     if (!batch.requestsCredit()) return;
     peers
         .get(taskOwners[batch.channel().senderTask()])
@@ -165,6 +171,10 @@ public final class Exchange {
         WORKER_WINDOW_BYTES / (localTasks.size() * taskOwners.length),
         MIN_CHANNEL_WINDOW_BYTES,
         limit);
+  }
+
+  byte[] acquireArray(int expectedBytes) {
+    return arrayPool.acquireArray(expectedBytes);
   }
 
   void sendBatch(Batch batch) {

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * stops while {@link #isBlocked}.
  */
 public final class ShuffleWriter<K, T> {
-  /** Room for the record that takes a batch past its size. */
-  private static final int CAPACITY_MARGIN_BYTES = 128;
 
   private final Exchange exchange;
   private final int senderStage;
@@ -138,11 +136,11 @@ public final class ShuffleWriter<K, T> {
     return channel;
   }
 
-  private static BatchWriter startBatch(OutputChannel channel) {
+  private BatchWriter startBatch(OutputChannel channel) {
     channel.batchBytes = channel.window.getBatchBytes();
     BatchWriter batch =
         new BatchWriter(
-            Math.min(channel.batchBytes, 4 * channel.previousLength) + CAPACITY_MARGIN_BYTES);
+            exchange.acquireArray(Math.min(channel.batchBytes, 4 * channel.previousLength)));
     channel.batch = batch;
     return batch;
   }

@@ -73,7 +73,7 @@ class BatchFormatTest {
 
   /** Returns a batch in the middle of an array, as in a frame. */
   private static ExchangeMessage.Batch writeBatch(List<Entry> entries) {
-    BatchWriter writer = new BatchWriter(16);
+    BatchWriter writer = new BatchWriter(new byte[16]);
     RecordPosition position = new RecordPosition();
     for (Entry entry : entries) {
       position.moveTo(entry.partition(), entry.offset(), entry.watermark());
