@@ -23,7 +23,7 @@ log line for each refusal instead.
 
 ## Runs
 
-All ran on a shared 32-core machine at a load average of 40 to 90, with 2 coordinators and 4 workers.
+All ran on a shared 32-core machine at a load average of 30 to 90, with 2 coordinators and 4 workers.
 Refusals are acknowledgement / frame / metadata / sink; no run refused a command.
 
 | Flags | Records | Commits | Epochs | Zombie cases | Refusals | Result |
@@ -32,6 +32,9 @@ Refusals are acknowledgement / frame / metadata / sink; no run refused a command
 | `--seed 20270107 --faults 200 --rate 200000 --meters 20000` | 189.5 M | 655 | 144 | 51 | 8 / 2,540 / 2 / 28 | Passed, also a second, independent checker |
 | `--seed 2 --faults 60 --rate 40000 --meters 40000 --state-memory 8m --checkpoint-interval 1s --output-kind directory` | 11.3 M | 144 | 38 | 17 | 2 / 201 / 0 / 3 | Passed |
 | `--seed 3 --faults 60 --rate 10000 --meters 3000 --output-kind postgresql` | 2.1 M | 137 | 40 | 15 | 4 / 688 / 0 / 3 | Passed |
+| `--seed 4 --faults 110 --rate 10000`, after the fixes below | 3.9 M | 303 | 72 | 28 | 6 / 465 / 4 / 9 | Passed |
+| `--seed 5 --faults 45 --rate 5000 --meters 20000 --state-memory 4m --max-outage 100s`, transaction timeout 20 s | 3.7 M | 984 | 40 | 11 | 3 / 60 / 1 / 5 | Passed |
+| `--seed 6 --faults 120 --rate 30000 --meters 60000 --state-memory 8m`, stock producer and consumer | 15.9 M | 306 | 80 | 30 | 4 / 1,137 / 6 / 9 | Passed |
 
 The 200 faults were of 63 kinds and took 940 s. `ChaosCommandTest` took 205 s on two busy cores.
 
@@ -49,6 +52,9 @@ No run of the unmodified engine broke a guarantee. These were found:
 | PostgreSQL's default `sslmode=prefer` gave the password to an unverified server | A caveat in the docs | `verify-full` off loopback |
 | The documented recovery from a lost ZooKeeper, and the replacement of credentials, could not be done: a savepoint was found only through the same ZooKeeper root | Following the docs | `--from-savepoint JOB_ID:N` reads the store alone |
 | Kafka could lose the tail of a row partition unnoticed, if it kept the commit records | A caveat in the docs | See below |
+
+Not fixed: with seed 5, a leader that was cut from all nodes but not from ZooKeeper stayed the leader, and nothing was published for the
+19 s of the cut although a standby was ready. Likewise nothing moves tasks off a worker that is cut from a store. Both cost only time.
 
 Two failures were errors of the suite itself: it passed `--state-memory` without a unit, and the poison job's jar lacked its classes.
 No assertion changed.
