@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,7 +154,8 @@ final class JobController implements AttemptListener {
                   .sorted(Comparator.comparingInt(taskCounter))
                   .forEach(worker -> sessions.put(worker.getAddress(), worker));
               lastPlacement =
-                  TaskPlacer.placeTasks(parallelism, List.copyOf(sessions.keySet()), lastPlacement);
+                  TaskPlacer.placeTasks(
+                      parallelism, List.copyOf(sessions.keySet()), findPreviousTasks(parallelism));
               attempt =
                   new AttemptController(
                       job,
@@ -165,6 +167,18 @@ final class JobController implements AttemptListener {
               attempt.deployTasks();
               if (requests.awaitsCheckpoint()) attempt.requestCheckpoint();
             });
+  }
+
+  /** Returns where tasks last ran, by worker name. A new leader learns it from the workers. */
+  private Map<String, List<Integer>> findPreviousTasks(int parallelism) {
+    if (lastPlacement != null)
+      return lastPlacement.getParallelism() == parallelism
+          ? lastPlacement.mapTasksByWorkerName()
+          : Map.of();
+    return listUsableWorkers().stream()
+        .collect(
+            Collectors.toMap(
+                WorkerSession::getName, worker -> worker.listEarlierTasks(job.getRecord().id())));
   }
 
   /** Stops the attempt, if any, and has a worker check {@code next}. */

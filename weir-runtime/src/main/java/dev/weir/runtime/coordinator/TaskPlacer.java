@@ -6,11 +6,9 @@ import dev.weir.runtime.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads a job's tasks evenly over workers. A task stays where it was if it can, because its state
@@ -25,14 +23,11 @@ final class TaskPlacer {
   /**
    * Places tasks on {@code workers}, which are in order of preference. Workers that get no task are
    * left out.
+   *
+   * @param previousTasks by worker name; the lists may overlap, or be those of another parallelism
    */
   static Placement placeTasks(
-      int parallelism, List<WorkerAddress> workers, @Nullable Placement previous) {
-    Map<String, List<Integer>> previousTasks = new HashMap<>();
-    if (previous != null && previous.getParallelism() == parallelism) {
-      for (int index = 0; index < previous.workers().size(); index++)
-        previousTasks.put(previous.workers().get(index).name(), previous.listTasks(index));
-    }
+      int parallelism, List<WorkerAddress> workers, Map<String, List<Integer>> previousTasks) {
     Function<WorkerAddress, List<Integer>> findPreviousTasks =
         worker -> previousTasks.getOrDefault(worker.name(), List.of());
     List<WorkerAddress> chosen =
@@ -49,6 +44,7 @@ final class TaskPlacer {
           parallelism / chosen.size() + (index < parallelism % chosen.size() ? 1 : 0);
       for (int task : findPreviousTasks.apply(chosen.get(index))) {
         if (freeSlotCounts[index] == 0) break;
+        if (task >= parallelism || owners[task] >= 0) continue;
         owners[task] = index;
         freeSlotCounts[index]--;
       }

@@ -39,6 +39,11 @@ final class WorkerSession {
     return hello.worker().name();
   }
 
+  /** Returns the job's tasks that the worker last ran before it connected. */
+  List<Integer> listEarlierTasks(String jobId) {
+    return hello.lastTasksByJobId().getOrDefault(jobId, List.of());
+  }
+
   boolean isResponsive() {
     return isResponsive;
   }

@@ -12,7 +12,13 @@ import org.jspecify.annotations.Nullable;
 /** A message to the leader. */
 public sealed interface Report {
   /** A worker's first message, to the leader of {@code term}. */
-  record WorkerHello(long term, WorkerAddress worker, long pid, int coreCount) implements Report {}
+  record WorkerHello(
+      long term,
+      WorkerAddress worker,
+      long pid,
+      int coreCount,
+      Map<String, List<Integer>> lastTasksByJobId)
+      implements Report {}
 
   /** A standby's first message. It serves only the status. */
   record StandbyHello(long term, ClusterStatus.CoordinatorStatus coordinator) implements Report {}

@@ -15,8 +15,10 @@ import dev.weir.runtime.protocol.StaleWriteCounter;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import dev.weir.state.StateBackend;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -37,6 +39,7 @@ public final class Worker implements AutoCloseable {
   private final LeaderConnection leader;
   private final WorkerContext context;
   private final Map<String, WorkerAttempt> attemptsByJobId = new ConcurrentHashMap<>();
+  private final Map<String, List<Integer>> lastTasksByJobId = new TreeMap<>();
 
   public Worker(
       Platform platform, WorkerSettings settings, StateBackend stateBackend, JobLoader jobLoader) {
@@ -118,6 +121,8 @@ public final class Worker implements AutoCloseable {
         command.attempt().epoch());
     WorkerAttempt attempt = new WorkerAttempt(context, command);
     attemptsByJobId.put(command.attempt().jobId(), attempt);
+    lastTasksByJobId.put(
+        command.attempt().jobId(), command.placement().listTasks(command.workerIndex()));
     attempt.restoreTasks();
   }
 
@@ -130,6 +135,7 @@ public final class Worker implements AutoCloseable {
               attemptsByJobId.remove(jobId);
             });
     if (command.deletesLocalFiles()) {
+      lastTasksByJobId.remove(jobId);
       context.catalog().forgetJob(jobId);
       platform
           .scheduler()
@@ -143,7 +149,11 @@ public final class Worker implements AutoCloseable {
     public Optional<Report> createHello(LeaderRecord record) {
       return Optional.of(
           new Report.WorkerHello(
-              record.term(), address, context.settings().pid(), context.settings().coreCount()));
+              record.term(),
+              address,
+              context.settings().pid(),
+              context.settings().coreCount(),
+              lastTasksByJobId));
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.weir.runtime.protocol.WorkerAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,7 @@ class RestartPolicyTest {
           public void close() {}
         };
     return new WorkerSession(
-        unusedConnection, new Report.WorkerHello(1, new WorkerAddress(name, name, ""), 1, 1));
+        unusedConnection,
+        new Report.WorkerHello(1, new WorkerAddress(name, name, ""), 1, 1, Map.of()));
   }
 }

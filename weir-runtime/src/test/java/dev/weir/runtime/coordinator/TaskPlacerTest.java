@@ -7,11 +7,13 @@ import dev.weir.runtime.protocol.WorkerAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 
 class TaskPlacerTest {
   @Property(seed = "1", tries = 300)
@@ -24,7 +26,11 @@ class TaskPlacerTest {
       List<WorkerAddress> workers = createWorkers(20, "instance-" + step);
       Collections.shuffle(workers, random);
       workers = workers.subList(0, 1 + random.nextInt(workers.size()));
-      placement = TaskPlacer.placeTasks(parallelism, workers, placement);
+      placement =
+          TaskPlacer.placeTasks(
+              parallelism,
+              workers,
+              placement == null ? Map.of() : placement.mapTasksByWorkerName());
       assertThat(placement.getParallelism()).isEqualTo(parallelism);
       int workerCount = Math.min(parallelism, workers.size());
       assertThat(placement.workers())
@@ -44,14 +50,27 @@ class TaskPlacerTest {
       @ForAll @IntRange(min = 2, max = 20) int workerCount,
       @ForAll long seed) {
     Random random = new Random(seed);
-    Placement before = TaskPlacer.placeTasks(parallelism, createWorkers(workerCount, "old"), null);
+    Placement before =
+        TaskPlacer.placeTasks(parallelism, createWorkers(workerCount, "old"), Map.of());
     List<WorkerAddress> survivors = createWorkers(workerCount, "restarted");
     String lostName = survivors.remove(random.nextInt(workerCount)).name();
     Collections.shuffle(survivors, random);
-    Placement after = TaskPlacer.placeTasks(parallelism, survivors, before);
+    Placement after = TaskPlacer.placeTasks(parallelism, survivors, before.mapTasksByWorkerName());
     for (int task = 0; task < parallelism; task++) {
       assertThat(getOwnerName(before, task)).isIn(lostName, getOwnerName(after, task));
     }
+  }
+
+  @Test
+  void placesEachTaskOnceWhenWorkersReportOverlappingTasks() {
+    List<WorkerAddress> workers = createWorkers(2, "old");
+    Placement placement =
+        TaskPlacer.placeTasks(
+            4,
+            workers,
+            Map.of(workers.get(0).name(), List.of(2, 3, 9), workers.get(1).name(), List.of(3, 1)));
+
+    assertThat(placement.taskOwners()).containsExactly(1, 1, 0, 0);
   }
 
   private static String getOwnerName(Placement placement, int task) {
