@@ -2,10 +2,11 @@ package dev.weir.servers;
 
 import java.io.IOException;
 import java.net.BindException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -16,23 +17,29 @@ public final class Ports {
   private static final int FIRST_PORT = 10_000;
   private static final int END_PORT = 32_768;
   private static final int MAX_ATTEMPTS = 1000;
-  private static final Set<Integer> returnedPorts = ConcurrentHashMap.newKeySet();
+
+  /**
+   * A UDP socket holds each returned number until this JVM ends. Otherwise another JVM could choose
+   * the TCP port of a server that is starting or down.
+   */
+  private static final Queue<DatagramSocket> reservations = new ConcurrentLinkedQueue<>();
 
   private Ports() {}
 
-  /** Returns a port that is free now and that this JVM has not returned before. */
+  /** Returns a port that is free now and that no running JVM has returned before. */
   public static int findFreePort() throws IOException {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       int port = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
-      if (returnedPorts.add(port) && isFree(port)) {
+      if (reservePort(port)) {
         return port;
       }
     }
     throw new BindException("No free loopback port in " + FIRST_PORT + ".." + END_PORT);
   }
 
-  private static boolean isFree(int port) throws IOException {
+  private static boolean reservePort(int port) throws IOException {
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      reservations.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
       return true;
     } catch (BindException e) {
       return false;
