@@ -27,6 +27,11 @@ public record CheckpointLog(
     return published == null ? 0 : published.checkpoint();
   }
 
+  /** Returns the latest checkpoint that the sink may have: the oldest unpublished one, if any. */
+  public long getPublishingNumber() {
+    return unpublished.isEmpty() ? getPublishedNumber() : unpublished.getFirst().checkpoint();
+  }
+
   public Optional<CheckpointRef> findSavepoint(long checkpoint) {
     return savepoints.stream()
         .filter(savepoint -> savepoint.checkpoint() == checkpoint)

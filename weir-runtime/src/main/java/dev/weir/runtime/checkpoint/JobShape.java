@@ -1,11 +1,13 @@
 package dev.weir.runtime.checkpoint;
 
+import java.util.List;
 import java.util.Map;
 
 /**
  * What a job's code must agree with to continue from a checkpoint.
  *
  * @param sinkType the class of the sink, which determines the format of staged chunks
+ * @param streamColumns by output stream; a staged row may identify its values only by index
  * @param shardCounts by output stream
  */
 public record JobShape(
@@ -13,6 +15,7 @@ public record JobShape(
     Map<String, String> parameters,
     Map<String, OperatorShape> operators,
     String sinkType,
+    Map<String, List<String>> streamColumns,
     Map<String, Integer> shardCounts) {
   /** The key and the states, by name, of one keyed function. */
   public record OperatorShape(String keySchema, Map<String, StateShape> states) {}

@@ -3,6 +3,7 @@ package dev.weir.runtime.concurrent;
 import dev.weir.runtime.platform.Scheduler;
 import java.time.Duration;
 import java.util.Queue;
+import java.util.ServiceConfigurationError;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -85,7 +86,7 @@ public final class EventLoop implements Executor {
                   | AssertionError
                   | StackOverflowError
                   | OutOfMemoryError
-                  | java.util.ServiceConfigurationError failure) {
+                  | ServiceConfigurationError failure) {
                 execute(() -> failureHandler.accept(failure));
               }
             });

@@ -55,16 +55,23 @@ final class AttemptController {
   private final BitSet restoredWorkers = new BitSet();
   private @Nullable CheckpointManifest savedManifest;
   private @Nullable PendingCheckpoint pending;
+  private boolean isOutputChecked;
   private long nextCheckpoint;
   private int tickCount;
   private int pendingTickCount;
 
   /**
    * Creates the attempt of the epoch that the record holds. {@code workers} are those of {@code
-   * placement}.
+   * placement}. Unless {@code isOutputChecked}, it triggers nothing before the output is checked: a
+   * record that has lost writes would reuse the numbers and object names of published checkpoints.
    */
   AttemptController(
-      JobContext job, Placement placement, List<WorkerSession> workers, AttemptListener listener) {
+      JobContext job,
+      Placement placement,
+      List<WorkerSession> workers,
+      boolean isOutputChecked,
+      AttemptListener listener) {
+    this.isOutputChecked = isOutputChecked;
     this.job = job;
     this.placement = placement;
     this.workers = workers;
@@ -170,6 +177,7 @@ final class AttemptController {
     if (workerIndex < 0) return;
     switch (report) {
       case Report.Restored _ -> recordRestored(workerIndex);
+      case Report.OutputChecked _ -> isOutputChecked = true;
       case Report.IntakeChanged intake -> schedule.recordIntake(workerIndex, intake);
       case Report.Acknowledged acknowledgement -> {
         if (pending != null
@@ -187,6 +195,8 @@ final class AttemptController {
 
   private void recordRestored(int workerIndex) {
     restoredWorkers.set(workerIndex);
+    if (workerIndex == 0 && !isOutputChecked)
+      workers.getFirst().sendCommand(new Command.CheckOutput(id, job.getRecord().checkpoints()));
     if (!isRunning()) return;
     broadcastCommand(new Command.Start(id));
     job.history().recordRunning();
@@ -202,7 +212,7 @@ final class AttemptController {
 
   /** Starts the publication and the checkpoint that are due, if any. */
   void advanceProtocol() {
-    if (!isRunning()) return;
+    if (!isRunning() || !isOutputChecked) return;
     publication.publishNext();
     JobRecord record = job.getRecord();
     if (pending != null

@@ -2,6 +2,7 @@ package dev.weir.runtime.coordinator;
 
 import dev.weir.runtime.control.RequestException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -57,13 +58,20 @@ final class CheckpointRequests {
    * kinds.
    */
   Set<Kind> assignCheckpoint(long checkpoint) {
-    Set<Kind> kinds = java.util.EnumSet.noneOf(Kind.class);
+    Set<Kind> kinds = EnumSet.noneOf(Kind.class);
     for (Request request : requests) {
       if (request.checkpoint != 0 || request.minCheckpoint > checkpoint) continue;
       request.checkpoint = checkpoint;
       kinds.add(request.kind);
     }
     return kinds;
+  }
+
+  /** Assigns the savepoint with which the job has stopped to the stops that arrived after it. */
+  void assignStops(long savepoint) {
+    for (Request request : requests) {
+      if (request.kind == Kind.STOP) request.checkpoint = savepoint;
+    }
   }
 
   /**

@@ -151,7 +151,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> cancelJob(String jobName) {
-    return runOnLeader(current -> current.findJob(jobName).cancelJob());
+    return runOnLeader(current -> current.cancelJob(jobName));
   }
 
   @Override

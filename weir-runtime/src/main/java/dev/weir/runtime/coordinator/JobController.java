@@ -55,6 +55,9 @@ final class JobController implements AttemptListener {
   private boolean isSuspended;
   private boolean isBackingOff;
 
+  /** Whether this term has compared the record with the output. One comparison is enough. */
+  private boolean isOutputChecked;
+
   /** Creates a controller. {@code taskCounter} gives a worker's task count over all jobs. */
   JobController(
       LeaderContext leader, JobRecordStore store, ToIntFunction<WorkerSession> taskCounter) {
@@ -163,6 +166,7 @@ final class JobController implements AttemptListener {
                       lastPlacement.workers().stream()
                           .map(address -> Objects.requireNonNull(sessions.get(address)))
                           .toList(),
+                      isOutputChecked,
                       this);
               attempt.deployTasks();
               if (requests.awaitsCheckpoint()) attempt.requestCheckpoint();
@@ -193,16 +197,13 @@ final class JobController implements AttemptListener {
     Preparation accepted = preparation;
     if (accepted == null || !accepted.hasRequestId(report.requestId())) return;
     preparation = null;
-    boolean keepsGoal = isActive() || job.getRecord().goal().state() == JobState.FINISHED;
+
     job.store()
         .updateRecord(
-            record ->
-                record
-                    .withConfiguration(accepted.getConfiguration())
-                    .withCheckpoints(record.checkpoints().withRestorePoint(report.restorePoint()))
-                    .withGoal(keepsGoal ? record.goal() : Goal.RUN),
+            record -> accepted.applyTo(record, report.restorePoint()),
             () -> {
               isSuspended = false;
+              isOutputChecked = true;
               restarts.recordProgress();
               accepted.getResult().complete(null);
               reconcile();
@@ -284,7 +285,7 @@ final class JobController implements AttemptListener {
   @Override
   public void handleNewPartition() {
     job.history().recordRestart("The input has a new partition", true);
-    var _ = startPreparation(new Preparation(job.getConfiguration(), false, null));
+    var _ = startPreparation(Preparation.createForNewPartition(job.getConfiguration()));
   }
 
   private void restartJob(String cause, boolean isPlanned) {
@@ -330,8 +331,10 @@ final class JobController implements AttemptListener {
 
   @Override
   public void handleSaved(long checkpoint) {
+    isOutputChecked = true;
     restarts.recordProgress();
     requests.completeRequests(Kind.SAVEPOINT, checkpoint);
+    if (attempt != null && requests.awaitsCheckpoint()) attempt.requestCheckpoint();
     reconcile();
   }
 
@@ -340,6 +343,7 @@ final class JobController implements AttemptListener {
     job.manifests().evictUnneeded(job.getRecord().checkpoints());
     if (!job.getRecord().needsAttempt()) {
       endAttempt(job.getRecord().goal().state() == JobState.FINISHED);
+      if (job.getRecord().goal().state() == JobState.STOPPED) requests.assignStops(checkpoint);
       requests.completeRequests(Kind.STOP, checkpoint);
       finishJob();
     } else {

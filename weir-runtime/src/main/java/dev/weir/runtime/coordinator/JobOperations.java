@@ -63,7 +63,8 @@ record JobOperations(JobController controller) {
     boolean allowsNewParameters =
         origin != null
             || (isUpgrade && record.goal().state() == JobState.STOPPED && !record.needsAttempt());
-    return controller.startPreparation(new Preparation(configuration, allowsNewParameters, origin));
+    return controller.startPreparation(
+        Preparation.createForSubmission(configuration, allowsNewParameters, origin));
   }
 
   CompletableFuture<JobSubmission> getSubmission() {

@@ -216,6 +216,13 @@ final class Leader {
     return job.deleteSavepoint(checkpoint);
   }
 
+  /** Also cancels a first submission that no worker has accepted yet. */
+  CompletableFuture<Void> cancelJob(String name) {
+    JobController job = jobsByName.get(name);
+    if (job != null && job.getPreparation().isPresent()) return new JobOperations(job).cancelJob();
+    return findJob(name).cancelJob();
+  }
+
   JobOperations findJob(String name) {
     JobController job = jobsByName.get(name);
     if (job == null || job.getContext().getRecord().configuration() == null)

@@ -15,6 +15,7 @@ import dev.weir.state.storage.ObjectNames;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -57,7 +58,7 @@ final class PendingCheckpoint {
     return acknowledgements.size() == workerCount;
   }
 
-  java.util.OptionalInt findMissingWorker() {
+  OptionalInt findMissingWorker() {
     return IntStream.range(0, workerCount)
         .filter(index -> !acknowledgements.containsKey(index))
         .findFirst();

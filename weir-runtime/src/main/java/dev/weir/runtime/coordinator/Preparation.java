@@ -1,6 +1,8 @@
 package dev.weir.runtime.coordinator;
 
+import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.protocol.Command;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,19 +14,47 @@ import org.jspecify.annotations.Nullable;
  */
 final class Preparation {
   private final JobRecord.Configuration configuration;
+  private final boolean isSubmission;
   private final boolean allowsNewParameters;
   private final Command.@Nullable Origin origin;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private @Nullable WorkerSession worker;
   private String requestId = "";
 
-  Preparation(
+  private Preparation(
       JobRecord.Configuration configuration,
+      boolean isSubmission,
       boolean allowsNewParameters,
       Command.@Nullable Origin origin) {
     this.configuration = configuration;
+    this.isSubmission = isSubmission;
     this.allowsNewParameters = allowsNewParameters;
     this.origin = origin;
+  }
+
+  static Preparation createForSubmission(
+      JobRecord.Configuration configuration,
+      boolean allowsNewParameters,
+      Command.@Nullable Origin origin) {
+    return new Preparation(configuration, true, allowsNewParameters, origin);
+  }
+
+  static Preparation createForNewPartition(JobRecord.Configuration configuration) {
+    return new Preparation(configuration, false, false, null);
+  }
+
+  /**
+   * Returns the record after acceptance. Only a submission changes the configuration and the goal:
+   * a rescale or a stop may have overtaken the preparation for a new partition.
+   */
+  JobRecord applyTo(JobRecord record, CheckpointRef restorePoint) {
+    JobRecord prepared =
+        record.withCheckpoints(record.checkpoints().withRestorePoint(restorePoint));
+    if (!isSubmission) return prepared;
+    boolean isFinished = record.goal().state() == JobState.FINISHED;
+    return prepared
+        .withConfiguration(configuration)
+        .withGoal(isFinished ? record.goal() : JobRecord.Goal.RUN);
   }
 
   JobRecord.Configuration getConfiguration() {

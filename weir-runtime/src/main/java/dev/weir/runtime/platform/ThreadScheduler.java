@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,7 +111,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     }
   }
 
-  private static java.util.concurrent.ThreadFactory createThreadFactory(String prefix) {
+  private static ThreadFactory createThreadFactory(String prefix) {
     return Thread.ofPlatform().name(prefix, 0).daemon().factory();
   }
 }

@@ -2,6 +2,7 @@ package dev.weir.runtime.protocol;
 
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.Shard;
+import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
@@ -62,6 +63,9 @@ public sealed interface Command {
 
   /** Starts the sources. Every worker has restored, so every batch has a receiver. */
   record Start(AttemptId attempt) implements AttemptCommand {}
+
+  /** Checks that the output is not ahead of {@code checkpoints}. */
+  record CheckOutput(AttemptId attempt, CheckpointLog checkpoints) implements AttemptCommand {}
 
   /** Starts a checkpoint. Staged output up to {@code publishedCheckpoint} is no longer needed. */
   record Trigger(AttemptId attempt, long checkpoint, long publishedCheckpoint)

@@ -41,6 +41,9 @@ public sealed interface Report {
   /** The worker's tasks are restored and its links are up. */
   record Restored(AttemptId attempt) implements AttemptReport {}
 
+  /** A {@link Command.CheckOutput} has passed. */
+  record OutputChecked(AttemptId attempt) implements AttemptReport {}
+
   /**
    * The progress of the worker's sources.
    *

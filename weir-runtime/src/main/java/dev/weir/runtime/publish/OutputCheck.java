@@ -3,11 +3,28 @@ package dev.weir.runtime.publish;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.Sink;
+import dev.weir.runtime.checkpoint.CheckpointLog;
+import java.io.IOException;
 import java.util.Optional;
 
 /** Checks that an output and a job's state belong together. */
 public final class OutputCheck {
   private OutputCheck() {}
+
+  /**
+   * Detects a metadata store that has lost writes. An output that appears to be behind passes,
+   * because a read that fences no writer may be stale. Blocks.
+   *
+   * @throws JobHaltedException if the output has a commit that {@code log} does not account for
+   */
+  public static Optional<CommitRecord> checkNotAhead(Sink sink, String jobId, CheckpointLog log)
+      throws IOException {
+    Optional<CommitRecord> lastCommit = sink.readLastCommit();
+    if (lastCommit.isPresent() && lastCommit.get().checkpoint() > log.getPublishedNumber()) {
+      checkLastCommit(sink, lastCommit, jobId, log.getPublishedNumber(), log.getPublishingNumber());
+    }
+    return lastCommit;
+  }
 
   /**
    * Returns the last checkpoint in the output, or 0.

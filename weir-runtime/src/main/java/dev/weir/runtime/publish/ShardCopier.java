@@ -55,7 +55,7 @@ final class ShardCopier {
         parts = remainingShards.poll()) {
       try {
         writer.writeShard(parts.getFirst().shard(), stagedOutput.openChunks(parts));
-      } catch (IOException | RuntimeException | LinkageError | OutOfMemoryError failure) {
+      } catch (IOException | RuntimeException | LinkageError | VirtualMachineError failure) {
         firstFailure.compareAndSet(null, failure);
       }
     }

@@ -204,7 +204,7 @@ public final class SinkPublisher implements SessionContext {
           if (isClosed) return;
           try {
             step.run();
-          } catch (IOException | RuntimeException | LinkageError failure) {
+          } catch (IOException | RuntimeException | LinkageError | VirtualMachineError failure) {
             closeSession();
             reportFailure(tryNumber, failure);
           }

@@ -129,7 +129,7 @@ final class S3ObjectStore implements ObjectStore {
           objects.add(new ObjectInfo(name, object.size()));
         }
       }
-      continuationToken = page.isTruncated() ? page.nextContinuationToken() : null;
+      continuationToken = isTruncated(page) ? page.nextContinuationToken() : null;
     } while (continuationToken != null);
     objects.sort(Comparator.comparing(ObjectInfo::name));
     return objects;
@@ -213,6 +213,11 @@ final class S3ObjectStore implements ObjectStore {
     return response;
   }
 
+  /** The SDK returns null if the reply omits the flag. */
+  private static boolean isTruncated(ListObjectsV2Response page) {
+    return Objects.requireNonNullElse(page.isTruncated(), page.nextContinuationToken() != null);
+  }
+
   private ListObjectsV2Response listPage(
       String prefix, @Nullable String continuationToken, int maxKeys) throws IOException {
     ListObjectsV2Request.Builder request =
@@ -225,7 +230,11 @@ final class S3ObjectStore implements ObjectStore {
         describeRequest("list", prefix),
         attempt -> {
           request.overrideConfiguration(attempt.limitTime(maxKeys * BYTES_PER_KEY));
-          return attempt.client().listObjectsV2(request.build());
+          ListObjectsV2Response page = attempt.client().listObjectsV2(request.build());
+          if (isTruncated(page) && page.nextContinuationToken() == null) {
+            throw new IOException("The list page is truncated and has no continuation token");
+          }
+          return page;
         });
   }
 

@@ -1,7 +1,6 @@
 package dev.weir.runtime.worker;
 
 import dev.weir.api.ConfigurationException;
-import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.SourceNode;
@@ -36,7 +35,6 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,13 +77,13 @@ final class JobPreparer {
     for (SourceNode<?> node : job.plan().listSources())
       sources.add(discoverPartitions(node, saved));
     Sink sink = job.plan().getGraph().sink();
-    long published = log.getPublishedNumber();
+
     OutputCheck.checkLastCommit(
         sink,
         sink.readLastCommit(),
         command.job().id(),
-        published,
-        log.unpublished().isEmpty() ? published : log.unpublished().getFirst().checkpoint());
+        log.getPublishedNumber(),
+        log.getPublishingNumber());
 
     Map<String, Integer> shardCounts =
         new TreeMap<>(
@@ -103,7 +101,12 @@ final class JobPreparer {
             command.job().id(),
             checkpoint,
             new JobShape(
-                job.jobType(), job.parameters(), shapes, sink.getClass().getName(), shardCounts),
+                job.jobType(),
+                job.parameters(),
+                shapes,
+                sink.getClass().getName(),
+                describeStreams(),
+                shardCounts),
             sources,
             operators,
             List.of());
@@ -141,15 +144,26 @@ final class JobPreparer {
                 .formatted(source.name()));
       }
     }
-    JobGraph graph = job.plan().getGraph();
-    Set<String> streams =
-        graph.getOutputSchemas().stream().map(OutputSchema::name).collect(Collectors.toSet());
+
     if (!command.job().checkpoints().unpublished().isEmpty()
-        && (!shape.sinkType().equals(graph.sink().getClass().getName())
-            || !streams.equals(shape.shardCounts().keySet()))) {
+        && (!shape.sinkType().equals(job.plan().getGraph().sink().getClass().getName())
+            || !describeStreams().equals(shape.streamColumns()))) {
       throw new ConfigurationException(
-          "The job has unpublished output, so its kind of sink and its output streams cannot change");
+          "The job has unpublished output, so its kind of sink, its output streams and their columns cannot change. Resume the previous version and stop it first.");
     }
+  }
+
+  /** Returns the name and type of each column, by output stream. */
+  private Map<String, List<String>> describeStreams() {
+    Map<String, List<String>> columnsByStream = new TreeMap<>();
+    for (OutputSchema<?> stream : job.plan().getGraph().getOutputSchemas()) {
+      columnsByStream.put(
+          stream.name(),
+          stream.format().columns().stream()
+              .map(column -> column.name() + " " + column.getClass().getSimpleName())
+              .toList());
+    }
+    return columnsByStream;
   }
 
   private void checkParameters(JobShape shape) {

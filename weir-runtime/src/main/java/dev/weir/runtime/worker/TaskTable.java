@@ -14,24 +14,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks of one attempt on one worker. Once all are restored, any thread may use it. */
 final class TaskTable {
   private final ExecutionPlan plan;
   private final List<Integer> localTasks;
-  private final java.util.concurrent.atomic.AtomicReferenceArray<@Nullable Task> tasks;
+  private final AtomicReferenceArray<@Nullable Task> tasks;
   private final int parallelism;
   private final Map<Integer, TaskMeter.Sample> previousSamples = new HashMap<>();
-  private final List<Task> restoredTasks = new java.util.concurrent.CopyOnWriteArrayList<>();
-  private final List<SourceTask<?>> sourceTasks = new java.util.concurrent.CopyOnWriteArrayList<>();
+  private final List<Task> restoredTasks = new CopyOnWriteArrayList<>();
+  private final List<SourceTask<?>> sourceTasks = new CopyOnWriteArrayList<>();
 
   TaskTable(ExecutionPlan plan, Placement placement, int workerIndex) {
     this.plan = plan;
     localTasks = placement.listTasks(workerIndex);
     parallelism = placement.getParallelism();
-    tasks =
-        new java.util.concurrent.atomic.AtomicReferenceArray<>(plan.getStageCount() * parallelism);
+    tasks = new AtomicReferenceArray<>(plan.getStageCount() * parallelism);
   }
 
   List<Integer> getLocalTasks() {

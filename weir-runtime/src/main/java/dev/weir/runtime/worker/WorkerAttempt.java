@@ -1,8 +1,10 @@
 package dev.weir.runtime.worker;
 
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.sink.Sink;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
+import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.concurrent.EventLoop;
@@ -17,6 +19,7 @@ import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
+import dev.weir.runtime.publish.OutputCheck;
 import dev.weir.runtime.publish.SinkPublisher;
 import dev.weir.runtime.publish.StagedOutput;
 import dev.weir.runtime.task.ExecutionPlan;
@@ -181,6 +184,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     if (phase == Phase.ENDED) return;
     switch (command) {
       case Command.Start _ -> startTasks();
+      case Command.CheckOutput check -> checkOutput(check.checkpoints());
       case Command.Trigger trigger -> triggerCheckpoint(trigger);
       case Command.CheckInput check -> checkInput(check.sources());
       case Command.BeginPublication begin -> getParts().publisher().beginPublication(begin);
@@ -193,6 +197,17 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     phase = Phase.RUNNING;
     getParts().tasks().getTasks().forEach(Task::start);
     reportIntake();
+  }
+
+  private void checkOutput(CheckpointLog log) {
+    Sink sink = getParts().environment().plan().getGraph().sink();
+    String action = "read " + sink.describeLocation();
+    loop.runBlocking(
+        () ->
+            retrier.callUntilSuccess(
+                action, () -> OutputCheck.checkNotAhead(sink, getId().jobId(), log)),
+        _ -> sendReport(new Report.OutputChecked(getId())),
+        thrown -> handleFailure(Failure.classifyFailure(action, thrown)));
   }
 
   private void triggerCheckpoint(Command.Trigger trigger) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.weir.servers.MinioServer;
@@ -117,11 +118,23 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     assertThat(received).containsExactly("UNSIGNED-PAYLOAD", "4waSgw==", "123456789");
   }
 
+  @Test
+  void refusesTruncatedListWithoutContinuationToken() throws IOException {
+    runWithMockServer(
+        HttpExchange::close,
+        mocked -> {
+          assertThat(mocked.listObjects("")).isEmpty();
+          assertThatThrownBy(() -> mocked.listObjects("truncated/"))
+              .isInstanceOf(IOException.class)
+              .hasMessageContaining("no continuation token");
+        });
+  }
+
   private interface StoreAction {
     void useStore(ObjectStore store) throws IOException;
   }
 
-  /** Serves the key "object" with {@code objectHandler}, in a bucket that lists as empty. */
+  /** Serves the key "object" with {@code objectHandler}, in a bucket whose list pages are empty. */
   private static void runWithMockServer(HttpHandler objectHandler, StoreAction action)
       throws IOException {
     HttpServer server =
@@ -131,7 +144,13 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         "/weir",
         exchange -> {
           exchange.sendResponseHeaders(200, 0);
-          exchange.getResponseBody().write("<ListBucketResult/>".getBytes(UTF_8));
+          String content =
+              exchange.getRequestURI().getQuery().contains("prefix=truncated/")
+                  ? "<IsTruncated>true</IsTruncated>"
+                  : "";
+          exchange
+              .getResponseBody()
+              .write(("<ListBucketResult>" + content + "</ListBucketResult>").getBytes(UTF_8));
           exchange.close();
         });
     server.start();

@@ -4,6 +4,7 @@ import dev.weir.runtime.platform.MetadataStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,6 +33,16 @@ public final class SimulatedMetadataStore implements MetadataStore {
 
   public void addWriteObserver(WriteObserver observer) {
     writeObservers.add(observer);
+  }
+
+  public Map<String, Entry> createBackup() {
+    return Map.copyOf(entries);
+  }
+
+  /** Loses every write since {@code backup} was created, which breaks the store's contract. */
+  public void restoreBackup(Map<String, Entry> backup) {
+    entries.clear();
+    entries.putAll(backup);
   }
 
   @Override
