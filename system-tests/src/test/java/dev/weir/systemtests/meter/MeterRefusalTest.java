@@ -17,6 +17,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The halts and refusals that keep the meter job from giving a wrong result. */
 class MeterRefusalTest extends FileJobFixture {
   @Test
+  void printsRowCountsWhenAllReadingsAreRejected() throws Exception {
+    long epochSeconds = START / SECOND;
+    writeCsvPartition(0, formatReading(1, epochSeconds, epochSeconds, 5), "1.0,1,2,3,4");
+
+    assertThat(runJob().output()).contains("Rows since the leader started: rejected=2.");
+  }
+
+  @Test
   void haltsAtClockJumpUntilOperatorDecides() throws Exception {
     long clock = START + 2 * HOUR + 1;
     writeCsvPartition(

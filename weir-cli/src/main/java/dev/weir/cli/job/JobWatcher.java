@@ -13,6 +13,7 @@ import dev.weir.runtime.control.JobStatus.StageStatus;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.StringJoiner;
 import java.util.function.Supplier;
 
 /** Follows a job until it ends, and prints its progress. */
@@ -54,8 +55,11 @@ public final class JobWatcher {
           ExitCode.JOB_ENDED,
           "The job %s is %s: %s".formatted(job.name(), formatState(job), job.message()));
     }
-    return "The job %s finished; checkpoint %d is published."
-        .formatted(job.name(), job.publishedCheckpoint());
+    // The counts show at once when a job has rejected its input, or has found none.
+    StringJoiner rowCounts = new StringJoiner(" ").setEmptyValue("none");
+    job.savedRowCounts().forEach((stream, rowCount) -> rowCounts.add(stream + "=" + rowCount));
+    return "The job %s finished; checkpoint %d is published. Rows since the leader started: %s."
+        .formatted(job.name(), job.publishedCheckpoint(), rowCounts);
   }
 
   public static String describeProgress(JobStatus job) {

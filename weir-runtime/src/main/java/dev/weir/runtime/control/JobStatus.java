@@ -1,6 +1,7 @@
 package dev.weir.runtime.control;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * One job. Histories are those of the current leader, oldest first.
@@ -11,6 +12,8 @@ import java.util.List;
  *     keeps up, the age of the oldest unpublished input
  * @param watermark the job watermark at the latest saved checkpoint
  * @param consumedOffsetCount the sum of all partitions' offsets at the latest saved checkpoint
+ * @param savedRowCounts the rows of each output stream in the checkpoints that this leader has
+ *     saved
  */
 public record JobStatus(
     String name,
@@ -24,6 +27,7 @@ public record JobStatus(
     long lagMillis,
     long watermark,
     long consumedOffsetCount,
+    Map<String, Long> savedRowCounts,
     List<Long> savepoints,
     List<StageStatus> stages,
     List<CheckpointStatus> checkpoints,

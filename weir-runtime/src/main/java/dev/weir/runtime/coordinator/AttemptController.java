@@ -264,7 +264,10 @@ final class AttemptController {
               pending = null;
               savedManifest = manifest;
               job.manifests().addManifest(ref, manifest);
-              job.history().recordSave(checkpoint.describeSaved(manifest, job.leader().getNanos()));
+              job.history()
+                  .recordSave(
+                      checkpoint.describeSaved(manifest, job.leader().getNanos()),
+                      manifest.output());
               listener.handleSaved(ref.checkpoint());
             });
   }

@@ -1,5 +1,6 @@
 package dev.weir.runtime.coordinator;
 
+import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.control.JobStatus.CheckpointStatus;
 import dev.weir.runtime.control.JobStatus.RecoveryStatus;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +22,7 @@ final class JobHistory {
   private final List<CheckpointStatus> checkpoints = new ArrayList<>();
   private final List<RecoveryStatus> recoveries = new ArrayList<>();
   private final Map<Long, Long> saveNanosByCheckpoint = new HashMap<>();
+  private final Map<String, Long> savedRowCounts = new HashMap<>();
   private long recoveryStartNanos;
 
   JobHistory(String jobName, LeaderContext leader) {
@@ -42,7 +45,12 @@ final class JobHistory {
         : Optional.of(recoveries.getLast());
   }
 
-  void recordSave(CheckpointStatus status) {
+  Map<String, Long> getSavedRowCounts() {
+    return new TreeMap<>(savedRowCounts);
+  }
+
+  void recordSave(CheckpointStatus status, List<StagedPart> output) {
+    output.forEach(part -> savedRowCounts.merge(part.shard().stream(), part.rowCount(), Long::sum));
     appendEntry(checkpoints, status);
     saveNanosByCheckpoint.put(status.checkpoint(), leader.getNanos());
   }

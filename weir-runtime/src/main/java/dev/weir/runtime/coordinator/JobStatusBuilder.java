@@ -66,6 +66,7 @@ record JobStatusBuilder(JobContext job, @Nullable AttemptController attempt) {
             .flatMap(CheckpointManifest::streamPositions)
             .mapToLong(PartitionPosition::offset)
             .sum(),
+        job.history().getSavedRowCounts(),
         log.savepoints().stream().map(CheckpointRef::checkpoint).toList(),
         stages,
         job.history().listCheckpoints(),
