@@ -56,14 +56,6 @@ public final class MinioServer implements AutoCloseable {
     return endpoint;
   }
 
-  public String getAccessKey() {
-    return accessKey;
-  }
-
-  public String getSecretKey() {
-    return secretKey;
-  }
-
   /** Returns the environment variables that direct an AWS client to this server. */
   public Map<String, String> getClientEnvironment() {
     return Map.of(

@@ -57,7 +57,14 @@ public final class ControlCommands {
     @Override
     Result runCommand(ApiClient client) {
       client.cancelJob(jobName);
-      return new Result(client.getJob(jobName), "Cancelled the job %s.".formatted(jobName));
+      // A first submission that is cancelled before a worker accepts it leaves no job.
+      Object status =
+          client.getStatus().jobs().stream()
+              .filter(job -> job.name().equals(jobName))
+              .findFirst()
+              .map(Object.class::cast)
+              .orElse(Map.of("cancelled", jobName));
+      return new Result(status, "Cancelled the job %s.".formatted(jobName));
     }
   }
 

@@ -18,7 +18,7 @@ import java.util.Map;
 
 /**
  * Renders one status in the Prometheus text format. Each scrape has its own registry, so that the
- * series of a departed worker, or of a coordinator that has lost the lead, disappear.
+ * series of a departed worker, or of a coordinator that is no longer the leader, disappear.
  */
 final class ClusterMetrics {
   static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";

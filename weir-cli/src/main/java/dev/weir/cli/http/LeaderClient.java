@@ -114,7 +114,7 @@ final class LeaderClient implements AutoCloseable {
     return Optional.ofNullable(leaderUrl);
   }
 
-  /** Returns nothing if the coordinator has failed or lost the lead. */
+  /** Returns nothing if the coordinator has failed or is no longer the leader. */
   private Optional<byte[]> sendAttempt(String url, String method, String path, byte[] body)
       throws InterruptedException {
     CompletableFuture<HttpResponse<byte[]>> response =

@@ -2,10 +2,10 @@ package dev.weir.runtime.checkpoint;
 
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.table.Checksums;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.Objects;
-import java.util.zip.CRC32C;
 
 /** A stored JSON document. Its first line is {@code weir-KIND VERSION CRC32C}. */
 public record DocumentFormat<T>(String kind, int version, Class<T> type) {
@@ -40,13 +40,7 @@ public record DocumentFormat<T>(String kind, int version, Class<T> type) {
   }
 
   private String formatHeader(byte[] bytes, int jsonOffset) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, jsonOffset, bytes.length - jsonOffset);
-    return "weir-"
-        + kind
-        + " "
-        + version
-        + " "
-        + HexFormat.of().toHexDigits((int) checksum.getValue());
+    int checksum = Checksums.computeChecksum(bytes, jsonOffset, bytes.length - jsonOffset);
+    return "weir-" + kind + " " + version + " " + HexFormat.of().toHexDigits(checksum);
   }
 }

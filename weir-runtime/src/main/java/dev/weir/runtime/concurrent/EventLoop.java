@@ -59,8 +59,8 @@ public final class EventLoop implements Executor {
   }
 
   /**
-   * Runs {@code event} after each {@code period}. Periods that a pause of the process swallows are
-   * not made up.
+   * Runs {@code event} after each {@code period}. Periods during a pause of the process are
+   * skipped.
    */
   public void repeatEvent(Duration period, Runnable event) {
     scheduleEvent(

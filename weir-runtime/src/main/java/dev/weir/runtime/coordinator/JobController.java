@@ -96,7 +96,7 @@ final class JobController implements AttemptListener {
   }
 
   /** Starts whatever the job's record and the cluster allow. It may be called at any time. */
-  void reconcile() {
+  void reconcileJob() {
     if (attempt != null) {
       attempt.advanceProtocol();
     } else if (!job.store().hasPendingChanges() && !isBackingOff) {
@@ -109,7 +109,7 @@ final class JobController implements AttemptListener {
   }
 
   void handleTick() {
-    reconcile();
+    reconcileJob();
     collector.collectIfDue();
     if (attempt == null) return;
     List<WorkerSession> usableWorkers = listUsableWorkers();
@@ -189,7 +189,7 @@ final class JobController implements AttemptListener {
   CompletableFuture<Void> startPreparation(Preparation next) {
     endAttempt(false);
     preparation = next;
-    reconcile();
+    reconcileJob();
     return next.getResult();
   }
 
@@ -206,7 +206,7 @@ final class JobController implements AttemptListener {
               isOutputChecked = true;
               restarts.recordProgress();
               accepted.getResult().complete(null);
-              reconcile();
+              reconcileJob();
             });
   }
 
@@ -298,7 +298,7 @@ final class JobController implements AttemptListener {
             isPlanned ? Duration.ZERO : restarts.countRestart(),
             () -> {
               isBackingOff = false;
-              reconcile();
+              reconcileJob();
             });
   }
 
@@ -335,7 +335,7 @@ final class JobController implements AttemptListener {
     restarts.recordProgress();
     requests.completeRequests(Kind.SAVEPOINT, checkpoint);
     if (attempt != null && requests.awaitsCheckpoint()) attempt.requestCheckpoint();
-    reconcile();
+    reconcileJob();
   }
 
   @Override
@@ -353,7 +353,7 @@ final class JobController implements AttemptListener {
           .ifPresent(reason -> restartJob(reason, true));
     }
     collector.collectIfDue();
-    reconcile();
+    reconcileJob();
   }
 
   private void finishJob() {

@@ -123,7 +123,7 @@ final class Leader {
                     }
                     JobController job = new JobController(context, store.get(), this::countTasks);
                     jobsByName.put(name, job);
-                    job.reconcile();
+                    job.reconcileJob();
                     claim.complete(job);
                   },
                   failure -> {
@@ -146,7 +146,7 @@ final class Leader {
       case Report.Heartbeat heartbeat when worker != null -> {
         boolean wasResponsive = worker.isResponsive();
         context.workers().recordHeartbeat(worker, heartbeat);
-        if (!wasResponsive) jobsByName.values().forEach(JobController::reconcile);
+        if (!wasResponsive) jobsByName.values().forEach(JobController::reconcileJob);
       }
       case Report.Prepared prepared when worker != null ->
           jobsByName.values().forEach(job -> job.handlePrepared(prepared));

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides, from the failures since the last saved checkpoint, when a job restarts, when it halts,
- * and which worker is to blame for broken links.
+ * and which worker causes broken links.
  */
 final class RestartPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(RestartPolicy.class);

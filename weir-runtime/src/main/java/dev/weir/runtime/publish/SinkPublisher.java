@@ -182,7 +182,8 @@ public final class SinkPublisher implements SessionContext {
   private SinkSession getOrOpenSession() throws IOException {
     if (session != null) return session;
     platform.observer().observeStep(ProtocolStep.SESSION_OPENING);
-    // The first check spares the rightful session most zombies. The second covers a pause between
+    // The first check stops most stale workers from fencing the current session. The second covers
+    // a pause between
     // the check and the opening.
     checkEpoch();
     SinkSession opened = graph.sink().openSession(this);

@@ -7,6 +7,7 @@ import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.table.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +73,7 @@ public final class StagedOutput {
               name,
               offset,
               length,
-              computeChecksum(buffer.slice(offset, length)),
+              Checksums.computeChecksum(buffer.array(), offset, length),
               rowCount));
     }
     retrier.putObject(objects, name, buffer.array());
@@ -116,19 +116,12 @@ public final class StagedOutput {
 
   /** Reads a part from the store and verifies its checksum. */
   public static ByteBuffer readPart(ObjectStore objects, StagedPart part) throws IOException {
-    ByteBuffer buffer =
-        ByteBuffer.wrap(objects.getRange(part.object(), part.offset(), part.length()));
-    if (computeChecksum(buffer.duplicate()) != part.checksum()) {
+    byte[] bytes = objects.getRange(part.object(), part.offset(), part.length());
+    if (Checksums.computeChecksum(bytes, 0, bytes.length) != part.checksum()) {
       throw new CorruptObjectException(
           part.object(),
           "the checksum of the rows at byte %d does not match".formatted(part.offset()));
     }
-    return buffer;
-  }
-
-  private static int computeChecksum(ByteBuffer buffer) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(buffer);
-    return (int) checksum.getValue();
+    return ByteBuffer.wrap(bytes);
   }
 }

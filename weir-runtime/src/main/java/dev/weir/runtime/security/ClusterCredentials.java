@@ -9,7 +9,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
@@ -132,11 +131,6 @@ public final class ClusterCredentials {
   /** Returns the bearer token of the HTTP API. */
   public String getApiToken() {
     return HexFormat.of().formatHex(deriveSecret("http-api"));
-  }
-
-  /** Compares {@code candidate} with the API token in constant time. */
-  public boolean isApiToken(String candidate) {
-    return MessageDigest.isEqual(getApiToken().getBytes(UTF_8), candidate.getBytes(UTF_8));
   }
 
   /** Returns the TLS identity. It is read on first use, since loopback modes never need it. */

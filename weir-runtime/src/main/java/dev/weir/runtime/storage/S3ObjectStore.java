@@ -3,6 +3,7 @@ package dev.weir.runtime.storage;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.table.Checksums;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -19,7 +20,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -288,10 +288,8 @@ final class S3ObjectStore implements ObjectStore {
 
   /** The server verifies this, so that damage in transit fails the upload and not a restore. */
   private static String computeChecksum(byte[] bytes, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, offset, length);
-    return Base64.getEncoder()
-        .encodeToString(ByteBuffer.allocate(4).putInt((int) checksum.getValue()).array());
+    int checksum = Checksums.computeChecksum(bytes, offset, length);
+    return Base64.getEncoder().encodeToString(ByteBuffer.allocate(4).putInt(checksum).array());
   }
 
   private String resolveName(String name) {

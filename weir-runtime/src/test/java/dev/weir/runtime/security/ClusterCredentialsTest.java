@@ -33,8 +33,7 @@ class ClusterCredentialsTest {
   void writesPrivateFilesAndDerivesDistinctSecrets() throws IOException {
     ClusterCredentials created = ClusterCredentials.create(directory);
     ClusterCredentials loaded = ClusterCredentials.load(directory);
-    assertThat(loaded.isApiToken(created.getApiToken())).isTrue();
-    assertThat(loaded.isApiToken("")).isFalse();
+    assertThat(loaded.getApiToken()).isEqualTo(created.getApiToken());
     assertThat(
             List.of(
                 loaded.getApiToken(),

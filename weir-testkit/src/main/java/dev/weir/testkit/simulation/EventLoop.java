@@ -78,10 +78,6 @@ public final class EventLoop {
     return nowNanos;
   }
 
-  public long getEventCount() {
-    return eventCount;
-  }
-
   /** Returns the process whose action is running. */
   public SimulatedProcess getCurrentProcess() {
     return Objects.requireNonNull(currentProcess, "The caller is not a simulated process");

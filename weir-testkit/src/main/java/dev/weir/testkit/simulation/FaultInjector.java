@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Decides when faults strike: at random times, at protocol steps, and just before and after calls
- * to servers. The seed selects a subset of the kinds and points, and their rates, because a run
- * with all of them at once seldom gets far enough to reach the rare interleavings.
+ * Decides when faults occur: at random times, at protocol steps, and just before and after calls to
+ * servers. The seed selects a subset of the kinds and points, and their rates, because a run with
+ * all of them at once seldom gets far enough to reach the rare interleavings.
  */
 public final class FaultInjector {
   private final SimulatedCluster cluster;
@@ -49,7 +49,7 @@ public final class FaultInjector {
     for (RemoteService service : cluster.getServices()) {
       service.setFaultProbability(drawRate(0.3, 0.002, 0.15));
       service.setCallObserver(point -> visitPoint(point, callShare));
-      // Slow servers widen every window in which a fault can strike.
+      // Slow servers widen every window in which a fault can occur.
       if (random.drawChance(0.3))
         service.startSlowdown(random.drawNanos(10, 300), duration.toNanos());
     }

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** The faults that can strike a cluster. All but one end after a random time. */
+/** The faults of a cluster. All but one end after a random time. */
 final class Faults {
   static final Duration MAX_DURATION = Duration.ofSeconds(12);
   private static final long PERMANENT_NANOS = Duration.ofDays(365).toNanos();

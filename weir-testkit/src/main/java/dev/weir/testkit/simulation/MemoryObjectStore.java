@@ -17,10 +17,15 @@ import java.util.function.Consumer;
 public final class MemoryObjectStore implements ObjectStore {
   private final SortedMap<String, byte[]> objects = new TreeMap<>();
   private Consumer<String> deletionObserver = _ -> {};
+  private long rangeReadCount;
 
   /** Adds one who is told the name of each object that a deletion removes. */
   public void addDeletionObserver(Consumer<String> observer) {
     deletionObserver = deletionObserver.andThen(observer);
+  }
+
+  public long getRangeReadCount() {
+    return rangeReadCount;
   }
 
   public boolean containsObject(String name) {
@@ -49,6 +54,7 @@ public final class MemoryObjectStore implements ObjectStore {
 
   @Override
   public byte[] getRange(String name, long offset, int length) throws IOException {
+    rangeReadCount++;
     byte[] content = findContent(name);
     if (offset + length > content.length) {
       throw new CorruptObjectException(name, "it ends before byte " + (offset + length));

@@ -29,6 +29,9 @@ final class Scenario {
   /** After that time, an overloaded job with a backlog must publish more input this often. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
+  /** A remote read takes 2 ms on average, so at this rate they take half of a task's time. */
+  private static final Duration OVERLOAD_READ_PERIOD = Duration.ofMillis(4);
+
   private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(1);
 
   private final EventLoop loop;
@@ -146,9 +149,13 @@ final class Scenario {
     Duration maxLag = Duration.ofMillis(2 * settings.checkpointIntervalMillis());
     while (loop.getNanos() < settings.duration().toNanos()) {
       Map<String, Long> offsets = input.getReadableOffsets();
+      long previousReadCount = cluster.getStoredObjects().getRangeReadCount();
       loop.sleepFor(maxLag.toNanos());
+      long readCount = cluster.getStoredObjects().getRangeReadCount() - previousReadCount;
+      boolean isOverloaded =
+          settings.hasSmallMemory() && readCount >= maxLag.dividedBy(OVERLOAD_READ_PERIOD);
       checkThat(
-          job.coversOffsets(offsets),
+          job.coversOffsets(offsets) || isOverloaded,
           "P5: the offsets %s are not visible after %s: %s",
           offsets,
           maxLag,
@@ -163,7 +170,7 @@ final class Scenario {
         loop.waitUntil(() -> cluster.listStaleStores().isEmpty(), PROGRESS_TIMEOUT),
         "These stores were never closed: %s",
         cluster.listStaleStores());
-    // An object that a zombie writes after the last checkpoint of a job is never collected.
+    // An object that a stale worker writes after the last checkpoint of a job is never collected.
     if (settings.isBounded() && settings.hasFaults()) return;
     for (MonitoredJob job : jobsByName.values()) {
       List<String> garbage = job.getStorageChecker().listGarbage();

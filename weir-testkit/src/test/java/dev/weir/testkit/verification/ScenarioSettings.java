@@ -31,24 +31,25 @@ record ScenarioSettings(
     boolean hasFaults,
     boolean hasOperations) {
   static final int MAX_PARALLELISM = 5;
+  private static final int MIN_HEAVY_ENTRY_COUNT = 500;
   private static final long LARGE_MEMORY_BYTES = 16 << 20;
   private static final long DEFAULT_MAX_DRIFT_MILLIS = 600_000;
 
-  /**
-   * Returns whether nothing restarts or overloads the job or pauses a partition, so that P5
-   * applies.
-   */
+  /** Returns whether nothing restarts the job or pauses a partition, so that P5 applies. */
   boolean isUndisturbed() {
     return !hasFaults
         && !hasOperations
         && !hasClockJumps
         && addedPartitionCount == 0
-        && !mayBeOverloaded()
         && job.maxDriftMillis() == DEFAULT_MAX_DRIFT_MILLIS;
   }
 
-  /** Returns whether state may exceed memory so far that remote reads limit the rate. */
+  /** Returns whether a heavy load meets a small budget, so that remote reads may limit the rate. */
   boolean mayBeOverloaded() {
+    return hasSmallMemory() && entryCount >= MIN_HEAVY_ENTRY_COUNT;
+  }
+
+  boolean hasSmallMemory() {
     return cluster.memoryBudgetBytes() < LARGE_MEMORY_BYTES;
   }
 
@@ -86,7 +87,7 @@ record ScenarioSettings(
         !isBounded && random.drawChance(0.2) ? 2 : 1,
         random.nextInt(1, 5),
         !isBounded && random.drawChance(0.3) ? random.nextInt(1, 3) : 0,
-        isHeavy ? random.nextInt(500, 3000) : random.nextInt(10, 120),
+        isHeavy ? random.nextInt(MIN_HEAVY_ENTRY_COUNT, 3000) : random.nextInt(10, 120),
         (int) random.drawLogUniform(3, isHeavy ? 2000 : 100),
         new SimulatedSink.Settings(
             random.nextInt(1, 4),

@@ -8,7 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Helpers that the benchmarks share. */
+/** Functions that the benchmarks share. */
 final class Measurements {
   private Measurements() {}
 

@@ -27,7 +27,7 @@ import org.apache.kafka.common.TopicPartition;
  *
  * <p>Opening fences earlier writers and settles their transaction, then checks the job's epoch, and
  * only then reads the last commit record. Any process can fence, a stale one too; it then fails the
- * epoch check, and the rightful one opens a new session.
+ * epoch check, and the current one opens a new session.
  *
  * <p>Invariants: a transaction commits only if its commit record directly follows the last commit
  * that this session knows of. That holds even if the session read from a deposed partition leader.
@@ -66,7 +66,7 @@ final class KafkaSinkSession implements SinkSession {
 
   static KafkaSinkSession openSession(SinkSettings settings, SessionContext context)
       throws IOException {
-    context.checkEpoch(); // A process that is known to be stale need not fence the rightful one.
+    context.checkEpoch(); // A process that is known to be stale need not fence the current one.
     RetryingClient client = new RetryingClient(settings.location(), settings.clientConfig());
     TransactionalWriter writer = null;
     try {

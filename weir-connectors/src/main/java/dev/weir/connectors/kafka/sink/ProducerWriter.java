@@ -136,7 +136,7 @@ final class ProducerWriter implements TransactionalWriter {
     }
     close();
     producer = openProducer(settings, transactionTimeoutMillis, topicsByStream.values());
-    context.checkEpoch(); // The new producer has fenced all others, a rightful one included.
+    context.checkEpoch(); // The new producer has fenced all others, the current epoch's included.
   }
 
   @Override

@@ -52,14 +52,13 @@ abstract class TransactionScenarios {
   }
 
   @ForBothWriters
-  void refusesCommitOfZombieSession(String writer) throws IOException {
+  void refusesCommitOfStaleSession(String writer) throws IOException {
     TestOutput output = prepareOutput(writer);
-    try (SinkSession zombie = output.openSession(1)) {
-      SinkTransaction zombieTransaction = output.writeCheckpoint(zombie, 1, SHARD_COUNT);
+    try (SinkSession staleSession = output.openSession(1)) {
+      SinkTransaction staleTransaction = output.writeCheckpoint(staleSession, 1, SHARD_COUNT);
       try (SinkSession session = output.openSession(1)) {
         SinkTransaction transaction = output.writeCheckpoint(session, 1, SHARD_COUNT);
-        assertThatThrownBy(zombieTransaction::commitTransaction)
-            .isInstanceOf(FencedException.class);
+        assertThatThrownBy(staleTransaction::commitTransaction).isInstanceOf(FencedException.class);
         transaction.commitTransaction();
       }
     }
@@ -90,7 +89,7 @@ abstract class TransactionScenarios {
   }
 
   @ForBothWriters
-  void recoversWhenStaleProcessFencesTheRightfulSession(String writer) throws IOException {
+  void recoversWhenStaleProcessFencesTheCurrentSession(String writer) throws IOException {
     TestOutput output = prepareOutput(writer);
     try (SinkSession session = output.openSession(1)) {
       output.publishCheckpoint(session, 1);
@@ -232,12 +231,12 @@ abstract class TransactionScenarios {
 
   private static void assertSharedWriterIsFenced(TestOutput output, byte[] handle)
       throws IOException {
-    try (ShardWriter zombie = output.createSink().openWriter(handle)) {
+    try (ShardWriter staleWriter = output.createSink().openWriter(handle)) {
       // Two rows, because a broker acknowledges a repeat of a recent sequence range as a duplicate.
       ChunkIterator chunks =
           output.stageRows(
               9, List.of(List.of(new TestOutput.Row(1, "a"), new TestOutput.Row(2, "b"))));
-      assertThatThrownBy(() -> zombie.writeShard(SHARDS.getLast(), chunks))
+      assertThatThrownBy(() -> staleWriter.writeShard(SHARDS.getLast(), chunks))
           .isInstanceOf(FencedException.class);
     }
   }
