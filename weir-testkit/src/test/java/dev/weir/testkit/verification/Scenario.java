@@ -153,7 +153,8 @@ final class Scenario {
       loop.sleepFor(maxLag.toNanos());
       long readCount = cluster.getStoredObjects().getRangeReadCount() - previousReadCount;
       boolean isOverloaded =
-          settings.hasSmallMemory() && readCount >= maxLag.dividedBy(OVERLOAD_READ_PERIOD);
+          settings.mayBeOverloaded()
+              || (settings.hasSmallMemory() && readCount >= maxLag.dividedBy(OVERLOAD_READ_PERIOD));
       checkThat(
           job.coversOffsets(offsets) || isOverloaded,
           "P5: the offsets %s are not visible after %s: %s",

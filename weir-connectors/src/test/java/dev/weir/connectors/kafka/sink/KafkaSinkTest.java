@@ -13,11 +13,14 @@ import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.FencedException;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.sink.TestOutput.Row;
 import dev.weir.servers.KafkaCluster;
 import dev.weir.servers.Ports;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +119,33 @@ class KafkaSinkTest {
     static void selectVersion() throws Exception {
       setTransactionVersion(2);
     }
+  }
+
+  /** Each checkpoint takes a 16-bit producer epoch, so at 10 s they run out every 4 days. */
+  @Test
+  @Timeout(300)
+  void continuesWhenProducerEpochsAreExhausted() throws IOException {
+    TestOutput output = createPreparedOutput("direct");
+    KafkaLocation location =
+        KafkaLocation.parseLocation(
+            "kafka://" + cluster.getBootstrapServers() + "/" + output.prefix);
+    long firstProducerId;
+    try (RetryingClient client = new RetryingClient(location, KafkaClientConfig.EMPTY)) {
+      TransactionCoordinatorClient coordinator =
+          new TransactionCoordinatorClient(client, "weir-" + output.prefix, Duration.ofMinutes(1));
+      while (coordinator.getProducer().epoch() < Short.MAX_VALUE - 4) coordinator.incrementEpoch();
+      firstProducerId = coordinator.getProducer().id();
+    }
+    try (SinkSession session = output.openSession(1)) {
+      for (int checkpoint = 1; checkpoint <= 4; checkpoint++)
+        output.publishCheckpoint(session, checkpoint);
+      SinkTransaction last = output.writeCheckpoint(session, 5, SHARD_COUNT);
+      TransactionHandle handle =
+          TransactionHandle.decodeHandle(last.getSharedHandle().orElseThrow());
+      assertThat(handle.producer().id()).isNotEqualTo(firstProducerId);
+      last.commitTransaction();
+    }
+    output.assertPublished(1, 2, 3, 4, 5);
   }
 
   @Test
