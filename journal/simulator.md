@@ -51,6 +51,7 @@ The first scenario (one job, temporary faults) passed 26,000 seeds of the runtim
 - Seed 111971 missed the two-minute deadline while it advanced steadily at 40 records/s, in its first epoch: a 14 KiB budget and no disk cost
   about 14 remote reads a record, and it had 11,224 entries. No correct engine meets a fixed deadline for every such load. Past the unchanged
   deadline, a job with a small budget must now publish more input every 30 s, without a recovery, until all is visible; any other job still fails there.
+- Both exemptions were checked independently, and narrowed; see [review.md](review.md#the-simulators-two-overload-exemptions).
 - The model first had a new partition join at the job watermark. It joins at its source's watermark, which is right when a function reads only one of two sources.
 
 ## Mutations

@@ -1,0 +1,62 @@
+# Review of the runtime, connectors and stores
+
+## Problem
+
+The runtime had passed the simulator and the fault suite, and had not been read by anyone but its author. Both test only faults
+within the stated assumptions, with one version of one job. The review followed one record and one checkpoint through the code, and
+read the Kafka, ZooKeeper, S3 and PostgreSQL clients for limits, retries, errors and partial replies.
+
+## Faults found
+
+Each test in `JobLifecycleTest` failed before its fix.
+
+| Fault | Effect | Fix |
+| --- | --- | --- |
+| ZooKeeper is restored from a backup, and all coordinators restart | The next epoch starts at the backup's next number plus 2. If the output's last commit has that number, the new checkpoint counts as published and is skipped: **rows are lost or repeated, with no halt**. In other cases the job halted only after it had saved, so that a later collection could delete the one checkpoint that fits the output | The first attempt of each term compares the output with the record before it triggers |
+| A job with unpublished output resumes with reordered columns | Only stream names were compared. Binary COPY is positional, so PostgreSQL would get **values in the wrong columns** | The manifest lists each stream's columns, and a change is refused until the output is published |
+| A rescale or the end of a stop overtakes the preparation for a new partition | The rescale was lost and reported success; the stopped job could start again | Only a submission changes the configuration and goal. The rescale is tested, the stop is not |
+| A stop is repeated, as after a failover, while the first is being published | It failed with "The job is stopped" | It returns the same savepoint |
+| A first submission waits for a worker | It could not be cancelled ("There is no job") or replaced ("already running") | Cancel withdraws it |
+| An S3 list page is truncated and has no token, or omits `IsTruncated` | A partial list counted as complete, or a `NullPointerException` | The page is an error that is retried; `S3ObjectStoreTest` |
+
+Fixed without a test: a savepoint that was requested before a job's first attempt waited for a whole interval, and an `OutOfMemoryError`
+or `StackOverflowError` in a sink step was never reported, so that the publication waited forever.
+
+### Options for the restored ensemble
+
+| Option | Outcome |
+| --- | --- |
+| Compare the commit record's offsets when the sink already has the checkpoint | Not built. It halts only after objects of the lost epoch were overwritten |
+| An object for each epoch in the snapshot store | Not built. It costs a write in each recovery, and misses writes that were lost within an epoch |
+| Run a full preparation under each new leader | Not built. It also needs the input, and a stale Kafka leader could make the output seem behind |
+| Read the last commit once in each term, and halt if it is ahead | Chosen. A recovery from a lost worker does not wait for it |
+
+If the output is not ahead, the lost checkpoints were never visible, and continuing is correct. Object names may then repeat, and a
+worker's disk may hold the earlier content; the checksums in the root reject it. A directory or PostgreSQL output that a lost epoch has
+opened refuses the lower epoch, so the job waits and says so, until cancel and resume have raised the epoch far enough.
+
+## Checked and found correct
+
+- The Kafka sink takes one 16-bit producer epoch for each checkpoint, so they run out after 3.8 days at 10 s. No test had reached that.
+  The broker then assigns a new producer id, and the sink uses it; `KafkaSinkTest` now exhausts the epochs on a real broker (27 s).
+  This is the one point that was compared with the broker's source. The rest was read against the protocols' documented behavior and the existing tests.
+- The leader record's 32-bit version lasts 34 years.
+- Queues and maps are bounded, except these, which grow only with operator actions or restarts: one class loader for each jar in each worker,
+  `jars/` and `definitions/` in the store, one record for each job name, and one small entry for each worker process in a leader's term.
+- Nearly all reports of repeated code are option declarations and constructors. Three copies of the CRC32C call were removed.
+  `DurableFiles` exists in both the runtime and the connectors, which share only the public API.
+
+## The simulator's two overload exemptions
+
+The lag check and the progress deadline had been relaxed for every seed with a small memory budget, which is 40% of them. Both were
+restored in a copy that always draws a small budget and no faults.
+
+| Seeds | Lag failures | Deadline failures |
+| --- | --- | --- |
+| 3,000, of which about 15% have a heavy load | 21, all heavy and without a disk cache | 2, both heavy, with budgets below 12 KiB |
+| 11,199 with a light load | 1 | 0 |
+
+The light failure made 217 remote reads in its 320 ms. With an exemption for measured remote reads alone, 2 of 4,000 seeds still failed;
+both were heavy, had one chunk for every few rows, and waited for the sink. None of these three traces showed an idle engine. So the checks were wrong, and
+not the engine, but the exemptions were too wide. They now apply to a small budget with a heavy load (2% of the seeds), and the lag
+check's also to a period in which remote reads took half of the time.
