@@ -44,6 +44,22 @@ What these runs do not show:
   The runs are too short to include the long-term cost of compaction.
 - Only 0.1% of readings were late. The host withheld 24 and 43 vCPU-seconds in the first run of each size, and under 3 in the others.
 
+## Against the baseline
+
+These ran **on a machine with a load average of 46 to 69**, without aged state. The two commits ran at the same time on the same cores, so compare within a pair only.
+`bin/benchmark failure --fault FAULT --worker-memory 5g --warmup 15s --fault-after 25s --duration 45s`; all output was verified.
+
+| | `baseline` | `921fa1c` |
+| --- | --- | --- |
+| Worst lag through SIGKILL, s | 13.9, 14.3, 15.0 | 13.8, 14.2, 15.0 |
+| Worst lag through SIGSTOP, s | 17.4, 18.7, 19.0 | 16.8, 17.7, 17.5 |
+| Worst steady lag in those six runs, s | 11.9, 11.6, 17.4, 11.0, 14.8, 14.0 | 11.6, 11.5, 14.7, 11.5, 11.7, 11.3 |
+| Pause of their one steady checkpoint, ms | 548, 306, 415, 255, 631, 245 | 511, 450, 834, 473, 628, 380 |
+
+The lag through SIGSTOP fell by 0.6 to 1.5 s, and that through SIGKILL did not change. Under such load both commits miss the targets.
+The pause, in a process that is still warming up, **did not improve, and was longer in four pairs**. `921fa1c` also has other JVM options and another thread pool
+than `ea4eefa` (journal/throughput.md); the cause was not isolated. Flink was not run beside these, because the load would have decided the result.
+
 ## The first checkpoints after a recovery
 
 The lag is worst just before the first commit after the fault. A silent loss spends 10.4 s on the lost checkpoint and 3 s on detection, so under 4 s are left.
