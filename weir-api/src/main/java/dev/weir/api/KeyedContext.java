@@ -7,7 +7,6 @@ public interface KeyedContext<K, R> extends RecordContext<R> {
   /**
    * Schedules {@link KeyedFunction#processTimer} for when the job watermark reaches {@code
    * timestamp}. A key has at most one timer for each timestamp, and its timers fire in time order.
-   * Pending timers stay in memory with their keys, unlike other state.
    */
   void registerTimer(long timestamp);
 
