@@ -35,6 +35,10 @@ Refusals are acknowledgement / frame / metadata / sink; no run refused a command
 | `--seed 4 --faults 110 --rate 10000`, after the fixes below | 3.9 M | 303 | 72 | 28 | 6 / 465 / 4 / 9 | Passed |
 | `--seed 5 --faults 45 --rate 5000 --meters 20000 --state-memory 4m --max-outage 100s`, transaction timeout 20 s | 3.7 M | 984 | 40 | 11 | 3 / 60 / 1 / 5 | Passed |
 | `--seed 6 --faults 120 --rate 30000 --meters 60000 --state-memory 8m`, stock producer and consumer | 15.9 M | 306 | 80 | 30 | 4 / 1,137 / 6 / 9 | Passed |
+| `--seed 7 --faults 120 --rate 150000 --meters 200000 --state-memory 32m --checkpoint-interval 2s` | 98.2 M | 312 | 94 | 33 | 3 / 2,111 / 4 / 11 | Passed |
+| At 4287c41: `--seed 153507 --faults 115 --rate 200000 --meters 20000` | 92.8 M | 357 | 87 | 30 | 6 / 679 / 4 / 6 | Passed, also the second checker |
+| At 4287c41: `--seed 153508 --faults 50 --state-memory 4m --output-kind directory` | 3.9 M | 152 | 31 | 13 | 2 / 491 / 3 / 2 | Passed |
+| At 4287c41: `--seed 153509 --faults 50 --rate 10000 --output-kind postgresql` | 1.9 M | 156 | 37 | 13 | 2 / 303 / 3 / 3 | Passed |
 
 The 200 faults were of 63 kinds and took 940 s. `ChaosCommandTest` took 205 s on two busy cores.
 
