@@ -10,6 +10,7 @@ import dev.weir.state.table.TableSizes;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
  * Keeps state in off-heap rows over immutable tables in the snapshot store; see docs/state.md. It
@@ -23,6 +24,12 @@ public final class TieredStateBackend implements StateBackend {
 
   /** Creates a backend that runs remote reads, compactions and downloads on the executor. */
   public TieredStateBackend(StateSettings settings, Executor blockingExecutor) {
+    this(settings, blockingExecutor, Runnable::run);
+  }
+
+  /** {@code downloadRunner} runs one download on the calling thread, and may delay the next. */
+  public TieredStateBackend(
+      StateSettings settings, Executor blockingExecutor, Consumer<Runnable> downloadRunner) {
     long budgetBytes = settings.memoryBudgetBytes();
     long cacheBytes = budgetBytes / 8;
     resources =
@@ -33,7 +40,7 @@ public final class TieredStateBackend implements StateBackend {
             TableSizes.deriveFromBudget(budgetBytes),
             blockingExecutor,
             new BackgroundQueue(blockingExecutor, MAX_RUNNING_COMPACTIONS),
-            new BackgroundQueue(blockingExecutor, MAX_RUNNING_DOWNLOADS),
+            new BackgroundQueue(blockingExecutor, MAX_RUNNING_DOWNLOADS, downloadRunner),
             new AtomicInteger());
   }
 

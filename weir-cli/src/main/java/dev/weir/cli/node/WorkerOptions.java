@@ -13,6 +13,7 @@ import dev.weir.state.TieredStateBackend;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -24,6 +25,9 @@ public final class WorkerOptions {
 
   /** An eighth of the state memory is indexes on the heap, which may take half of it. */
   private static final int STATE_BYTES_PER_HEAP_BYTE = 4;
+
+  /** A download fills a core, and a worker needs the others to replay (journal/scale.md). */
+  private static final int CORES_PER_DOWNLOAD = 5;
 
   @Option(names = "--cores", paramLabel = "N", description = "Task threads. Default: all cores.")
   private int coreCount = Machine.getCoreCount();
@@ -54,6 +58,14 @@ public final class WorkerOptions {
     return limit;
   }
 
+  /** Runs {@code download}, and then idles so that downloads stay within their share of cores. */
+  private void runPacedDownload(Runnable download) {
+    long startNanos = System.nanoTime();
+    download.run();
+    long elapsedNanos = System.nanoTime() - startNanos;
+    LockSupport.parkNanos(elapsedNanos * CORES_PER_DOWNLOAD / getCoreCount() - elapsedNanos);
+  }
+
   /** Starts a worker whose caches are in {@code localDirectory}. */
   public Worker startWorker(Platform platform, String name, Path localDirectory)
       throws IOException {
@@ -68,7 +80,8 @@ public final class WorkerOptions {
                     / 2
                 : diskCache.value());
     StateBackend backend =
-        new TieredStateBackend(stateSettings, platform.scheduler().getBlockingExecutor());
+        new TieredStateBackend(
+            stateSettings, platform.scheduler().getBlockingExecutor(), this::runPacedDownload);
     WorkerSettings settings =
         new WorkerSettings(
             name,
