@@ -2,7 +2,7 @@
 
 The target is 4 times Flink's events per CPU-second on a Kafka backlog of 256 million events: about 55 CPU-seconds where Flink takes 220.
 **It is missed**; docs/performance.md has the final figures. All numbers here are CPU seconds of the whole process, for
-1 million meters x 256 rounds on 8 vCPUs, from Kafka to Kafka. Only the final runs had their output checked.
+1 million meters x 256 rounds on 8 vCPUs, from Kafka to Kafka. Output was checked only in the final comparison.
 
 There were three ways to measure, and only numbers of one kind can be compared:
 
@@ -34,6 +34,10 @@ stall on allocation, was wrong. Each of them reads the header of an object that 
 mutable position. With aligned objects, `readRecord` fell to 5 ns and `ShuffleWriter.writeRecord` from 34 to 9. The price is heap: a
 small object takes 64 bytes. State is off-heap, so only buffered rows grow.
 
+Together, and alone on the machine, these changes took the drain from 151, 162 and 147 s at `baseline` to 127, 129 and 126 s: 16% less, far below the
+product of the single gains. Those were measured under contention, which magnifies cache effects. The total also includes the credit changes of alignment.md.
+Flink, given the object alignment and card marks too, took 211 s in one run, against 204 to 251 s without them.
+
 ## Changes that were dropped
 
 | Idea | Measured | Result | Why it was dropped |
@@ -51,7 +55,7 @@ small object takes 64 bytes. State is off-heap, so only buffered rows grow.
 
 ## What remains
 
-A profile on the loaded machine, in ns of each event; the total is 670, against about 400 when alone.
+A profile on the loaded machine, in ns of each event; the total is 670, against 490 when alone.
 
 | Part | ns |
 | --- | --- |
