@@ -64,7 +64,7 @@ The target of 80 s is missed. After the first checkpoint of a recovery, the surv
 left 0% idle and 4% for tasks, and the lag grew from 83 to 160 s over three losses. Downloads now pause so that they take a fifth of the
 cores: the replay then caught up within a minute, with a lag of 93 s. That run also had the earlier first checkpoint, one worker less,
 and busy brokers, so it does not isolate the gain. The cost is five times as long with remote reads on a one-core worker; from five cores
-up nothing changes. With 1% late readings and a 4-server MinIO, tasks without local history could not catch up at all until it was downloaded.
+up nothing changes. With 1% late readings and a 4-server MinIO, the replay of moved tasks was slower than the load for 35 s, probably because of remote reads.
 
 ## Mistakes in the runs
 
