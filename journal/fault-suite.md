@@ -76,6 +76,7 @@ persist for 10 s, over fresh routes, before the job halts.
 
 A loss would otherwise halt the job forever, so `--accept-lost-rows CHECKPOINT` continues past it.
 
-Not detected: rows that are lost after their write and before the same transaction's commit, if the brokers return within the client's
-25 s of retries. The primary does not learn the offsets of other workers' writes. Aborting at every leader change would cover it,
-but would repeat a publication at each step of a rolling restart.
+That left rows that are lost after their write and before the same transaction's commit, if the brokers return within the client's
+25 s of retries: the primary does not learn the offsets of other workers' writes. Aborting at every leader change would cover it,
+but would repeat a publication at each step of a rolling restart. The manifest has each shard's row count, though. The commit now requires each
+partition to have grown by that much, and otherwise the checkpoint is written again. Its test omits a last chunk; no real power loss was timed into that gap.

@@ -17,7 +17,9 @@ import dev.weir.runtime.protocol.Report;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -155,7 +157,15 @@ final class PublicationController {
   private void commitIfWritten() {
     if (!busyWriters.isEmpty()) return;
     phase = Phase.COMMITTING;
-    workers.getFirst().sendCommand(new Command.CommitPublication(attempt, tryNumber));
+    Map<Shard, Long> rowCounts = new LinkedHashMap<>();
+    for (StagedPart part : Objects.requireNonNull(manifest).output()) {
+      rowCounts.merge(part.shard(), part.rowCount(), Long::sum);
+    }
+    List<Command.ShardRows> writtenRows =
+        rowCounts.entrySet().stream()
+            .map(entry -> new Command.ShardRows(entry.getKey(), entry.getValue()))
+            .toList();
+    workers.getFirst().sendCommand(new Command.CommitPublication(attempt, tryNumber, writtenRows));
   }
 
   private void recordPublished() {

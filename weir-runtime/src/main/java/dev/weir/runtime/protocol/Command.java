@@ -93,5 +93,9 @@ public sealed interface Command {
       implements AttemptCommand {}
 
   /** Commits the transaction, after all of its shards were written. */
-  record CommitPublication(AttemptId attempt, long tryNumber) implements AttemptCommand {}
+  record CommitPublication(AttemptId attempt, long tryNumber, List<ShardRows> writtenRows)
+      implements AttemptCommand {}
+
+  /** The number of a checkpoint's rows in one shard. */
+  record ShardRows(Shard shard, long rowCount) {}
 }

@@ -135,6 +135,9 @@ public final class SinkPublisher implements SessionContext {
         command.tryNumber(),
         () -> {
           OpenTransaction current = getTransaction(command.tryNumber());
+          for (Command.ShardRows rows : command.writtenRows()) {
+            current.transaction().expectRows(rows.shard(), rows.rowCount());
+          }
           platform.observer().observeStep(ProtocolStep.ROWS_WRITTEN);
           current.transaction().commitTransaction();
           platform.observer().observeStep(ProtocolStep.TRANSACTION_COMMITTED);

@@ -12,6 +12,7 @@ import dev.weir.connectors.json.CommitRecordJson;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -168,6 +169,7 @@ final class KafkaSinkSession implements SinkSession {
     private final CommitRecord commit;
     private final List<Shard> shards;
     private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
+    private final Map<Shard, Long> expectedRowCounts = new HashMap<>();
 
     /** Counts the writes that are in progress or have failed, and the commit. */
     private final AtomicInteger incompleteCallCount = new AtomicInteger();
@@ -200,6 +202,11 @@ final class KafkaSinkSession implements SinkSession {
     }
 
     @Override
+    public void expectRows(Shard shard, long rowCount) {
+      expectedRowCounts.put(shard, rowCount);
+    }
+
+    @Override
     public void commitTransaction() throws IOException {
       unwrittenShards.clear();
       if (incompleteCallCount.getAndIncrement() != 0) {
@@ -207,7 +214,8 @@ final class KafkaSinkSession implements SinkSession {
             "Cannot commit checkpoint %d after a failed write or an earlier commit"
                 .formatted(commit.checkpoint()));
       }
-      Map<String, RowPosition> positions = lossDetector.prepareCommit(commit.checkpoint(), shards);
+      Map<String, RowPosition> positions =
+          lossDetector.prepareCommit(commit.checkpoint(), shards, expectedRowCounts);
       ArrayDeque<byte[]> chunks = new ArrayDeque<>();
       chunks.add(
           ChunkBuilder.encodeValue(

@@ -61,18 +61,34 @@ final class RowLossDetector {
    * Checks the positions of the previous commit, and returns those of {@code nextCheckpoint}, whose
    * rows are written. After an exception, or if the commit fails, this object must not be used.
    */
-  Map<String, RowPosition> prepareCommit(long nextCheckpoint, List<Shard> shards)
-      throws IOException {
+  Map<String, RowPosition> prepareCommit(
+      long nextCheckpoint, List<Shard> shards, Map<Shard, Long> rowCounts) throws IOException {
+    Map<String, RowPosition> previousPositions = positions;
     positions = readPositions(shards);
+    for (Map.Entry<Shard, Long> expected : rowCounts.entrySet()) {
+      String partition = getPartition(expected.getKey()).toString();
+      long rowCount =
+          Objects.requireNonNull(positions.get(partition)).rowEndOffset()
+              - Objects.requireNonNull(previousPositions.get(partition)).endOffset();
+      // These rows are still staged, so another transaction can write them again.
+      if (rowCount < expected.getValue()) {
+        throw new IOException(
+            "Kafka partition %s has %d of the %d rows that it accepted for checkpoint %d"
+                .formatted(partition, rowCount, expected.getValue(), nextCheckpoint));
+      }
+    }
     checkpoint = nextCheckpoint;
     return positions;
+  }
+
+  private TopicPartition getPartition(Shard shard) {
+    return Objects.requireNonNull(topicsByStream.get(shard.stream())).getPartition(shard.index());
   }
 
   private Map<String, RowPosition> readPositions(List<Shard> writtenShards) throws IOException {
     Set<TopicPartition> writtenPartitions = new HashSet<>();
     for (Shard shard : writtenShards) {
-      writtenPartitions.add(
-          Objects.requireNonNull(topicsByStream.get(shard.stream())).getPartition(shard.index()));
+      writtenPartitions.add(getPartition(shard));
     }
     Map<String, RowPosition> current = new TreeMap<>();
     readCheckedEnds()

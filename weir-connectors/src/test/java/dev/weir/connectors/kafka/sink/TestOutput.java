@@ -135,7 +135,14 @@ final class TestOutput {
   }
 
   void publishCheckpoint(SinkSession session, long checkpoint) throws IOException {
-    writeCheckpoint(session, checkpoint, SHARD_COUNT).commitTransaction();
+    commitAllRows(writeCheckpoint(session, checkpoint, SHARD_COUNT));
+  }
+
+  /** Commits, provided that each shard has all rows of {@link #stageShard}. */
+  static void commitAllRows(SinkTransaction transaction) throws IOException {
+    long rowCount = CHUNK_ROW_COUNTS.stream().mapToLong(Integer::longValue).sum();
+    SHARDS.forEach(shard -> transaction.expectRows(shard, rowCount));
+    transaction.commitTransaction();
   }
 
   ChunkIterator stageShard(long checkpoint, int shardIndex) {

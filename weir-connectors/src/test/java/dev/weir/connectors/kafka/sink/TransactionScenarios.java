@@ -15,6 +15,7 @@ import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.kafka.sink.RequestProxy.Fault;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,30 @@ abstract class TransactionScenarios {
       assertThat(output.createSink().readLastCommit()).contains(createCommit(2));
       output.assertPublished(1, 2);
     }
+  }
+
+  /** At the commit, a partition that has lost its tail equals one whose last chunk was not sent. */
+  @ForBothWriters
+  void refusesCommitWhenPartitionLacksItsLastRow(String writer) throws IOException {
+    TestOutput output = prepareOutput(writer);
+    try (SinkSession session = output.openSession(1)) {
+      output.publishCheckpoint(session, 1);
+      SinkTransaction transaction = output.writeCheckpoint(session, 2, SHARD_COUNT - 1);
+      ChunkIterator staged = output.stageShard(2, SHARD_COUNT - 1);
+      ArrayDeque<byte[]> chunks = new ArrayDeque<>();
+      for (byte[] chunk = staged.readChunk(); chunk != null; chunk = staged.readChunk()) {
+        chunks.add(chunk);
+      }
+      chunks.removeLast();
+      transaction.writeShard(TestOutput.SHARDS.getLast(), chunks::poll);
+      assertThatThrownBy(() -> TestOutput.commitAllRows(transaction))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("906 of the 907 rows");
+    }
+    try (SinkSession session = output.openSession(1)) {
+      output.publishCheckpoint(session, 2);
+    }
+    output.assertPublished(1, 2);
   }
 
   @ForBothWriters
