@@ -80,3 +80,6 @@ That left rows that are lost after their write and before the same transaction's
 25 s of retries: the primary does not learn the offsets of other workers' writes. Aborting at every leader change would cover it,
 but would repeat a publication at each step of a rolling restart. The manifest has each shard's row count, though. The commit now requires each
 partition to have grown by that much, and otherwise the checkpoint is written again. Its test omits a last chunk; no real power loss was timed into that gap.
+
+At `20bd83f`, `weir chaos --seed 155600 --faults 70 --rate 200000 --meters 20000` passed: 43.8 million records, 208 commits and 16 zombie cases.
+Seed 155100 passed at `32b4a38`, with 47.7 million records and 19 zombie cases.

@@ -44,6 +44,9 @@ What these runs do not show:
   The runs are too short to include the long-term cost of compaction.
 - Only 0.1% of readings were late. The host withheld 24 and 43 vCPU-seconds in the first run of each size, and under 3 in the others.
 
+One later run at `20bd83f`, with the final JVM options, no aged state, and tests running beside it (load average 11 to 15): steady lag 11.3 s, 12.3 s through
+SIGKILL, 15.7 s through SIGSTOP, and a worst steady pause of 396 ms. Its output was verified.
+
 ## Against the baseline
 
 These ran **on a machine with a load average of 46 to 69**, without aged state. The two commits ran at the same time on the same cores, so compare within a pair only.

@@ -81,3 +81,5 @@ For the first three, the patch removes both guards. `epoch-object-name` is then 
 
 Data races, since threads switch only at calls to the platform; time slices, since virtual time stands still within an action; the real
 adapters; upgrades to another graph; more than four workers; huge pages, which no simulated budget reaches.
+
+At `20bd83f`, `scripts/simulate --seeds 100000 --cores 16` had no failure, in 232 s.
