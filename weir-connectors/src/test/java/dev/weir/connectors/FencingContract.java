@@ -16,7 +16,7 @@ import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.SinkFixtures.Context;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -58,7 +58,7 @@ public abstract class FencingContract {
     try (SinkSession session = sink.openSession(createContext(1))) {
       assertThat(session.getLastCommit()).contains(createCommit(2));
       assertPublished(2);
-      session.beginTransaction(createCommit(7), List.of()).commitTransaction();
+      session.beginTransaction(createCommit(7), Map.of()).commitTransaction();
     }
     assertThat(sink.readLastCommit()).contains(createCommit(7));
   }

@@ -86,7 +86,8 @@ public final class SinkBenchmark {
     long[] stagedByteCount = {0};
     Shard shard = new Shard(stream.name(), 0);
     SinkTransaction transaction =
-        session.beginTransaction(SinkFixtures.createCommit(checkpoint), List.of(shard));
+        session.beginTransaction(
+            SinkFixtures.createCommit(checkpoint), Map.of(shard, (long) rows.size()));
     transaction.writeShard(
         shard,
         () -> {

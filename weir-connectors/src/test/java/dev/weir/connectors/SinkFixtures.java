@@ -91,7 +91,9 @@ public final class SinkFixtures {
   public static SinkTransaction stageRows(
       Sink sink, SinkSession session, long checkpoint, List<Row> rows) throws IOException {
     SinkTransaction transaction =
-        session.beginTransaction(createCommit(checkpoint), List.of(EVENTS_SHARD, TOTALS_SHARD));
+        session.beginTransaction(
+            createCommit(checkpoint),
+            Map.of(EVENTS_SHARD, (long) rows.size(), TOTALS_SHARD, (long) rows.size()));
     transaction.writeShard(EVENTS_SHARD, encodeRows(sink, EVENTS, checkpoint, rows));
     transaction.writeShard(TOTALS_SHARD, encodeRows(sink, TOTALS, checkpoint, rows));
     return transaction;

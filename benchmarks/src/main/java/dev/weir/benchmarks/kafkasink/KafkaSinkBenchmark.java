@@ -28,6 +28,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -75,6 +76,7 @@ public final class KafkaSinkBenchmark {
   private final int chunkBytes;
   private long checkpoint;
   private long totalRowCount;
+  private int shardRowCount;
 
   private KafkaSinkBenchmark(Sink sink, int chunkBytes) {
     this.sink = sink;
@@ -138,7 +140,8 @@ public final class KafkaSinkBenchmark {
 
   private List<ArrayDeque<byte[]>> encodeRows(int rowCount) {
     checkpoint++;
-    return SHARDS.stream().map(_ -> encodeShard(rowCount / SHARD_COUNT)).toList();
+    shardRowCount = rowCount / SHARD_COUNT;
+    return SHARDS.stream().map(_ -> encodeShard(shardRowCount)).toList();
   }
 
   private ArrayDeque<byte[]> encodeShard(int rowCount) {
@@ -167,7 +170,10 @@ public final class KafkaSinkBenchmark {
       throws Exception {
     CommitRecord commit =
         new CommitRecord(checkpoint, Map.of(), List.of(), context.getJobId(), context.getEpoch());
-    SinkTransaction transaction = session.beginTransaction(commit, SHARDS);
+    SinkTransaction transaction =
+        session.beginTransaction(
+            commit,
+            SHARDS.stream().collect(Collectors.toMap(shard -> shard, _ -> (long) shardRowCount)));
     try (ExecutorService executor = Executors.newFixedThreadPool(transaction.getMaxConcurrency())) {
       List<Future<?>> writes = new ArrayList<>();
       for (Shard shard : SHARDS) {

@@ -31,6 +31,15 @@ public interface Sink {
    */
   Optional<CommitRecord> readLastCommit() throws IOException;
 
+  /**
+   * Throws unless this process reaches every server that publishing needs. It changes nothing.
+   * During an outage the engine compares the results of several workers, to find one that is cut
+   * off.
+   */
+  default void checkReachable(List<OutputSchema<?>> streams) throws IOException {
+    var _ = readLastCommit();
+  }
+
   /** Creates an encoder for rows of {@code stream} that belong to {@code checkpoint}. */
   <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint);
 

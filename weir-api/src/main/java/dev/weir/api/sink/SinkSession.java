@@ -1,7 +1,7 @@
 package dev.weir.api.sink;
 
 import java.io.IOException;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The exclusive right to publish. One thread uses it at a time. */
@@ -15,9 +15,11 @@ public interface SinkSession extends AutoCloseable {
    * Begins the transaction that publishes {@code commit}. It must commit only if no other session
    * has committed since this one opened.
    *
-   * @param shards the shards that have chunks, possibly none
+   * @param rowCounts the number of rows of each shard that has chunks. If the server may lose
+   *     accepted rows, the commit must fail unless all of them are there.
    */
-  SinkTransaction beginTransaction(CommitRecord commit, List<Shard> shards) throws IOException;
+  SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
+      throws IOException;
 
   /** Releases the session. An open transaction never becomes visible. */
   @Override

@@ -14,12 +14,6 @@ public interface SinkTransaction extends ShardWriter {
   }
 
   /**
-   * Tells how many rows the writers of {@code shard} have written, before the commit. A sink whose
-   * server may lose accepted rows fails the commit unless they are all there.
-   */
-  default void expectRows(Shard shard, long rowCount) {}
-
-  /**
    * Exposes all rows and the commit record, durably and atomically. It is called after every shard
    * was written.
    */

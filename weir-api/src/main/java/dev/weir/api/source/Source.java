@@ -22,6 +22,14 @@ public interface Source<T> {
   List<PartitionPosition> discoverPartitions(List<PartitionPosition> savedPositions)
       throws IOException;
 
+  /**
+   * Throws unless this process reaches the servers of all {@code savedPositions}. During an outage
+   * the engine compares the results of several workers, to find one that is cut off. May block.
+   */
+  default void checkReachable(List<PartitionPosition> savedPositions) throws IOException {
+    var _ = discoverPartitions(savedPositions);
+  }
+
   /** Returns whether every partition has an end, and no partition is ever added. */
   boolean isBounded();
 

@@ -92,7 +92,7 @@ public final class DiscardSink implements Sink {
     }
 
     @Override
-    public SinkTransaction beginTransaction(CommitRecord commit, List<Shard> shards)
+    public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
         throws IOException {
       Path stagedFile = directory.resolveEntry("commit.json");
       try {

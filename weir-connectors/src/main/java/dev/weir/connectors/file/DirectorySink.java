@@ -103,9 +103,9 @@ public final class DirectorySink implements Sink {
     }
 
     @Override
-    public SinkTransaction beginTransaction(CommitRecord commit, List<Shard> shards)
+    public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
         throws IOException {
-      return new DirectoryTransaction(output, directory, commit, shards);
+      return new DirectoryTransaction(output, directory, commit, rowCounts.keySet());
     }
 
     @Override

@@ -34,7 +34,7 @@ final class DirectoryTransaction implements SinkTransaction {
   private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
 
   DirectoryTransaction(
-      OutputDirectory output, SessionDirectory session, CommitRecord commit, List<Shard> shards)
+      OutputDirectory output, SessionDirectory session, CommitRecord commit, Set<Shard> shards)
       throws IOException {
     this.output = output;
     this.session = session;

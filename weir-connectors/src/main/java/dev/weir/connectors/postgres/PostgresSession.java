@@ -12,7 +12,6 @@ import dev.weir.connectors.chunk.CompressedChunkEncoder;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -55,7 +54,7 @@ final class PostgresSession implements SinkSession {
   }
 
   @Override
-  public SinkTransaction beginTransaction(CommitRecord commit, List<Shard> shards)
+  public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
       throws IOException {
     try {
       database.beginTransaction();
@@ -63,7 +62,7 @@ final class PostgresSession implements SinkSession {
     } catch (SQLException exception) {
       throw Database.convertFailure(location, exception);
     }
-    return new Transaction(shards);
+    return new Transaction(rowCounts.keySet());
   }
 
   @Override
@@ -74,7 +73,7 @@ final class PostgresSession implements SinkSession {
   private final class Transaction implements SinkTransaction {
     private final Set<Shard> unwrittenShards;
 
-    Transaction(List<Shard> shards) {
+    Transaction(Set<Shard> shards) {
       unwrittenShards = new HashSet<>(shards);
     }
 

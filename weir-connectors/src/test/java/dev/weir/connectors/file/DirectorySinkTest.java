@@ -33,6 +33,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -64,7 +65,10 @@ class DirectorySinkTest extends FencingContract {
         IntStream.range(0, 4).mapToObj(index -> new Shard("events", index)).toList();
     try (SinkSession session = sink.openSession(createContext(1));
         ExecutorService executor = Executors.newFixedThreadPool(shards.size())) {
-      SinkTransaction transaction = session.beginTransaction(createCommit(1), shards);
+      SinkTransaction transaction =
+          session.beginTransaction(
+              createCommit(1),
+              shards.stream().collect(Collectors.toMap(shard -> shard, _ -> 5500L)));
       assertThatThrownBy(transaction::commitTransaction).hasMessageContaining("are not written");
       List<Callable<Shard>> writers =
           shards.stream()
@@ -142,7 +146,7 @@ class DirectorySinkTest extends FencingContract {
     assumeTrue(Files.isWritable(fullDevice));
     try (SinkSession session = sink.openSession(createContext(1))) {
       SinkTransaction transaction =
-          session.beginTransaction(createCommit(1), List.of(EVENTS_SHARD));
+          session.beginTransaction(createCommit(1), Map.of(EVENTS_SHARD, 1L));
       Files.createSymbolicLink(listStagedPaths().getLast().resolve("part-0000.jsonl"), fullDevice);
       assertThatThrownBy(
               () ->

@@ -104,7 +104,7 @@ class PostgresSinkTest extends FencingContract {
   void fencesSessionThatPausedWithinCopy() throws Exception {
     try (SinkSession staleSession = sink.openSession(createContext(1))) {
       SinkTransaction staleTransaction =
-          staleSession.beginTransaction(createCommit(1), List.of(EVENTS_SHARD));
+          staleSession.beginTransaction(createCommit(1), Map.of(EVENTS_SHARD, 20_000L));
       ChunkIterator chunks = encodeRows(sink, EVENTS, 1, createRows(9, 20_000));
       ChunkIterator pausingChunks =
           () -> {
@@ -211,7 +211,8 @@ class PostgresSinkTest extends FencingContract {
     sink.prepareStreams(List.of(stream), 1);
     try (SinkSession session = sink.openSession(new Context("job", 1, true, List.of(stream)))) {
       Shard shard = new Shard(stream.name(), 0);
-      SinkTransaction transaction = session.beginTransaction(createCommit(1), List.of(shard));
+      SinkTransaction transaction =
+          session.beginTransaction(createCommit(1), Map.of(shard, (long) rows.size()));
       transaction.writeShard(shard, encodeRows(sink, stream, 1, rows));
       transaction.commitTransaction();
     }

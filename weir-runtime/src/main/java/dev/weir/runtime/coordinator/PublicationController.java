@@ -95,8 +95,7 @@ final class PublicationController {
             loaded -> {
               manifest = loaded;
               phase = Phase.BEGINNING;
-              List<Shard> shards =
-                  loaded.output().stream().map(StagedPart::shard).distinct().toList();
+
               workers
                   .getFirst()
                   .sendCommand(
@@ -105,9 +104,17 @@ final class PublicationController {
                           ++tryNumber,
                           loaded.createCommitRecord(attempt.epoch()),
                           log.getPublishedNumber(),
-                          shards));
+                          countRows(loaded)));
             },
             listener::handleFailure);
+  }
+
+  private static List<Command.ShardRows> countRows(CheckpointManifest manifest) {
+    Map<Shard, Long> rowCounts = new LinkedHashMap<>();
+    manifest.output().forEach(part -> rowCounts.merge(part.shard(), part.rowCount(), Long::sum));
+    return rowCounts.entrySet().stream()
+        .map(entry -> new Command.ShardRows(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   void handleReport(int workerIndex, Report.PublicationReport report) {
@@ -157,15 +164,7 @@ final class PublicationController {
   private void commitIfWritten() {
     if (!busyWriters.isEmpty()) return;
     phase = Phase.COMMITTING;
-    Map<Shard, Long> rowCounts = new LinkedHashMap<>();
-    for (StagedPart part : Objects.requireNonNull(manifest).output()) {
-      rowCounts.merge(part.shard(), part.rowCount(), Long::sum);
-    }
-    List<Command.ShardRows> writtenRows =
-        rowCounts.entrySet().stream()
-            .map(entry -> new Command.ShardRows(entry.getKey(), entry.getValue()))
-            .toList();
-    workers.getFirst().sendCommand(new Command.CommitPublication(attempt, tryNumber, writtenRows));
+    workers.getFirst().sendCommand(new Command.CommitPublication(attempt, tryNumber));
   }
 
   private void recordPublished() {

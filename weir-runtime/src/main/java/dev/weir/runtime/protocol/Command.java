@@ -83,7 +83,7 @@ public sealed interface Command {
       long tryNumber,
       CommitRecord commit,
       long previousCheckpoint,
-      List<Shard> shards)
+      List<ShardRows> shards)
       implements AttemptCommand {}
 
   /** Writes whole shards. Without {@code sharedHandle} the receiver is the primary. */
@@ -93,8 +93,7 @@ public sealed interface Command {
       implements AttemptCommand {}
 
   /** Commits the transaction, after all of its shards were written. */
-  record CommitPublication(AttemptId attempt, long tryNumber, List<ShardRows> writtenRows)
-      implements AttemptCommand {}
+  record CommitPublication(AttemptId attempt, long tryNumber) implements AttemptCommand {}
 
   /** The number of a checkpoint's rows in one shard. */
   record ShardRows(Shard shard, long rowCount) {}

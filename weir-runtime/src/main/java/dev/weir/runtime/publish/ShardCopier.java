@@ -2,7 +2,6 @@ package dev.weir.runtime.publish;
 
 import dev.weir.api.sink.ShardWriter;
 import dev.weir.runtime.checkpoint.StagedPart;
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Queue;
@@ -55,7 +54,8 @@ final class ShardCopier {
         parts = remainingShards.poll()) {
       try {
         writer.writeShard(parts.getFirst().shard(), stagedOutput.openChunks(parts));
-      } catch (IOException | RuntimeException | LinkageError | VirtualMachineError failure) {
+      } catch (
+          Throwable failure) { // Even an Error must reach the leader, which would wait forever.
         firstFailure.compareAndSet(null, failure);
       }
     }

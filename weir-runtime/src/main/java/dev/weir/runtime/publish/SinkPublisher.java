@@ -5,6 +5,7 @@ import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.FencedException;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.SessionContext;
+import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
@@ -18,7 +19,9 @@ import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.StaleWriteCounter;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class SinkPublisher implements SessionContext {
   private static final Logger LOG = LoggerFactory.getLogger(SinkPublisher.class);
+
+  /** Tries are numbered from 1, so the leader ignores a failure with this number. */
+  private static final long NO_TRY_NUMBER = 0;
 
   private final Platform platform;
   private final Command.Deploy deployment;
@@ -78,7 +84,7 @@ public final class SinkPublisher implements SessionContext {
    * retries a failure.
    */
   public void openSessionEarly() {
-    runStep(0, this::getOrOpenSession);
+    runStep(NO_TRY_NUMBER, this::getOrOpenSession);
   }
 
   public void beginPublication(Command.BeginPublication command) {
@@ -94,8 +100,9 @@ public final class SinkPublisher implements SessionContext {
             reporter.accept(new Report.Published(deployment.attempt(), command.tryNumber()));
             return;
           }
-          SinkTransaction transaction =
-              current.beginTransaction(command.commit(), command.shards());
+          Map<Shard, Long> rowCounts = new LinkedHashMap<>();
+          command.shards().forEach(rows -> rowCounts.put(rows.shard(), rows.rowCount()));
+          SinkTransaction transaction = current.beginTransaction(command.commit(), rowCounts);
           open = new OpenTransaction(command.tryNumber(), command.commit(), transaction);
           platform.observer().observeStep(ProtocolStep.TRANSACTION_BEGUN);
           reporter.accept(
@@ -119,7 +126,7 @@ public final class SinkPublisher implements SessionContext {
               .copyShards(
                   platform.scheduler().getBlockingExecutor(),
                   failure -> {
-                    if (sharedHandle != null) writer.close();
+                    if (sharedHandle != null) closeWriter(writer);
                     if (failure == null) {
                       reporter.accept(
                           new Report.ShardsWritten(deployment.attempt(), command.tryNumber()));
@@ -135,9 +142,6 @@ public final class SinkPublisher implements SessionContext {
         command.tryNumber(),
         () -> {
           OpenTransaction current = getTransaction(command.tryNumber());
-          for (Command.ShardRows rows : command.writtenRows()) {
-            current.transaction().expectRows(rows.shard(), rows.rowCount());
-          }
           platform.observer().observeStep(ProtocolStep.ROWS_WRITTEN);
           current.transaction().commitTransaction();
           platform.observer().observeStep(ProtocolStep.TRANSACTION_COMMITTED);
@@ -186,8 +190,7 @@ public final class SinkPublisher implements SessionContext {
     if (session != null) return session;
     platform.observer().observeStep(ProtocolStep.SESSION_OPENING);
     // The first check stops most stale workers from fencing the current session. The second covers
-    // a pause between
-    // the check and the opening.
+    // a pause between the check and the opening.
     checkEpoch();
     SinkSession opened = graph.sink().openSession(this);
     session = opened;
@@ -208,7 +211,8 @@ public final class SinkPublisher implements SessionContext {
           if (isClosed) return;
           try {
             step.run();
-          } catch (IOException | RuntimeException | LinkageError | VirtualMachineError failure) {
+          } catch (
+              Throwable failure) { // Even an Error must reach the leader, which would wait forever.
             closeSession();
             reportFailure(tryNumber, failure);
           }
@@ -231,14 +235,22 @@ public final class SinkPublisher implements SessionContext {
             Failure.classifyFailure("publish to " + graph.sink().describeLocation(), thrown)));
   }
 
+  private void closeWriter(ShardWriter writer) {
+    try {
+      writer.close();
+    } catch (Throwable failure) {
+      LOG.warn("Cannot close a sink writer of job {}", deployment.jobName(), failure);
+    }
+  }
+
   private void closeSession() {
     OpenTransaction abandoned = open;
     open = null;
     try (SinkSession _ = session) {
       session = null;
       if (abandoned != null) abandoned.transaction().close();
-    } catch (RuntimeException exception) {
-      LOG.warn("Cannot close the sink session of job {}", deployment.jobName(), exception);
+    } catch (Throwable failure) {
+      LOG.warn("Cannot close the sink session of job {}", deployment.jobName(), failure);
     }
   }
 }

@@ -142,14 +142,14 @@ public final class SimulatedSink implements Sink {
     }
 
     @Override
-    public SinkTransaction beginTransaction(CommitRecord commit, List<Shard> shards)
+    public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
         throws IOException {
       return service.callServer(
           "begin",
           commit,
           () -> {
             checkNotFenced();
-            Transaction transaction = new Transaction(this, transactions.size(), commit);
+            Transaction transaction = new Transaction(this, transactions.size(), commit, rowCounts);
             transactions.add(transaction);
             transactionObserver.accept(commit, openNanos);
             return transaction;
@@ -171,10 +171,12 @@ public final class SimulatedSink implements Sink {
     private final Session session;
     private final int index;
     private final CommitRecord commit;
+    private final Map<Shard, Long> rowCounts;
     private final Map<Shard, List<List<Object>>> rowsByShard = new TreeMap<>(SHARD_ORDER);
     private boolean isOpen = true;
 
-    Transaction(Session session, int index, CommitRecord commit) {
+    Transaction(Session session, int index, CommitRecord commit, Map<Shard, Long> rowCounts) {
+      this.rowCounts = rowCounts;
       this.session = session;
       this.index = index;
       this.commit = commit;
@@ -223,8 +225,21 @@ public final class SimulatedSink implements Sink {
             loop.getTrace().countEvent("publication", commit.checkpoint());
             publications.add(publication);
             publicationObserver.accept(publication);
+            checkRowCounts();
             return true;
           });
+    }
+
+    /** Kafka refuses a commit with fewer rows than announced, and misses a loss with more. */
+    private void checkRowCounts() {
+      Map<Shard, Long> writtenCounts = new TreeMap<>(SHARD_ORDER);
+      rowsByShard.forEach((shard, rows) -> writtenCounts.put(shard, (long) rows.size()));
+      if (!writtenCounts.equals(rowCounts)) {
+        loop.failSimulation(
+            new AssertionError(
+                "Checkpoint %d has the row counts %s, expected %s"
+                    .formatted(commit.checkpoint(), writtenCounts, rowCounts)));
+      }
     }
 
     private void checkOpen() throws IOException {

@@ -99,7 +99,7 @@ public final class ChecksumSink implements Sink {
       }
 
       @Override
-      public SinkTransaction beginTransaction(CommitRecord commit, List<Shard> shards) {
+      public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts) {
         return new Transaction(commit);
       }
 

@@ -54,9 +54,9 @@ record ThrottledSink(Sink sink, long bytesPerSecond, Duration outage) implements
       }
 
       @Override
-      public SinkTransaction beginTransaction(CommitRecord commit, List<Shard> shards)
+      public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
           throws IOException {
-        SinkTransaction transaction = session.beginTransaction(commit, shards);
+        SinkTransaction transaction = session.beginTransaction(commit, rowCounts);
         if (System.nanoTime() - onsetNanos < 0) return transaction;
         sleepUntil(onsetNanos + outage.toNanos());
         return bytesPerSecond == 0

@@ -12,8 +12,6 @@ import dev.weir.connectors.json.CommitRecordJson;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -147,15 +145,16 @@ final class KafkaSinkSession implements SinkSession {
   }
 
   @Override
-  public SinkTransaction beginTransaction(CommitRecord commit, List<Shard> shards)
+  public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
       throws IOException {
     if (!canBeginTransaction) {
       throw new IOException(
           "The Kafka session is closed, or its previous transaction did not complete");
     }
     canBeginTransaction = false;
-    writer.beginTransaction(Stream.concat(shards.stream(), Stream.of(COMMITS_SHARD)).toList());
-    return new Transaction(commit, shards);
+    writer.beginTransaction(
+        Stream.concat(rowCounts.keySet().stream(), Stream.of(COMMITS_SHARD)).toList());
+    return new Transaction(commit, rowCounts);
   }
 
   @Override
@@ -167,17 +166,16 @@ final class KafkaSinkSession implements SinkSession {
 
   private final class Transaction implements SinkTransaction {
     private final CommitRecord commit;
-    private final List<Shard> shards;
+    private final Map<Shard, Long> rowCounts;
     private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
-    private final Map<Shard, Long> expectedRowCounts = new HashMap<>();
 
     /** Counts the writes that are in progress or have failed, and the commit. */
     private final AtomicInteger incompleteCallCount = new AtomicInteger();
 
-    Transaction(CommitRecord commit, List<Shard> shards) {
+    Transaction(CommitRecord commit, Map<Shard, Long> rowCounts) {
       this.commit = commit;
-      this.shards = shards;
-      unwrittenShards.addAll(shards);
+      this.rowCounts = rowCounts;
+      unwrittenShards.addAll(rowCounts.keySet());
     }
 
     @Override
@@ -202,11 +200,6 @@ final class KafkaSinkSession implements SinkSession {
     }
 
     @Override
-    public void expectRows(Shard shard, long rowCount) {
-      expectedRowCounts.put(shard, rowCount);
-    }
-
-    @Override
     public void commitTransaction() throws IOException {
       unwrittenShards.clear();
       if (incompleteCallCount.getAndIncrement() != 0) {
@@ -215,7 +208,7 @@ final class KafkaSinkSession implements SinkSession {
                 .formatted(commit.checkpoint()));
       }
       Map<String, RowPosition> positions =
-          lossDetector.prepareCommit(commit.checkpoint(), shards, expectedRowCounts);
+          lossDetector.prepareCommit(commit.checkpoint(), rowCounts);
       ArrayDeque<byte[]> chunks = new ArrayDeque<>();
       chunks.add(
           ChunkBuilder.encodeValue(

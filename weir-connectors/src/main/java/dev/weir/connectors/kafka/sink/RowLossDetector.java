@@ -54,17 +54,17 @@ final class RowLossDetector {
   void checkCommit(long lastCheckpoint, Map<String, RowPosition> lastPositions) throws IOException {
     checkpoint = lastCheckpoint;
     positions = lastPositions;
-    positions = readPositions(List.of());
+    positions = readPositions(Set.of());
   }
 
   /**
    * Checks the positions of the previous commit, and returns those of {@code nextCheckpoint}, whose
    * rows are written. After an exception, or if the commit fails, this object must not be used.
    */
-  Map<String, RowPosition> prepareCommit(
-      long nextCheckpoint, List<Shard> shards, Map<Shard, Long> rowCounts) throws IOException {
+  Map<String, RowPosition> prepareCommit(long nextCheckpoint, Map<Shard, Long> rowCounts)
+      throws IOException {
     Map<String, RowPosition> previousPositions = positions;
-    positions = readPositions(shards);
+    positions = readPositions(rowCounts.keySet());
     for (Map.Entry<Shard, Long> expected : rowCounts.entrySet()) {
       String partition = getPartition(expected.getKey()).toString();
       long rowCount =
@@ -85,7 +85,7 @@ final class RowLossDetector {
     return Objects.requireNonNull(topicsByStream.get(shard.stream())).getPartition(shard.index());
   }
 
-  private Map<String, RowPosition> readPositions(List<Shard> writtenShards) throws IOException {
+  private Map<String, RowPosition> readPositions(Set<Shard> writtenShards) throws IOException {
     Set<TopicPartition> writtenPartitions = new HashSet<>();
     for (Shard shard : writtenShards) {
       writtenPartitions.add(getPartition(shard));

@@ -111,8 +111,8 @@ class KafkaSinkFailoverTest {
             new CyclicBarrier(outputs.size() * SHARDS.size(), cluster.getBroker(brokerIndex)::kill);
         List<SinkTransaction> transactions =
             List.of(
-                directSession.beginTransaction(createCommit(checkpoint), SHARDS),
-                producerSession.beginTransaction(createCommit(checkpoint), SHARDS));
+                directSession.beginTransaction(createCommit(checkpoint), TestOutput.ROW_COUNTS),
+                producerSession.beginTransaction(createCommit(checkpoint), TestOutput.ROW_COUNTS));
         List<Callable<Void>> writes = new ArrayList<>();
         for (SinkTransaction transaction : transactions) {
           for (Shard shard : SHARDS) {

@@ -168,7 +168,7 @@ class KafkaSinkTest {
     try (SinkSession session = output.openSession(1)) {
       output.publishCheckpoint(session, 2);
       output.assertPublished(1, 2);
-      session.beginTransaction(createCommit(3), List.of()).commitTransaction();
+      session.beginTransaction(createCommit(3), Map.of()).commitTransaction();
     }
     assertThat(output.createSink().readLastCommit()).contains(createCommit(3));
   }
@@ -212,7 +212,7 @@ class KafkaSinkTest {
   void haltsWhenCommitRecordsWereDeleted() throws Exception {
     TestOutput output = createPreparedOutput("direct");
     try (SinkSession session = output.openSession(1)) {
-      session.beginTransaction(createCommit(1), List.of()).commitTransaction();
+      session.beginTransaction(createCommit(1), Map.of()).commitTransaction();
     }
     admin
         .deleteRecords(
@@ -338,7 +338,8 @@ class KafkaSinkTest {
 
   private static void publishRows(TestOutput output, List<Row> rows) throws IOException {
     try (SinkSession session = output.openSession(1)) {
-      SinkTransaction transaction = session.beginTransaction(createCommit(1), SHARDS.subList(0, 1));
+      SinkTransaction transaction =
+          session.beginTransaction(createCommit(1), Map.of(SHARDS.getFirst(), (long) rows.size()));
       transaction.writeShard(SHARDS.getFirst(), output.stageRows(1, List.of(rows)));
       transaction.commitTransaction();
     }

@@ -31,6 +31,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -61,6 +62,14 @@ final class TestOutput {
    */
   private static final List<Integer> CHUNK_ROW_COUNTS =
       List.of(1, 2, 150, 150, 150, 3, 150, 150, 150, 1);
+
+  /** The rows that {@link #stageShard} has for each shard. */
+  static final Map<Shard, Long> ROW_COUNTS =
+      SHARDS.stream()
+          .collect(
+              Collectors.toMap(
+                  shard -> shard,
+                  _ -> CHUNK_ROW_COUNTS.stream().mapToLong(Integer::longValue).sum()));
 
   final String prefix = "output-" + UUID.randomUUID();
   final Map<String, String> flags = new HashMap<>(Map.of("output-partitions", "" + SHARD_COUNT));
@@ -122,7 +131,7 @@ final class TestOutput {
    */
   SinkTransaction writeCheckpoint(SinkSession session, long checkpoint, int shardCount)
       throws IOException {
-    SinkTransaction transaction = session.beginTransaction(createCommit(checkpoint), SHARDS);
+    SinkTransaction transaction = session.beginTransaction(createCommit(checkpoint), ROW_COUNTS);
     writeShards(transaction, checkpoint, 0, shardCount);
     return transaction;
   }
@@ -135,14 +144,7 @@ final class TestOutput {
   }
 
   void publishCheckpoint(SinkSession session, long checkpoint) throws IOException {
-    commitAllRows(writeCheckpoint(session, checkpoint, SHARD_COUNT));
-  }
-
-  /** Commits, provided that each shard has all rows of {@link #stageShard}. */
-  static void commitAllRows(SinkTransaction transaction) throws IOException {
-    long rowCount = CHUNK_ROW_COUNTS.stream().mapToLong(Integer::longValue).sum();
-    SHARDS.forEach(shard -> transaction.expectRows(shard, rowCount));
-    transaction.commitTransaction();
+    writeCheckpoint(session, checkpoint, SHARD_COUNT).commitTransaction();
   }
 
   ChunkIterator stageShard(long checkpoint, int shardIndex) {

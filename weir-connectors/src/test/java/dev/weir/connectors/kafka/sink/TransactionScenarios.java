@@ -66,7 +66,7 @@ abstract class TransactionScenarios {
       }
       chunks.removeLast();
       transaction.writeShard(TestOutput.SHARDS.getLast(), chunks::poll);
-      assertThatThrownBy(() -> TestOutput.commitAllRows(transaction))
+      assertThatThrownBy(transaction::commitTransaction)
           .isInstanceOf(IOException.class)
           .hasMessageContaining("906 of the 907 rows");
     }
@@ -208,7 +208,8 @@ abstract class TransactionScenarios {
     TestOutput output = prepareOutput(writer);
     output.flags.put("kafka-transaction-timeout", "1s");
     try (SinkSession session = output.openSession(1)) {
-      SinkTransaction transaction = session.beginTransaction(createCommit(1), SHARDS);
+      SinkTransaction transaction =
+          session.beginTransaction(createCommit(1), TestOutput.ROW_COUNTS);
       assertThatThrownBy(
               () -> {
                 output.writeShards(transaction, 1, 0, 1);
