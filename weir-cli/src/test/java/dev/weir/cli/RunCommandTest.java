@@ -26,6 +26,9 @@ class RunCommandTest extends ProcessTest {
     assertThat(weir.runCommand(RUN_METER)).contains("finished");
     assertThat(weir.runCommand("verify --input input --output output")).startsWith("OK");
 
+    weir.tryCommand("verify --input input --output s3://bucket/output")
+        .assertFailure(2, "kafka://");
+    weir.tryCommand("status --cluster state").assertFailure(5, "has ended", "--http-port");
     weir.tryCommand(RUN_METER + " --time-zone UTC").assertFailure(3, "time-zone");
     weir.tryCommand("run " + COUNTING_JOB + " --directory state").assertFailure(3, "the job meter");
     JsonNode states =

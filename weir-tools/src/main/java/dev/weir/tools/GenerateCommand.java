@@ -44,14 +44,17 @@ public final class GenerateCommand implements Callable<Integer> {
       description = "protobuf (default) or json for Kafka; json (default) or csv for files.")
   @Nullable String format;
 
-  @Option(names = "--meters", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--meters",
+      paramLabel = "N",
+      description = "The meter count. Default: ${DEFAULT-VALUE}.")
   int meterCount = 10_000;
 
   @Option(
       names = "--rounds",
       required = true,
       paramLabel = "N",
-      description = "The number of rounds to write.")
+      description = "The number of rounds to write. Required.")
   long roundCount;
 
   @Option(
@@ -60,7 +63,10 @@ public final class GenerateCommand implements Callable<Integer> {
       description = "Continue an earlier run that wrote N rounds.")
   long firstRound;
 
-  @Option(names = "--partitions", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "The count of topic partitions or files. Default: ${DEFAULT-VALUE}.")
   int partitionCount = 32;
 
   @Option(
@@ -82,7 +88,10 @@ public final class GenerateCommand implements Callable<Integer> {
       description = "Readings per second over all shards. Default: as fast as possible.")
   double rate;
 
-  @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Selects the records. Default: ${DEFAULT-VALUE}.")
   long seed = 1;
 
   @Option(
@@ -107,7 +116,7 @@ public final class GenerateCommand implements Callable<Integer> {
       names = "--late-span",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
-      description = "Default: 30d.")
+      description = "The age of the oldest late reading. Default: 30d.")
   Duration lateSpan = Duration.ofDays(30);
 
   @Option(

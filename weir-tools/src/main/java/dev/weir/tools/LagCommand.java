@@ -2,18 +2,16 @@ package dev.weir.tools;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.tools.io.KafkaLocation;
-import dev.weir.tools.io.OutputReader;
 import dev.weir.tools.lag.LagMonitor;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -23,24 +21,12 @@ import picocli.CommandLine.Spec;
     name = "lag",
     sortOptions = false,
     description =
-        "Measure the age of the oldest input record that no visible commit record covers.")
+        "Measure the age of the oldest Kafka record that no visible commit record covers.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class LagCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Option(
-      names = "--input",
-      required = true,
-      paramLabel = "LOCATION",
-      description = "The job's Kafka --input.")
-  String input;
-
-  @Option(
-      names = "--output",
-      required = true,
-      paramLabel = "LOCATION",
-      description = "The job's --output.")
-  String output;
+  @Mixin LocationOptions locations;
 
   @Option(
       names = "--duration",
@@ -57,19 +43,19 @@ public final class LagCommand implements Callable<Integer> {
       description = "The initial time that the summary leaves out.")
   Duration warmup = Duration.ZERO;
 
-  @Option(names = "--kafka-config", paramLabel = "FILE", description = "Kafka client properties.")
-  @Nullable Path kafkaConfigFile;
-
   @Override
   public Integer call() throws IOException {
     if (warmup.compareTo(duration) >= 0)
       throw new ConfigurationException("--duration must be longer than --warmup");
+    if (!KafkaLocation.isKafkaLocation(locations.input))
+      throw new ConfigurationException(
+          "--input must be kafka://HOST:PORT/TOPIC: only a topic shows when its records arrive");
     PrintWriter out = spec.commandLine().getOut();
     List<LagMonitor.Sample> samples = new ArrayList<>();
     try (LagMonitor monitor =
         new LagMonitor(
-            KafkaLocation.parseLocation(input, kafkaConfigFile),
-            OutputReader.openOutput(output, kafkaConfigFile))) {
+            KafkaLocation.parseLocation(locations.input, locations.kafkaConfigFile),
+            locations.openOutput())) {
       long printedSeconds = 0;
       double maxLagSeconds = 0;
       while (monitor.getElapsedSeconds() * 1000 < duration.toMillis()) {

@@ -2,21 +2,14 @@ package dev.weir.tools;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.tools.io.InputReader;
-import dev.weir.tools.io.OutputReader;
-import dev.weir.tools.io.ReadingDecoder;
 import dev.weir.tools.io.VerificationException;
 import dev.weir.tools.load.History;
-import dev.weir.tools.verify.Rules;
 import dev.weir.tools.verify.Verifier;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,19 +28,7 @@ import picocli.CommandLine.Spec;
 public final class VerifyCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Option(
-      names = "--input",
-      required = true,
-      paramLabel = "LOCATION",
-      description = "The job's --input.")
-  String input;
-
-  @Option(
-      names = "--output",
-      required = true,
-      paramLabel = "LOCATION",
-      description = "The job's --output.")
-  String output;
+  @Mixin LocationOptions locations;
 
   @Option(
       names = "--input-format",
@@ -55,42 +36,7 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "For Kafka: protobuf (default) or json.")
   String inputFormat = "protobuf";
 
-  @Option(names = "--time-zone", paramLabel = "ZONE", description = "As for the job.")
-  ZoneId timeZone = ZoneId.of("Europe/London");
-
-  @Option(
-      names = "--allowed-delay",
-      paramLabel = "DURATION",
-      converter = DurationConverter.class,
-      description = "As for the job.")
-  Duration allowedDelay = Duration.ofSeconds(30);
-
-  @Option(
-      names = "--retention",
-      paramLabel = "DURATION",
-      converter = DurationConverter.class,
-      description = "As for the job.")
-  Duration retention = Duration.ofDays(35);
-
-  @Option(
-      names = "--max-clock-jump",
-      paramLabel = "DURATION",
-      converter = DurationConverter.class,
-      description = "As for the job.")
-  Duration maxClockJump = Duration.ofHours(1);
-
-  @Option(names = "--feeder-limit-w", paramLabel = "WATTS", description = "As for the job.")
-  long defaultLimitW = 2_000_000;
-
-  @Option(names = "--feeder-limits", paramLabel = "FILE", description = "As for the job.")
-  @Nullable Path feederLimitsFile;
-
-  @Option(
-      names = "--on-clock-jump",
-      split = ",",
-      paramLabel = "PARTITION:OFFSET=accept|reject",
-      description = "Every decision that the job was given.")
-  Map<String, String> clockJumpDecisions = new HashMap<>();
+  @Mixin RuleOptions rules;
 
   @Option(
       names = "--history",
@@ -102,9 +48,6 @@ public final class VerifyCommand implements Callable<Integer> {
       names = "--allow-unpublished",
       description = "Accept input records that lie past the last commit record.")
   boolean allowsUnpublished;
-
-  @Option(names = "--kafka-config", paramLabel = "FILE", description = "Kafka client properties.")
-  @Nullable Path kafkaConfigFile;
 
   @Mixin ParallelismOptions parallelism;
 
@@ -146,31 +89,19 @@ public final class VerifyCommand implements Callable<Integer> {
       throw new ConfigurationException(
           "Invalid --input-format=%s: expected protobuf or json".formatted(inputFormat));
     }
-    if (!List.of("accept", "reject").containsAll(clockJumpDecisions.values())) {
-      throw new ConfigurationException(
-          "Invalid --on-clock-jump=%s: expected accept or reject".formatted(clockJumpDecisions));
-    }
   }
 
   private Verifier createVerifier() throws IOException {
     InputReader inputReader =
-        InputReader.openInput(input, inputFormat.equals("json"), kafkaConfigFile);
+        InputReader.openInput(
+            locations.input, inputFormat.equals("json"), locations.kafkaConfigFile);
     if (inputReader.countPartitions() == 0)
       throw new ConfigurationException(
-          "--input=%s does not exist or has no partition".formatted(input));
-    Map<Long, Long> limits =
-        feederLimitsFile == null ? Map.of() : ReadingDecoder.readFeederLimits(feederLimitsFile);
+          "--input=%s does not exist or has no partition".formatted(locations.input));
     return new Verifier(
         inputReader,
-        OutputReader.openOutput(output, kafkaConfigFile),
-        new Rules(
-            timeZone,
-            allowedDelay,
-            retention,
-            maxClockJump,
-            defaultLimitW,
-            limits,
-            clockJumpDecisions),
+        locations.openOutput(),
+        rules.createRules(),
         historyUri == null ? null : History.parseUri(historyUri),
         parallelism.threadCount);
   }

@@ -70,7 +70,7 @@ class BadInputTest extends FaultTest {
     TransportSettings settings =
         new TransportSettings("127.0.0.1", 0, null, TransportSettings.Encryption.ALWAYS);
     try (NettyTransport member = NettyTransport.start(settings, cluster.getCredentials());
-        NettyTransport stranger =
+        NettyTransport otherClusterMember =
             NettyTransport.start(
                 settings,
                 ClusterCredentials.create(cluster.getDirectory().resolve("other-credentials")))) {
@@ -82,7 +82,7 @@ class BadInputTest extends FaultTest {
           sendBytesAndWaitForClose(node, bytes);
         }
         sendFrameAndWaitForClose(member, node, new byte[0]);
-        sendFrameAndWaitForClose(stranger, node, new byte[64]);
+        sendFrameAndWaitForClose(otherClusterMember, node, new byte[64]);
         // The prefixes of frames of 2 GiB and 4 GiB.
         sendBytesAndWaitForClose(node, ByteBuffer.allocate(256).putInt(Integer.MAX_VALUE).array());
         sendBytesAndWaitForClose(node, ByteBuffer.allocate(256).putInt(-1).array());

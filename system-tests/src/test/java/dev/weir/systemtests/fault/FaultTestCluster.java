@@ -9,6 +9,7 @@ import dev.weir.cli.chaos.cluster.ChaosCluster.Role;
 import dev.weir.cli.http.ApiClient;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
+import dev.weir.servers.Polling;
 import dev.weir.servers.ServerProcess;
 import dev.weir.tools.io.Commit;
 import dev.weir.tools.io.KafkaLocation;
@@ -94,15 +95,7 @@ final class FaultTestCluster implements AutoCloseable {
 
   /** Returns the first value of {@code source} for which {@code condition} holds. */
   static <T> T waitUntil(Callable<T> source, Predicate<T> condition) throws Exception {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (true) {
-      T value = source.call();
-      if (condition.test(value)) return value;
-      assertThat(System.nanoTime() - deadlineNanos)
-          .as("timeout; last value: %s", value)
-          .isNegative();
-      Thread.sleep(100);
-    }
+    return Polling.waitUntil(source, condition, TIMEOUT);
   }
 
   @Override

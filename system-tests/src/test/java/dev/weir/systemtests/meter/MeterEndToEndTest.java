@@ -29,10 +29,8 @@ import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -50,20 +48,13 @@ class MeterEndToEndTest {
   /** The load crosses a month end, so that late readings change an earlier billing period. */
   private static final List<Object> LOAD =
       List.of(
-          "--meters",
-          3000,
-          "--rounds",
-          150,
-          "--partitions",
-          9,
-          "--dirty",
-          0.02,
-          "--skew",
-          0.3,
-          "--late",
-          0.002,
-          "--start",
-          "2027-01-31T23:40:00Z");
+          "--meters=3000",
+          "--rounds=150",
+          "--partitions=9",
+          "--dirty=0.02",
+          "--skew=0.3",
+          "--late=0.002",
+          "--start=2027-01-31T23:40:00Z");
 
   private static final String LIMIT = "--feeder-limit-w=1000000";
 
@@ -76,9 +67,9 @@ class MeterEndToEndTest {
   static void generateLoads() throws IOException {
     kafka = KafkaCluster.start(sharedDirectory.resolve("kafka"));
     generateLoad(LOAD, "--output", sharedDirectory.resolve("json"));
-    generateLoad(LOAD, "--output", sharedDirectory.resolve("csv"), "--format", "csv");
+    generateLoad(LOAD, "--output", sharedDirectory.resolve("csv"), "--format=csv");
     generateLoad(LOAD, "--output", resolveTopic("protobuf"));
-    generateLoad(LOAD, "--output", resolveTopic("json"), "--format", "json");
+    generateLoad(LOAD, "--output", resolveTopic("json"), "--format=json");
   }
 
   @ParameterizedTest
@@ -136,14 +127,7 @@ class MeterEndToEndTest {
               "postgresql://%s@%s/postgres".formatted(postgres.getUser(), address),
               LIMIT);
       try (WeirProcess job =
-          startWeirWithEnvironment(
-              environment,
-              "run",
-              "meter",
-              flags,
-              "--directory",
-              directory.resolve("state"),
-              "--checkpoint-interval=100ms")) {
+          startWeirWithEnvironment(environment, buildRunCommand(flags, "100ms"))) {
         job.waitForExit().assertSuccess();
       }
       try (WeirProcess verifier = startWeirWithEnvironment(environment, "verify", flags)) {
@@ -156,14 +140,7 @@ class MeterEndToEndTest {
   void outputIsExactAfterTwentyKills() throws Exception {
     Path output = directory.resolve("output");
     List<Object> flags = List.of("--input", resolveTopic("killed"), "--output", output, LIMIT);
-    List<Object> command =
-        List.of(
-            "run",
-            "meter",
-            flags,
-            "--directory",
-            directory.resolve("state"),
-            "--checkpoint-interval=20ms");
+    List<Object> command = buildRunCommand(flags, "20ms");
     Random random = new Random(1);
     int roundCount = 8;
     for (int kill = 0; kill < 20; kill++) {
@@ -171,14 +148,10 @@ class MeterEndToEndTest {
       generateLoad(
           "--output",
           resolveTopic("killed"),
-          "--meters",
-          3000,
-          "--partitions",
-          5,
-          "--dirty",
-          0.02,
-          "--skew",
-          0.3,
+          "--meters=3000",
+          "--partitions=5",
+          "--dirty=0.02",
+          "--skew=0.3",
           "--first-round",
           kill * roundCount,
           "--rounds",
@@ -192,7 +165,7 @@ class MeterEndToEndTest {
     }
 
     try (WeirProcess job = startWeir(command)) {
-      job.waitUntil(() -> countPublishedRecords(output) == countRecords("killed"));
+      waitUntilPublished(job, "killed", output);
     }
     verifyOutput(flags);
   }
@@ -204,28 +177,17 @@ class MeterEndToEndTest {
     generateLoad(
         "--output",
         resolveTopic("grown"),
-        "--meters",
-        50,
-        "--partitions",
-        2,
-        "--rounds",
-        60,
-        "--start",
-        "2027-01-04T10:00:00Z");
+        "--meters=50",
+        "--partitions=2",
+        "--rounds=60",
+        "--start=2027-01-04T10:00:00Z");
     long start = Instant.parse("2027-01-04T10:00:00Z").toEpochMilli();
     KafkaLocation topic = KafkaLocation.parseLocation(resolveTopic("grown"), null);
-    try (WeirProcess job =
-            startWeir(
-                "run",
-                "meter",
-                flags,
-                "--directory",
-                directory.resolve("state"),
-                "--checkpoint-interval=100ms");
+    try (WeirProcess job = startWeir(buildRunCommand(flags, "100ms"));
         Admin admin = Admin.create(topic.createConfig(Map.of()))) {
       sendReading(topic, 0, Reading.createHeartbeat(start + 1_800_000));
       sendReading(topic, 1, Reading.createHeartbeat(start + 1_800_000));
-      job.waitUntil(() -> countPublishedRecords(output) == countRecords("grown"));
+      waitUntilPublished(job, "grown", output);
 
       admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(3))).all().get();
       sendReading(topic, 2, new Reading(1, 1, start, start, 5)); // On time by its own clock.
@@ -248,31 +210,18 @@ class MeterEndToEndTest {
         List.of(
             "--output",
             resolveTopic("stalled"),
-            "--meters",
-            200,
-            "--partitions",
-            2,
-            "--rounds",
-            200,
-            "--step",
-            "5m",
-            "--dirty",
-            0.1,
-            "--shards",
-            2);
-    generateLoad(load, "--shard", 0);
-    try (WeirProcess job =
-        startWeir(
-            "run",
-            "meter",
-            flags,
-            "--directory",
-            directory.resolve("state"),
-            "--checkpoint-interval=100ms")) {
-      job.waitUntil(() -> countPublishedRecords(output) == countRecords("stalled"));
+            "--meters=200",
+            "--partitions=2",
+            "--rounds=200",
+            "--step=5m",
+            "--dirty=0.1",
+            "--shards=2");
+    generateLoad(load, "--shard=0");
+    try (WeirProcess job = startWeir(buildRunCommand(flags, "100ms"))) {
+      waitUntilPublished(job, "stalled", output);
       verifyOutput(flags);
-      generateLoad(load, "--shard", 1);
-      job.waitUntil(() -> countPublishedRecords(output) == countRecords("stalled"));
+      generateLoad(load, "--shard=1");
+      waitUntilPublished(job, "stalled", output);
     }
     verifyOutput(flags);
   }
@@ -290,21 +239,10 @@ class MeterEndToEndTest {
         resolveTopic("aged"),
         "--history",
         history,
-        "--rounds",
-        70,
-        "--dirty",
-        0.02,
-        "--late",
-        0.1);
-    try {
-      runWeir(
-              "cluster",
-              "start",
-              "--directory",
-              directory.resolve("cluster"),
-              "--workers=2",
-              "--worker-memory=1g")
-          .assertSuccess();
+        "--rounds=70",
+        "--dirty=0.02",
+        "--late=0.1");
+    try (var _ = startCluster(2)) {
       Path commitFile = directory.resolve("commit.json");
       try (WeirProcess aging =
           startWeir(
@@ -339,8 +277,6 @@ class MeterEndToEndTest {
               "--bounded",
               "--wait")
           .assertSuccess();
-    } finally {
-      runWeir("cluster", "stop", "--directory", directory.resolve("cluster")).assertSuccess();
     }
 
     verifyOutput(flags, "--history", history);
@@ -364,15 +300,7 @@ class MeterEndToEndTest {
             "--late-span=1h",
             "--rounds=80");
     generateLoad(load);
-    try {
-      runWeir(
-              "cluster",
-              "start",
-              "--directory",
-              directory.resolve("cluster"),
-              "--workers=3",
-              "--worker-memory=1g")
-          .assertSuccess();
+    try (var _ = startCluster(3)) {
       try (WeirProcess job =
           startWeir(
               "submit",
@@ -384,7 +312,7 @@ class MeterEndToEndTest {
               "--wait")) {
         int firstRound = 80;
         for (int parallelism : List.of(64, 5)) {
-          job.waitUntil(() -> countPublishedRecords(output) == countRecords("rescaled"));
+          waitUntilPublished(job, "rescaled", output);
           assertThat(
                   runWeir("rescale", "meter", cluster, "--parallelism", parallelism, "--json")
                       .output())
@@ -392,42 +320,44 @@ class MeterEndToEndTest {
           generateLoad(load, "--first-round", firstRound);
           firstRound += 80;
         }
-        job.waitUntil(() -> countPublishedRecords(output) == countRecords("rescaled"));
+        waitUntilPublished(job, "rescaled", output);
       }
-    } finally {
-      runWeir("cluster", "stop", "--directory", directory.resolve("cluster")).assertSuccess();
     }
 
     verifyOutput(flags);
   }
 
   private void runAndVerifyJob(List<Object> sharedFlags, Object... runFlags) throws Exception {
-    runWeir(
-            "run",
-            "meter",
-            sharedFlags,
-            LIMIT,
-            "--directory",
-            directory.resolve("state"),
-            "--checkpoint-interval=50ms",
-            runFlags)
-        .assertSuccess();
+    runWeir(buildRunCommand(sharedFlags, "50ms"), LIMIT, runFlags).assertSuccess();
     verifyOutput(sharedFlags, LIMIT);
+  }
+
+  private List<Object> buildRunCommand(List<Object> flags, String checkpointInterval) {
+    return List.of(
+        "run",
+        "meter",
+        flags,
+        "--directory",
+        directory.resolve("state"),
+        "--checkpoint-interval=" + checkpointInterval);
+  }
+
+  /** Starts a cluster in the subdirectory {@code cluster}. Closing the result stops it. */
+  private AutoCloseable startCluster(int workerCount) throws Exception {
+    String directoryFlag = "--directory=" + directory.resolve("cluster");
+    runWeir("cluster", "start", directoryFlag, "--workers=" + workerCount, "--worker-memory=1g")
+        .assertSuccess();
+    return () -> runWeir("cluster", "stop", directoryFlag).assertSuccess();
   }
 
   private static String resolveTopic(String name) {
     return "kafka://" + kafka.getBootstrapServers() + "/" + name;
   }
 
-  private static long countRecords(String topic) throws IOException {
-    try (KafkaConsumer<byte[], byte[]> consumer =
-        KafkaLocation.parseLocation(resolveTopic(topic), null).createConsumer()) {
-      List<TopicPartition> partitions =
-          consumer.partitionsFor(topic).stream()
-              .map(info -> new TopicPartition(topic, info.partition()))
-              .toList();
-      return consumer.endOffsets(partitions).values().stream().mapToLong(Long::longValue).sum();
-    }
+  private static void waitUntilPublished(WeirProcess job, String topic, Object output)
+      throws Exception {
+    KafkaLocation input = KafkaLocation.parseLocation(resolveTopic(topic), null);
+    job.waitUntil(() -> countPublishedRecords(output) == input.sumEndOffsets());
   }
 
   private static void sendReading(KafkaLocation topic, int partition, Reading reading)

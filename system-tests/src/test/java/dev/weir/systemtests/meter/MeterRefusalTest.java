@@ -21,7 +21,7 @@ class MeterRefusalTest extends FileJobFixture {
     long epochSeconds = START / SECOND;
     writeCsvPartition(0, formatReading(1, epochSeconds, epochSeconds, 5), "1.0,1,2,3,4");
 
-    assertThat(runJob().output()).contains("Rows since the leader started: rejected=2.");
+    assertThat(runJob().output()).contains("Rows of this run: rejected=2.");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.weir.cli.client;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.cli.cluster.ClusterDirectory;
+import dev.weir.cli.console.Hosts;
 import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.http.ApiTokens;
 import dev.weir.runtime.security.ClusterCredentials;
@@ -65,12 +66,11 @@ public final class ClusterOptions {
   }
 
   private static String checkUrl(URI url) {
-    boolean isLoopback =
-        url.getHost() != null && url.getHost().matches("localhost|127(\\.\\d+){3}|\\[::1]");
     boolean isValid =
         url.getHost() != null
             && url.getUserInfo() == null
-            && ("https".equals(url.getScheme()) || ("http".equals(url.getScheme()) && isLoopback));
+            && ("https".equals(url.getScheme())
+                || ("http".equals(url.getScheme()) && Hosts.isLoopback(url.getHost())));
     if (!isValid) {
       throw new ConfigurationException(
           "Invalid --coordinator: expected https://HOST:PORT, or http://HOST:PORT for a loopback address");

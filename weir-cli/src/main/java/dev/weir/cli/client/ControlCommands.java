@@ -2,6 +2,7 @@ package dev.weir.cli.client;
 
 import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.http.ApiMessages;
+import dev.weir.cli.job.JobWatcher;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -14,7 +15,7 @@ public final class ControlCommands {
 
   /** A command on one job. */
   abstract static class JobCommand extends ClientCommand {
-    @Parameters(index = "0", paramLabel = "JOB")
+    @Parameters(index = "0", paramLabel = "JOB", description = "The job's name.")
     String jobName = "";
   }
 
@@ -59,9 +60,7 @@ public final class ControlCommands {
       client.cancelJob(jobName);
       // A first submission that is cancelled before a worker accepts it leaves no job.
       Object status =
-          client.getStatus().jobs().stream()
-              .filter(job -> job.name().equals(jobName))
-              .findFirst()
+          JobWatcher.findJob(client.getStatus(), jobName)
               .map(Object.class::cast)
               .orElse(Map.of("cancelled", jobName));
       return new Result(status, "Cancelled the job %s.".formatted(jobName));
@@ -71,7 +70,11 @@ public final class ControlCommands {
   /** {@code weir rescale}. */
   @Command(description = "Take a checkpoint and restart from it with another parallelism.")
   public static final class Rescale extends JobCommand {
-    @Option(names = "--parallelism", required = true, paramLabel = "N")
+    @Option(
+        names = "--parallelism",
+        required = true,
+        paramLabel = "N",
+        description = "The new task count of each stage.")
     private int parallelism;
 
     @Override
@@ -86,7 +89,7 @@ public final class ControlCommands {
   /** {@code weir drain}. */
   @Command(description = "Move all tasks off a worker, so that it can be stopped without replay.")
   public static final class Drain extends ClientCommand {
-    @Parameters(paramLabel = "WORKER")
+    @Parameters(paramLabel = "WORKER", description = "The worker's name, as in weir status.")
     private String workerName = "";
 
     @Override

@@ -109,7 +109,7 @@ public final class StatusCommands {
   public static final class Checkpoints extends ClientCommand {
     private record History(List<CheckpointStatus> checkpoints, List<Long> savepoints) {}
 
-    @Parameters(paramLabel = "JOB")
+    @Parameters(paramLabel = "JOB", description = "The job's name.")
     private String jobName = "";
 
     @Override

@@ -39,7 +39,10 @@ public final class SubmitCommands {
 
   /** Sends a submission and optionally waits for the job's end. */
   abstract static class SubmissionCommand extends ClientCommand {
-    @Parameters(index = "0", paramLabel = "JOB")
+    @Parameters(
+        index = "0",
+        paramLabel = "JOB",
+        description = "submit: meter, or a job in --jar. resume: its name in the cluster.")
     String job = "";
 
     @Mixin final JobOptions options = new JobOptions();
@@ -63,16 +66,22 @@ public final class SubmitCommands {
       }
       JobStatus status =
           JobWatcher.waitUntilEnded(() -> client.getJob(name), POLL_INTERVAL, System.err);
-      return new Result(status, JobWatcher.checkFinished(status));
+      return new Result(status, JobWatcher.checkFinished(status, "since the leader started"));
     }
   }
 
   /** {@code weir submit}. */
-  @Command(description = "Start a job on a cluster. Flags that are not listed here go to the job.")
+  @Command(
+      description = "Start a job on a cluster.",
+      customSynopsis = "weir submit JOB [OPTIONS] [JOB FLAGS]",
+      footer = JobOptions.JOB_FLAGS_HELP)
   public static final class Submit extends SubmissionCommand {
     private static final Pattern SAVEPOINT_PATTERN = Pattern.compile("(.+):(\\d{1,18})");
 
-    @Option(names = "--name", description = "The name in the cluster. Default: JOB.")
+    @Option(
+        names = "--name",
+        paramLabel = "NAME",
+        description = "The name in the cluster. Default: JOB.")
     private @Nullable String name;
 
     @Option(
@@ -97,10 +106,8 @@ public final class SubmitCommands {
     /** A job that exists keeps its settings; a new one gets a task for each core. */
     private static JobSettings getDefaults(ClusterStatus status, String jobName) {
       int coreCount = status.workers().stream().mapToInt(WorkerStatus::coreCount).sum();
-      return status.jobs().stream()
-          .filter(existing -> existing.name().equals(jobName))
+      return JobWatcher.findJob(status, jobName)
           .map(JobStatus::settings)
-          .findFirst()
           .orElse(JobOptions.createDefaultSettings(Math.clamp(coreCount, 1, KeyGroups.COUNT)));
     }
 

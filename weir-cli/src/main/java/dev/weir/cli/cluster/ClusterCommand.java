@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code weir cluster}. */
@@ -26,14 +27,23 @@ import picocli.CommandLine.Option;
 public final class ClusterCommand {
   private static final long MIN_WORKER_MEMORY_BYTES = 256L << 20;
 
+  /** Other commands name the directory with {@code --cluster}, so that spelling works too. */
+  static final class DirectoryOption {
+    @Option(
+        names = {"--directory", "--cluster"},
+        required = true,
+        paramLabel = "DIR",
+        description = "Holds the cluster's jobs, checkpoints, credentials and logs.")
+    Path root = Path.of("");
+  }
+
   @Command(
       name = "start",
       description =
           "Start the processes that are not running, and return when they are ready. Flags that"
               + " are left out keep their values from the previous start.")
   static final class Start implements Callable<Integer> {
-    @Option(names = "--directory", required = true, paramLabel = "DIR")
-    private Path root = Path.of("");
+    @Mixin private final DirectoryOption directoryOption = new DirectoryOption();
 
     @Option(names = "--workers", paramLabel = "N", description = "Default: 2.")
     private @Nullable Integer workerCount;
@@ -76,8 +86,8 @@ public final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      ClusterDirectory directory = new ClusterDirectory(root);
-      if (Files.exists(directory.getPidFile(ClusterDirectory.RUN_PROCESS))) {
+      ClusterDirectory directory = new ClusterDirectory(directoryOption.root);
+      if (directory.isRunDirectory()) {
         throw new CommandException(
             ExitCode.REFUSED, directory.root() + " holds the state of weir run, not a cluster");
       }
@@ -139,12 +149,11 @@ public final class ClusterCommand {
 
   @Command(name = "stop", description = "End all processes. Running jobs resume at the next start.")
   static final class Stop implements Callable<Integer> {
-    @Option(names = "--directory", required = true, paramLabel = "DIR")
-    private Path root = Path.of("");
+    @Mixin private final DirectoryOption directoryOption = new DirectoryOption();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      ClusterDirectory directory = new ClusterDirectory(root);
+      ClusterDirectory directory = new ClusterDirectory(directoryOption.root);
       if (!Files.exists(directory.getSettingsFile())) {
         throw new CommandException(ExitCode.NOT_FOUND, directory.root() + " holds no cluster");
       }

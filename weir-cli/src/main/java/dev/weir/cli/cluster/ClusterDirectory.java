@@ -61,6 +61,11 @@ public record ClusterDirectory(Path root) {
     return root.resolve("pids").resolve(processName + PID_SUFFIX);
   }
 
+  /** Returns whether {@code weir run} has used this directory. */
+  boolean isRunDirectory() {
+    return Files.exists(getPidFile(RUN_PROCESS));
+  }
+
   /** Returns the running processes by name. */
   public SortedMap<String, ProcessHandle> findProcesses() throws IOException {
     SortedMap<String, ProcessHandle> processes = new TreeMap<>();
@@ -80,6 +85,12 @@ public record ClusterDirectory(Path root) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,
           "weir run serves no HTTP API in %s; start it with --http-port".formatted(root));
+    }
+    if (findProcesses().isEmpty() && isRunDirectory()) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "The weir run in %s has ended; repeat it with --http-port, or pass --directory to weir state"
+              .formatted(root));
     }
     if (findProcesses().isEmpty()) {
       throw new CommandException(

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Starts weir commands through {@code bin/weir}, which holds the JVM options. */
 public final class Launcher {
@@ -22,18 +23,22 @@ public final class Launcher {
    * @param javaOptions JVM options, which the user's {@code WEIR_JAVA_OPTIONS} override
    */
   public static ProcessBuilder createBuilder(List<String> arguments, String javaOptions) {
-    String launcher = System.getProperty("weir.launcher");
-    if (launcher == null) {
-      throw new CommandException(ExitCode.USAGE, "Start this command through bin/weir");
-    }
     List<String> command = new ArrayList<>();
     if (Files.isExecutable(SETSID)) command.add(SETSID.toString());
-    command.add(launcher);
-    command.addAll(arguments);
+    command.addAll(buildCommand(arguments));
     ProcessBuilder builder = new ProcessBuilder(command).redirectInput(new File("/dev/null"));
     Map<String, String> environment = builder.environment();
     environment.put("WEIR_CLASSPATH", System.getProperty("java.class.path"));
     environment.merge("WEIR_JAVA_OPTIONS", javaOptions, (user, own) -> own + " " + user);
     return builder;
+  }
+
+  /** Returns the command line that runs {@code bin/weir} in the caller's session. */
+  public static List<String> buildCommand(List<String> arguments) {
+    String launcher = System.getProperty("weir.launcher");
+    if (launcher == null) {
+      throw new CommandException(ExitCode.USAGE, "Start this command through bin/weir");
+    }
+    return Stream.concat(Stream.of(launcher), arguments.stream()).toList();
   }
 }

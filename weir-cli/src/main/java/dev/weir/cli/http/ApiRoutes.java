@@ -39,15 +39,6 @@ public final class ApiRoutes {
   static final String PREFIX = "/api/v1";
   static final int MAX_JSON_BYTES = 32 << 20;
 
-  private static final Map<String, String> DASHBOARD_CONTENT_TYPES =
-      Map.of(
-          "index.html", "text/html; charset=utf-8",
-          "dashboard.css", "text/css",
-          "dashboard.js", "text/javascript",
-          "charts.js", "text/javascript",
-          "elements.js", "text/javascript",
-          "icon.svg", "image/svg+xml");
-
   /** Starts an operation, whose result is the response. */
   @FunctionalInterface
   private interface Operation {
@@ -71,8 +62,8 @@ public final class ApiRoutes {
   void addRoutes(RoutesConfig routes) {
     routes.get("/health", respondWith(_ -> readStatus(_ -> Map.of())), PUBLIC);
     routes.get("/health/leader", respondWith(_ -> readLeaderStatus(_ -> Map.of())), PUBLIC);
-    routes.get("/", context -> sendDashboardFile(context, "index.html"), PUBLIC);
-    routes.get("/dashboard/{file}", c -> sendDashboardFile(c, c.pathParam("file")), PUBLIC);
+    routes.get("/", context -> DashboardFiles.sendFile(context, "index.html"), PUBLIC);
+    routes.get("/dashboard/{file}", c -> DashboardFiles.sendFile(c, c.pathParam("file")), PUBLIC);
 
     routes.get("/metrics", this::sendMetrics, VIEWER);
     routes.get(PREFIX + "/leader", respondWith(_ -> readStatus(ApiRoutes::getLeadership)), VIEWER);
@@ -80,7 +71,7 @@ public final class ApiRoutes {
     String job = PREFIX + "/jobs/{job}";
     routes.get(
         job,
-        respondWith(c -> readLeaderStatus(status -> JobWatcher.findJob(status, getJobName(c)))),
+        respondWith(c -> readLeaderStatus(status -> JobWatcher.getJob(status, getJobName(c)))),
         VIEWER);
 
     routes.post(PREFIX + "/jobs", respondWith(c -> getControl().submitJob(readSubmission(c))));
@@ -220,15 +211,6 @@ public final class ApiRoutes {
             status
                 .thenApplyAsync(ClusterMetrics::formatMetrics)
                 .thenAccept(text -> context.contentType(ClusterMetrics.CONTENT_TYPE).result(text)));
-  }
-
-  private static void sendDashboardFile(Context context, String fileName) {
-    String contentType = DASHBOARD_CONTENT_TYPES.get(fileName);
-    if (contentType == null) throw new CommandException(ExitCode.NOT_FOUND, "No such file");
-    context
-        .contentType(contentType)
-        .result(
-            Objects.requireNonNull(ApiRoutes.class.getResourceAsStream("dashboard/" + fileName)));
   }
 
   private static byte[] readBody(Context context, int maxByteCount) throws IOException {

@@ -79,7 +79,7 @@ public final class JarJobLoader implements JobLoader {
     throw new ConfigurationException(
         (loader instanceof JarClassLoader
                 ? "Unknown job '%s': META-INF/services/dev.weir.api.Job in the jar lists %s"
-                : "Unknown job '%s': the built-in jobs are %s; for another job, pass --jar FILE")
+                : "Unknown job '%s': the built-in jobs are %s; for another job, pass --jar FILE. JOB must precede the job's flags")
             .formatted(jobType, knownNames));
   }
 

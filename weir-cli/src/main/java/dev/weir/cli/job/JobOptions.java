@@ -26,6 +26,16 @@ import picocli.CommandLine.Spec;
 
 /** The flags that {@code run}, {@code submit} and {@code resume} share. */
 public final class JobOptions {
+  /** The end of the help text of a command that starts a job. */
+  public static final String JOB_FLAGS_HELP =
+      """
+      %nAll other flags go to the job, and must follow JOB. Most jobs need these:
+            --input=LOCATION                 A file, a directory or kafka://HOST:PORT/TOPIC.
+            --output=LOCATION                A directory, kafka://HOST:PORT/PREFIX or
+                                               postgresql://USER@HOST/DATABASE.
+            --bounded                        Stop at the present end of a topic.
+      docs/meter-job.md lists the flags of the built-in job meter.""";
+
   private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(10);
   private static final Pattern DECISION_PATTERN =
       Pattern.compile("((?:[\\w-]+/)?\\d+:\\d+)=(accept|reject)");
@@ -39,7 +49,10 @@ public final class JobOptions {
       description = "The task count of each stage. Default: the core count.")
   private @Nullable Integer parallelism;
 
-  @Option(names = "--checkpoint-interval", paramLabel = "DURATION", description = "Default: 10s.")
+  @Option(
+      names = "--checkpoint-interval",
+      paramLabel = "DURATION",
+      description = "Output becomes visible at each checkpoint. Default: 10s.")
   private @Nullable Duration checkpointInterval;
 
   @Option(

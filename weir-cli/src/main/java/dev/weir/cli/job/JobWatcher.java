@@ -13,6 +13,7 @@ import dev.weir.runtime.control.JobStatus.StageStatus;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
 
@@ -22,10 +23,12 @@ public final class JobWatcher {
 
   private JobWatcher() {}
 
-  public static JobStatus findJob(ClusterStatus status, String jobName) {
-    return status.jobs().stream()
-        .filter(job -> job.name().equals(jobName))
-        .findFirst()
+  public static Optional<JobStatus> findJob(ClusterStatus status, String jobName) {
+    return status.jobs().stream().filter(job -> job.name().equals(jobName)).findFirst();
+  }
+
+  public static JobStatus getJob(ClusterStatus status, String jobName) {
+    return findJob(status, jobName)
         .orElseThrow(
             () ->
                 new CommandException(
@@ -48,8 +51,12 @@ public final class JobWatcher {
     }
   }
 
-  /** Returns one line on a finished job, and throws for a job that ended in any other way. */
-  public static String checkFinished(JobStatus job) {
+  /**
+   * Returns one line on a finished job, and throws for a job that ended in any other way.
+   *
+   * @param countingPeriod tells the user what the row counts cover, which is one leader's term
+   */
+  public static String checkFinished(JobStatus job, String countingPeriod) {
     if (job.state() != JobState.FINISHED) {
       throw new CommandException(
           ExitCode.JOB_ENDED,
@@ -58,8 +65,8 @@ public final class JobWatcher {
     // The counts show at once when a job has rejected its input, or has found none.
     StringJoiner rowCounts = new StringJoiner(" ").setEmptyValue("none");
     job.savedRowCounts().forEach((stream, rowCount) -> rowCounts.add(stream + "=" + rowCount));
-    return "The job %s finished; checkpoint %d is published. Rows since the leader started: %s."
-        .formatted(job.name(), job.publishedCheckpoint(), rowCounts);
+    return "The job %s finished; checkpoint %d is published. Rows %s: %s."
+        .formatted(job.name(), job.publishedCheckpoint(), countingPeriod, rowCounts);
   }
 
   public static String describeProgress(JobStatus job) {

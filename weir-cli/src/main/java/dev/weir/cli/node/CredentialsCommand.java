@@ -17,7 +17,11 @@ import picocli.CommandLine.Option;
 public final class CredentialsCommand {
   @Command(name = "create", description = "Create credentials. Copy them to every machine.")
   static final class Create implements Callable<Integer> {
-    @Option(names = "--directory", required = true, paramLabel = "DIR")
+    @Option(
+        names = "--directory",
+        required = true,
+        paramLabel = "DIR",
+        description = "The directory to create.")
     private Path directory = Path.of("");
 
     @Option(
@@ -39,7 +43,11 @@ public final class CredentialsCommand {
 
   @Command(name = "token", description = "Print the read-only bearer token of the HTTP API.")
   static final class Token implements Callable<Integer> {
-    @Option(names = "--directory", required = true, paramLabel = "DIR")
+    @Option(
+        names = "--directory",
+        required = true,
+        paramLabel = "DIR",
+        description = "The credentials, such as CLUSTER/credentials.")
     private Path directory = Path.of("");
 
     @Option(names = "--operator", description = "Print the token that may change jobs instead.")

@@ -3,6 +3,7 @@ package dev.weir.cli.node;
 import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.console.Failures;
+import dev.weir.cli.console.Hosts;
 import dev.weir.cli.console.Ranges;
 import dev.weir.runtime.metadata.ZooKeeperMetadataStore;
 import dev.weir.runtime.network.NettyTransport;
@@ -21,7 +22,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
@@ -29,8 +29,6 @@ import picocli.CommandLine.Option;
 /** The flags that coordinators and workers share, and the platform that they describe. */
 final class NodeOptions {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
-  private static final Pattern LOOPBACK_SERVER_PATTERN =
-      Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
 
   @FunctionalInterface
   private interface Opener<T> {
@@ -59,6 +57,7 @@ final class NodeOptions {
 
   @Option(
       names = "--name",
+      paramLabel = "NAME",
       description = "Unique, and the same after a restart. Default: the advertised HOST:PORT.")
   private @Nullable String name;
 
@@ -76,6 +75,7 @@ final class NodeOptions {
 
   @Option(
       names = "--port",
+      paramLabel = "PORT",
       description = "0 for a free one. Default: 7410 for a coordinator, 7411 for a worker.")
   private @Nullable Integer port;
 
@@ -117,14 +117,12 @@ final class NodeOptions {
         FaultTrigger.createObserver(faultTrigger));
   }
 
-  /** No name is resolved, so the choice cannot differ between the machines of a cluster. */
   static boolean usesZookeeperTls(String address, Encryption encryption) {
     return switch (encryption) {
       case ALWAYS -> true;
       case NEVER -> false;
       case AUTOMATIC ->
-          !Arrays.stream(address.split("/", 2)[0].split(","))
-              .allMatch(LOOPBACK_SERVER_PATTERN.asMatchPredicate());
+          !Arrays.stream(address.split("/", 2)[0].split(",")).allMatch(Hosts::isLoopback);
     };
   }
 

@@ -34,9 +34,9 @@ import picocli.CommandLine.Parameters;
 
 /** {@code weir run}. */
 @Command(
-    description =
-        "Run a job in this process. The same command resumes it. Flags that are not listed here go"
-            + " to the job.")
+    description = "Run a job in this process. The same command resumes it.",
+    customSynopsis = "weir run JOB --directory=STATE [OPTIONS] [JOB FLAGS]",
+    footer = JobOptions.JOB_FLAGS_HELP)
 public final class RunCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
@@ -125,7 +125,7 @@ public final class RunCommand implements Callable<Integer> {
       JobStatus job = JobWatcher.waitUntilEnded(() -> getJob(control), POLL_INTERVAL, System.err);
       if (isTerminating) terminationHook.join();
       if (!isTerminating || job.state() != JobState.STOPPED) {
-        System.out.println(JobWatcher.checkFinished(job));
+        System.out.println(JobWatcher.checkFinished(job, "of this run"));
       }
     } finally {
       hasJobEnded = true;
@@ -163,6 +163,6 @@ public final class RunCommand implements Callable<Integer> {
   }
 
   private JobStatus getJob(ClusterControl control) {
-    return JobWatcher.findJob(control.getStatus().join(), jobType);
+    return JobWatcher.getJob(control.getStatus().join(), jobType);
   }
 }

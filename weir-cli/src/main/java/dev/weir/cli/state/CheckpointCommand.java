@@ -37,7 +37,7 @@ abstract class CheckpointCommand implements Callable<Integer> {
       ObjectStore objects,
       ObjectStore jobObjects) {}
 
-  @Parameters(index = "0", paramLabel = "JOB")
+  @Parameters(index = "0", paramLabel = "JOB", description = "The job's name.")
   private String jobName = "";
 
   @Option(

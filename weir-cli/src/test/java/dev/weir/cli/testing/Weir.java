@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.weir.servers.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** Runs {@code bin/weir} on the test class path, in one working directory. */
@@ -95,15 +95,7 @@ public final class Weir implements AutoCloseable {
 
   /** Returns the first value of {@code source} for which {@code condition} holds. */
   public static <T> T waitUntil(Callable<T> source, Predicate<T> condition) throws Exception {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (true) {
-      T value = source.call();
-      if (condition.test(value)) return value;
-      assertThat(System.nanoTime() - deadlineNanos)
-          .as("timeout; last value: %s", value)
-          .isNegative();
-      TimeUnit.MILLISECONDS.sleep(100);
-    }
+    return Polling.waitUntil(source, condition, TIMEOUT);
   }
 
   /** Ends the started commands, and the cluster in the subdirectory {@code cluster}. */

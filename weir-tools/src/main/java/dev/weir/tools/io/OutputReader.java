@@ -1,5 +1,6 @@
 package dev.weir.tools.io;
 
+import dev.weir.api.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,6 +30,9 @@ public interface OutputReader {
     if (KafkaLocation.isKafkaLocation(location))
       return new KafkaOutput(KafkaLocation.parseLocation(location, kafkaConfigFile));
     if (location.startsWith("postgresql://")) return new PostgresOutput(location);
+    if (location.contains("://"))
+      throw new ConfigurationException(
+          "--output must be a directory, or start with kafka:// or postgresql://");
     return new DirectoryOutput(Path.of(location));
   }
 

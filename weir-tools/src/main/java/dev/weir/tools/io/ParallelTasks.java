@@ -37,6 +37,7 @@ public final class ParallelTasks {
       } catch (ExecutionException exception) {
         if (exception.getCause() instanceof RuntimeException cause) throw cause;
         if (exception.getCause() instanceof Error cause) throw cause;
+        if (exception.getCause() instanceof IOException cause) throw cause;
         throw new IOException(exception.getCause());
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();

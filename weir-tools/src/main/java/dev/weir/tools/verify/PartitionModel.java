@@ -111,7 +111,7 @@ final class PartitionModel {
       emitRow(window.createRow());
     } else {
       window.addEnergy(reading.energyMilliwh(), false);
-      window.owesRevisionZero = true;
+      window.isRevisionZeroPending = true;
     }
 
     Rules.Tariff tariff = tariffsByTimestamp.computeIfAbsent(timestamp, rules::computeTariff);
@@ -163,9 +163,9 @@ final class PartitionModel {
   }
 
   private void emitRevisionZero(Totals.Window window) {
-    if (window.owesRevisionZero)
+    if (window.isRevisionZeroPending)
       collector.addRow(window.createRow(), commitIndex, window.start + Rules.WINDOW_MILLIS, 1);
-    window.owesRevisionZero = false;
+    window.isRevisionZeroPending = false;
   }
 
   private void emitRow(Row row) {

@@ -47,7 +47,7 @@ class Totals {
     final long start;
     long timestampMask;
     int revision;
-    boolean owesRevisionZero;
+    boolean isRevisionZeroPending;
 
     Window(long meterId, long start) {
       this.meterId = meterId;

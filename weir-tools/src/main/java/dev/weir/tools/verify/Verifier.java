@@ -63,7 +63,9 @@ public final class Verifier {
     this.initialState = new InitialState(history, rules);
     this.threadCount = threadCount;
     commits = output.readCommits();
-    if (commits.isEmpty()) throw new VerificationException("the output has no commit record");
+    if (commits.isEmpty())
+      throw new VerificationException(
+          "the output has no commit record: --output is wrong, or the job has published nothing");
     for (int index = 0; index < commits.size(); index++) {
       commitIndexes.put(commits.get(index).checkpoint(), index);
       if (index > 0) checkSuccession(commits.get(index - 1), commits.get(index));

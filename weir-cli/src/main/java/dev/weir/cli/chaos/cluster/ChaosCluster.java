@@ -240,12 +240,11 @@ public final class ChaosCluster implements AutoCloseable {
         Launcher.createBuilder(
             arguments, javaOptions + " " + Servers.formatTemporaryDirectoryOption(directory));
     builder.environment().putAll(servers.getClientEnvironment());
-    // ServerProcess creates the session itself, so the command starts at the launcher.
-    List<String> command = builder.command();
+    // ServerProcess creates the session itself, so only the builder's environment is used.
     return ServerProcess.createProcess(
         getLogFile(logName),
         workingDirectory,
-        command.subList(command.size() - arguments.size() - 1, command.size()),
+        Launcher.buildCommand(arguments),
         builder.environment(),
         READY_TEXT);
   }

@@ -1,0 +1,65 @@
+package dev.weir.tools;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.tools.io.ReadingDecoder;
+import dev.weir.tools.verify.Rules;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The parameters of the meter job, with the job's defaults. */
+final class RuleOptions {
+  @Option(names = "--time-zone", paramLabel = "ZONE", description = "As for the job.")
+  private ZoneId timeZone = ZoneId.of("Europe/London");
+
+  @Option(
+      names = "--allowed-delay",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "As for the job.")
+  private Duration allowedDelay = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--retention",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "As for the job.")
+  private Duration retention = Duration.ofDays(35);
+
+  @Option(
+      names = "--max-clock-jump",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "As for the job.")
+  private Duration maxClockJump = Duration.ofHours(1);
+
+  @Option(names = "--feeder-limit-w", paramLabel = "WATTS", description = "As for the job.")
+  private long defaultLimitW = 2_000_000;
+
+  @Option(names = "--feeder-limits", paramLabel = "FILE", description = "As for the job.")
+  private @Nullable Path feederLimitsFile;
+
+  @Option(
+      names = "--on-clock-jump",
+      split = ",",
+      paramLabel = "PARTITION:OFFSET=accept|reject",
+      description = "Every decision that the job was given.")
+  private Map<String, String> clockJumpDecisions = new HashMap<>();
+
+  Rules createRules() throws IOException {
+    if (!List.of("accept", "reject").containsAll(clockJumpDecisions.values())) {
+      throw new ConfigurationException(
+          "Invalid --on-clock-jump=%s: expected accept or reject".formatted(clockJumpDecisions));
+    }
+    Map<Long, Long> limits =
+        feederLimitsFile == null ? Map.of() : ReadingDecoder.readFeederLimits(feederLimitsFile);
+    return new Rules(
+        timeZone, allowedDelay, retention, maxClockJump, defaultLimitW, limits, clockJumpDecisions);
+  }
+}
