@@ -29,6 +29,9 @@
 #   MVNW_VERBOSE - true: enable verbose log; debug: trace the mvnw script; others: silence the output
 # ----------------------------------------------------------------------------
 
+# Not in the upstream wrapper: select JDK 25, since an older default java refuses .mvn/jvm.config.
+. "$(dirname "$0")/scripts/find-jdk" || exit 1
+
 set -euf
 [ "${MVNW_VERBOSE-}" != debug ] || set -x
 
