@@ -201,7 +201,9 @@ final class AttemptController {
     broadcastCommand(new Command.Start(id));
     job.history().recordRunning();
     loop.scheduleEvent(
-        schedule.recordStart(job.leader().getNanos(), id.epoch() > 1), this::advanceProtocol);
+        schedule.recordStart(
+            job.leader().getNanos(), id.epoch() > 1, job.history().estimateCheckpointLatency()),
+        this::advanceProtocol);
   }
 
   /** Triggers the next checkpoint as soon as possible. */

@@ -16,6 +16,13 @@ final class CheckpointSchedule {
    */
   private static final int RECOVERY_INTERVAL_DIVISOR = 20;
 
+  /**
+   * A checkpoint that follows too little replay covers almost nothing, and delays the next one by
+   * its own duration. So the first interval is at least this fraction of a recent checkpoint's time
+   * from trigger to publication. See journal/scale.md.
+   */
+  private static final int RECOVERY_LATENCY_DIVISOR = 3;
+
   private final long intervalNanos;
   private final int workerCount;
   private final BitSet caughtUpWorkers = new BitSet();
@@ -31,9 +38,14 @@ final class CheckpointSchedule {
   }
 
   /** Starts the first interval, and returns its length. */
-  Duration recordStart(long nowNanos, boolean isRecovery) {
+  Duration recordStart(long nowNanos, boolean isRecovery, Duration checkpointLatency) {
+    if (!isRecovery) return startInterval(nowNanos, intervalNanos);
     return startInterval(
-        nowNanos, isRecovery ? intervalNanos / RECOVERY_INTERVAL_DIVISOR : intervalNanos);
+        nowNanos,
+        Math.clamp(
+            checkpointLatency.toNanos() / RECOVERY_LATENCY_DIVISOR,
+            intervalNanos / RECOVERY_INTERVAL_DIVISOR,
+            intervalNanos));
   }
 
   /** Starts the next interval, and returns its length. */

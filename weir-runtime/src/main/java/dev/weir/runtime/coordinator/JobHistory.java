@@ -3,6 +3,7 @@ package dev.weir.runtime.coordinator;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.control.JobStatus.CheckpointStatus;
 import dev.weir.runtime.control.JobStatus.RecoveryStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class JobHistory {
   private static final Logger LOG = LoggerFactory.getLogger(JobHistory.class);
   private static final int MAX_ENTRY_COUNT = 200;
+  private static final int LATENCY_SAMPLE_COUNT = 5;
 
   private final String jobName;
   private final LeaderContext leader;
@@ -43,6 +45,18 @@ final class JobHistory {
     return recoveries.isEmpty() || recoveries.getLast().durationMillis() >= 0
         ? Optional.empty()
         : Optional.of(recoveries.getLast());
+  }
+
+  /** Returns the median time from trigger to publication of recent checkpoints, or zero. */
+  Duration estimateCheckpointLatency() {
+    long[] millis =
+        checkpoints.reversed().stream()
+            .filter(status -> status.publishMillis() >= 0)
+            .limit(LATENCY_SAMPLE_COUNT)
+            .mapToLong(status -> status.triggerToSaveMillis() + status.publishMillis())
+            .sorted()
+            .toArray();
+    return Duration.ofMillis(millis.length == 0 ? 0 : millis[(millis.length - 1) / 2]);
   }
 
   Map<String, Long> getSavedRowCounts() {

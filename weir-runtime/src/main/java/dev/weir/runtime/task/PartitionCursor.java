@@ -165,9 +165,11 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   }
 
   /** While the pace is unknown, the drift counts from where this partition started. */
-  boolean isTooFarAhead(long paceWatermark, long maxDriftMillis) {
+  boolean isTooFarAhead(long paceWatermark, DriftLimit limit) {
     long reference = paceWatermark == UNKNOWN_PACE ? firstWatermark : paceWatermark;
-    return watermark > reference && watermark - reference > maxDriftMillis;
+    long limitMillis =
+        hasCaughtUp ? limit.maxDriftMillis() : limit.computeReplayLimit(firstWatermark, reference);
+    return watermark > reference && watermark - reference > limitMillis;
   }
 
   boolean isReadable() {

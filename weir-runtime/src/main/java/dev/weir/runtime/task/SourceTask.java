@@ -28,7 +28,7 @@ public final class SourceTask<T> extends Task {
   private static final long MAX_READ_NANOS = Duration.ofMillis(10).toNanos();
 
   private final Source<T> source;
-  private final long maxDriftMillis;
+  private final DriftLimit driftLimit;
   private final List<PartitionCursor<T>> cursors = new ArrayList<>();
   private volatile @Nullable SourceReader<T> reader;
   private volatile boolean isCaughtUp;
@@ -40,7 +40,7 @@ public final class SourceTask<T> extends Task {
   public SourceTask(TaskEnvironment environment, int stage, int task, SourceNode<T> node) {
     super(environment, stage, task);
     source = node.source();
-    maxDriftMillis = node.eventTime().maxDrift().toMillis();
+    driftLimit = DriftLimit.fromDeployment(environment.deployment(), node.eventTime().maxDrift());
     int nodeIndex = environment.plan().getNodeIndex(stage);
     Operator<Object> consumer = chain.connectConsumers(new Port(nodeIndex, null));
     OperatorOutputs<T> outputs = new OperatorOutputs<>(chain, nodeIndex);
@@ -103,7 +103,7 @@ public final class SourceTask<T> extends Task {
     for (int visitCount = 0; visitCount < cursors.size() && !hasProgress; visitCount++) {
       PartitionCursor<T> cursor = cursors.get(nextCursorIndex);
       nextCursorIndex = (nextCursorIndex + 1) % cursors.size();
-      if (cursor.isReadable() && !cursor.isTooFarAhead(paceWatermark, maxDriftMillis))
+      if (cursor.isReadable() && !cursor.isTooFarAhead(paceWatermark, driftLimit))
         hasProgress = readPartition(openReader, cursor);
     }
     publishPace();
@@ -140,7 +140,8 @@ public final class SourceTask<T> extends Task {
     } else if (sentPaceWatermark == Long.MAX_VALUE) {
       sentPaceWatermark = paceWatermark;
     } else if (paceWatermark != Long.MAX_VALUE
-        && paceWatermark - sentPaceWatermark > maxDriftMillis / 4) {
+        && paceWatermark - sentPaceWatermark
+            > driftLimit.computeReportStep(sentPaceWatermark, !isCaughtUp)) {
       sendProgress(ExchangeMessage.Progress.NO_BARRIER, true);
     }
   }

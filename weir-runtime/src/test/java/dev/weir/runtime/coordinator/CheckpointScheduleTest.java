@@ -17,20 +17,28 @@ class CheckpointScheduleTest {
 
   @Test
   void firstAttemptUsesTheWholeInterval() {
-    assertThat(schedule.recordStart(0, false)).isEqualTo(INTERVAL);
+    assertThat(schedule.recordStart(0, false, Duration.ZERO)).isEqualTo(INTERVAL);
     assertThat(schedule.recordTrigger(0)).isEqualTo(INTERVAL);
   }
 
   @Test
   void intervalsDoubleWhileReplayIsBehind() {
-    assertThat(schedule.recordStart(0, true)).hasMillis(500);
+    assertThat(schedule.recordStart(0, true, Duration.ZERO)).hasMillis(500);
     assertThat(Stream.generate(() -> schedule.recordTrigger(0).toSeconds()).limit(6))
         .containsExactly(1L, 2L, 4L, 8L, 10L, 10L);
   }
 
   @Test
+  void slowCheckpointsLengthenTheFirstIntervalOfARecovery() {
+    assertThat(schedule.recordStart(0, true, Duration.ofMillis(1_200))).hasMillis(500);
+    assertThat(schedule.recordStart(0, true, Duration.ofSeconds(6))).hasSeconds(2);
+    assertThat(schedule.recordTrigger(0)).hasSeconds(4);
+    assertThat(schedule.recordStart(0, true, Duration.ofMinutes(5))).isEqualTo(INTERVAL);
+  }
+
+  @Test
   void catchingUpTriggersOnceAndRestoresTheInterval() {
-    schedule.recordStart(0, true);
+    schedule.recordStart(0, true, Duration.ZERO);
     schedule.recordIntake(0, CAUGHT_UP);
     assertThat(schedule.isDue(1, 0)).isFalse();
 

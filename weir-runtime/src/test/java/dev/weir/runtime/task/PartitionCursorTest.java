@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class PartitionCursorTest {
   private static final PartitionPosition START = new PartitionPosition(0, 0, false, "");
-  private static final long MAX_DRIFT_MILLIS = 100;
+  private static final DriftLimit DRIFT_LIMIT = new DriftLimit(100, Long.MIN_VALUE, 10);
 
   @SuppressWarnings("NullAway") // No record is invalid, so the side outputs are unused.
   private final PartitionCursor<Long> cursor =
@@ -43,18 +43,29 @@ class PartitionCursorTest {
   void partitionWithNoEventTimeNeitherWaitsNorHoldsOthersBack() throws IOException {
     readClocks(ReadStatus.AVAILABLE, EventTime.NO_CLOCK);
     assertThat(cursor.getPaceWatermark()).isEqualTo(Long.MAX_VALUE);
-    assertThat(cursor.isTooFarAhead(PartitionCursor.UNKNOWN_PACE, MAX_DRIFT_MILLIS)).isFalse();
+    assertThat(cursor.isTooFarAhead(PartitionCursor.UNKNOWN_PACE, DRIFT_LIMIT)).isFalse();
   }
 
   @Test
   void driftCountsFromItsFirstWatermarkWhileThePaceIsUnknown() throws IOException {
     readClocks(ReadStatus.AVAILABLE, 1000);
     readClocks(ReadStatus.AVAILABLE, 1100);
-    assertThat(cursor.isTooFarAhead(PartitionCursor.UNKNOWN_PACE, MAX_DRIFT_MILLIS)).isFalse();
+    assertThat(cursor.isTooFarAhead(PartitionCursor.UNKNOWN_PACE, DRIFT_LIMIT)).isFalse();
     readClocks(ReadStatus.AVAILABLE, 1101);
-    assertThat(cursor.isTooFarAhead(PartitionCursor.UNKNOWN_PACE, MAX_DRIFT_MILLIS)).isTrue();
-    assertThat(cursor.isTooFarAhead(1001, MAX_DRIFT_MILLIS)).isFalse();
-    assertThat(cursor.isTooFarAhead(Long.MAX_VALUE, MAX_DRIFT_MILLIS)).isFalse();
+    assertThat(cursor.isTooFarAhead(PartitionCursor.UNKNOWN_PACE, DRIFT_LIMIT)).isTrue();
+    assertThat(cursor.isTooFarAhead(1001, DRIFT_LIMIT)).isFalse();
+    assertThat(cursor.isTooFarAhead(Long.MAX_VALUE, DRIFT_LIMIT)).isFalse();
+  }
+
+  @Test
+  void replayLimitAppliesUntilThePartitionHasCaughtUp() throws IOException {
+    DriftLimit limit = new DriftLimit(100, 1000, 10);
+    readClocks(ReadStatus.AVAILABLE, 1000);
+    readClocks(ReadStatus.AVAILABLE, 1050);
+    assertThat(cursor.isTooFarAhead(1000, limit)).isTrue();
+    assertThat(cursor.isTooFarAhead(1040, limit)).isFalse();
+    readClocks(ReadStatus.CAUGHT_UP);
+    assertThat(cursor.isTooFarAhead(1000, limit)).isFalse();
   }
 
   private void readClocks(ReadStatus status, long... clocks) throws IOException {
