@@ -25,7 +25,6 @@ final class CreditWindow {
   private static final int INITIAL_BYTES = 8 << 10;
   static final int MAX_BATCH_BYTES = 64 << 10;
   private static final int MAX_GROWTH_FACTOR = 4;
-  private static final int COALESCING_DELAYS_PER_WINDOW = 4;
   private static final int ROUND_TRIP_SMOOTHING = 4;
 
   private final int maxBytes;
@@ -46,9 +45,9 @@ final class CreditWindow {
   private long sampleStartByteCount;
   private long sampleStartNanos;
 
-  /** A batch and its credit each wait for up to {@code coalescingDelay} in an outbox. */
-  CreditWindow(int maxBytes, Duration coalescingDelay) {
-    targetNanos = TARGET_NANOS + COALESCING_DELAYS_PER_WINDOW * coalescingDelay.toNanos();
+  /** A large job adds {@code extraQueueTime} to the target, see {@link Exchange}. */
+  CreditWindow(int maxBytes, Duration extraQueueTime) {
+    targetNanos = TARGET_NANOS + extraQueueTime.toNanos();
     this.maxBytes = maxBytes;
   }
 

@@ -41,6 +41,19 @@ public final class Exchange {
 
   private static final int MIN_COALESCING_PEER_COUNT = 12;
 
+  /** A batch and its credit each wait in an outbox, and credit returns in parts of the window. */
+  private static final int COALESCING_DELAYS_PER_WINDOW = 4;
+
+  /**
+   * All channels into a worker share its queue time. With thousands of them, a window would hold a
+   * few records, and each record would cost a batch and a credit. So each channel beyond {@link
+   * #BASE_CHANNEL_COUNT} adds this time, up to a fraction of the checkpoint interval.
+   */
+  private static final Duration QUEUE_TIME_PER_CHANNEL = Duration.ofNanos(500_000);
+
+  private static final int BASE_CHANNEL_COUNT = 256;
+  private static final int QUEUE_TIMES_PER_INTERVAL = 60;
+
   /** The local end of the exchange. Its methods must not block. */
   public interface Listener {
     void deliverMessage(int stage, int task, ExchangeMessage message);
@@ -149,9 +162,16 @@ public final class Exchange {
     return taskOwners.length;
   }
 
-  /** Returns the longest time for which an urgent message other than a barrier is held back. */
-  Duration getCoalescingDelay() {
-    return coalescingDelay;
+  /** Returns how much longer than in a small job a batch may be queued. */
+  public Duration getExtraQueueTime() {
+    long channelCount = (long) localTasks.size() * taskOwners.length;
+    long limitMillis =
+        deployment.configuration().settings().checkpointIntervalMillis() / QUEUE_TIMES_PER_INTERVAL;
+    long channelMillis =
+        QUEUE_TIME_PER_CHANNEL.multipliedBy(channelCount - BASE_CHANNEL_COUNT).toMillis();
+    return coalescingDelay
+        .multipliedBy(COALESCING_DELAYS_PER_WINDOW)
+        .plusMillis(Math.clamp(channelMillis, 0, limitMillis));
   }
 
   long getNanos() {

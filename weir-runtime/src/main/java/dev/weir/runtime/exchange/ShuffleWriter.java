@@ -131,7 +131,7 @@ public final class ShuffleWriter<K, T> {
         new OutputChannel(
             new Channel(senderStage, senderTask, receiverStage, receiverTask),
             new CreditWindow(
-                exchange.getMaxWindowBytes(receiverTask), exchange.getCoalescingDelay()));
+                exchange.getMaxWindowBytes(receiverTask), exchange.getExtraQueueTime()));
     channels[receiverTask] = channel;
     return channel;
   }

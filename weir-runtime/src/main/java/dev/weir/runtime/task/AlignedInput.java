@@ -21,11 +21,13 @@ final class AlignedInput {
 
   private final Deque<Entry> ready = new ArrayDeque<>();
   private final Deque<Batch> held = new ArrayDeque<>();
+  private final long congestionNanos;
   private long checkpoint;
   private boolean wasHeld;
   private long readyNanos;
 
-  AlignedInput(long firstCheckpoint) {
+  AlignedInput(long firstCheckpoint, Duration extraQueueTime) {
+    congestionNanos = CONGESTION_NANOS + 2 * extraQueueTime.toNanos();
     checkpoint = firstCheckpoint;
   }
 
@@ -53,7 +55,7 @@ final class AlignedInput {
    * Returns whether the next message has waited for long. Time spent in alignment does not count.
    */
   boolean isCongested(long nowNanos) {
-    return !ready.isEmpty() && nowNanos - ready.getFirst().readyNanos() > CONGESTION_NANOS;
+    return !ready.isEmpty() && nowNanos - ready.getFirst().readyNanos() > congestionNanos;
   }
 
   /** Returns whether alignment delayed the last polled message. */

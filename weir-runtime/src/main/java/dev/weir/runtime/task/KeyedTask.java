@@ -47,7 +47,7 @@ public final class KeyedTask<K, T, R> extends Task {
       long restoredWatermark) {
     super(environment, stage, task);
     this.store = store;
-    input = new AlignedInput(checkpoint);
+    input = new AlignedInput(checkpoint, environment.exchange().getExtraQueueTime());
     operator =
         new KeyedOperator<>(chain, environment.plan().getNodeIndex(stage), node, store, deferred);
     watermark = restoredWatermark;

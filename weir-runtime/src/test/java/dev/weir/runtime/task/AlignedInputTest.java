@@ -7,6 +7,7 @@ import dev.weir.runtime.exchange.Channel;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.ExchangeMessage.Batch;
 import dev.weir.runtime.exchange.ExchangeMessage.Progress;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import net.jqwik.api.Example;
@@ -19,7 +20,7 @@ class AlignedInputTest {
   @Property(seed = "1", tries = 300)
   void releasesEachBatchInOrderBetweenItsBarriers(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    AlignedInput input = new AlignedInput(1);
+    AlignedInput input = new AlignedInput(1, Duration.ZERO);
     long[] senderCheckpoints = {1, 1, 1};
     long[] sentCounts = new long[SENDER_COUNT];
     long[] receivedCounts = new long[SENDER_COUNT];
@@ -53,7 +54,7 @@ class AlignedInputTest {
 
   @Example
   void heldBatchesPrecedeLaterWatermarksAndAreMarked() {
-    AlignedInput input = new AlignedInput(1);
+    AlignedInput input = new AlignedInput(1, Duration.ZERO);
     Batch heldBatch = createBatch(0, 2, 1);
     input.addMessage(heldBatch, 0);
     assertThat(input.pollMessage()).isNull();
@@ -72,7 +73,7 @@ class AlignedInputTest {
   @Example
   void reportsCongestionForALongQueueButNotForAlignment() {
     long second = 1_000_000_000;
-    AlignedInput input = new AlignedInput(1);
+    AlignedInput input = new AlignedInput(1, Duration.ZERO);
     input.addMessage(createBatch(0, 2, 1), 0);
     assertThat(input.isCongested(10 * second)).isFalse();
     input.passBarrier(10 * second);
@@ -85,7 +86,8 @@ class AlignedInputTest {
   @Example
   void refusesABatchOfAnyOtherCheckpoint() {
     for (long checkpoint : new long[] {4, 7}) {
-      assertThatThrownBy(() -> new AlignedInput(5).addMessage(createBatch(0, checkpoint, 1), 0))
+      assertThatThrownBy(
+              () -> new AlignedInput(5, Duration.ZERO).addMessage(createBatch(0, checkpoint, 1), 0))
           .hasMessageContaining("A batch of checkpoint " + checkpoint);
     }
   }
