@@ -49,7 +49,7 @@ record DriftLimit(long maxDriftMillis, long restoredWatermark, long replayDriftM
     double advanceMillis = Math.max(0, (double) paceWatermark - restoredWatermark);
     return (long)
         Math.min(
-            maxDriftMillis,
+            (double) maxDriftMillis,
             leadMillis + replayDriftMillis + advanceMillis / ADVANCE_PER_EXTRA_DRIFT);
   }
 
