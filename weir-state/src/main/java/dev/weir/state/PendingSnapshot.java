@@ -2,12 +2,18 @@ package dev.weir.state;
 
 import java.io.IOException;
 
-/** The state at a barrier, frozen but not yet stored. */
+/**
+ * The state at a barrier, frozen but not yet stored. The caller uses one of the two methods. Each
+ * blocks, runs beside the task, and may be called again after an exception.
+ */
 @FunctionalInterface
 public interface PendingSnapshot {
-  /**
-   * Stores the snapshot durably. It blocks, runs beside the task, and may be called again after an
-   * exception.
-   */
+  /** Stores the snapshot durably, in objects of its own. */
   StateHandle uploadSnapshot() throws IOException;
+
+  /** Stores the large tables, and returns the rest for a {@link SnapshotBundle}. */
+  default SnapshotPart uploadLargeTables() throws IOException {
+    StateHandle handle = uploadSnapshot();
+    return new SnapshotPart(new byte[0], (_, _) -> handle);
+  }
 }

@@ -19,18 +19,19 @@ public final class Snapshots {
 
   /**
    * Returns all names that a snapshot references or has reserved, relative to {@code objects}. A
-   * reserved name may not exist, and a restore never reads it.
+   * reserved name may not exist, a restore never reads it, and it also covers its later tries; see
+   * {@link dev.weir.state.storage.UploadNames#containsAnyTry}.
    */
   public static SortedSet<String> listReferencedObjects(ObjectStore objects, StateHandle handle)
       throws IOException {
     SortedSet<String> names = new TreeSet<>();
     String rootName = handle.rootObject();
     if (rootName == null) return names;
-    SnapshotRoot root = SnapshotRoot.loadRoot(objects, rootName);
+    SnapshotRoot root = SnapshotRoot.loadRoot(objects, handle);
     names.add(rootName);
     names.addAll(root.nestedRoots());
     names.addAll(root.reservedNames());
-    RunSet.listTables(root.runs()).forEach(table -> names.add(table.getName()));
+    RunSet.listTables(root.runs()).forEach(table -> names.add(table.getObjectName()));
     return names;
   }
 
@@ -40,9 +41,8 @@ public final class Snapshots {
    */
   public static List<StateSummary> verifySnapshot(ObjectStore objects, StateHandle handle)
       throws IOException {
-    String rootName = handle.rootObject();
-    if (rootName == null) return List.of();
-    SnapshotRoot root = SnapshotRoot.loadRoot(objects, rootName);
+    if (handle.rootObject() == null) return List.of();
+    SnapshotRoot root = SnapshotRoot.loadRoot(objects, handle);
     RunSet runSet = new RunSet(0, root.runs());
     EntryCounter counter = new EntryCounter(TableReader.createUncachedReader(objects));
     counter.countKeyTree(

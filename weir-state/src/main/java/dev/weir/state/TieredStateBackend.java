@@ -2,6 +2,7 @@ package dev.weir.state;
 
 import dev.weir.state.memory.MemoryBudget;
 import dev.weir.state.snapshot.BackgroundQueue;
+import dev.weir.state.snapshot.DownloadQueue;
 import dev.weir.state.snapshot.SharedResources;
 import dev.weir.state.store.TieredStore;
 import dev.weir.state.table.DiskCache;
@@ -10,7 +11,6 @@ import dev.weir.state.table.TableSizes;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 
 /**
  * Keeps state in off-heap rows over immutable tables in the snapshot store; see docs/state.md. It
@@ -18,18 +18,16 @@ import java.util.function.Consumer;
  */
 public final class TieredStateBackend implements StateBackend {
   private static final int MAX_RUNNING_COMPACTIONS = 3;
-  private static final int MAX_RUNNING_DOWNLOADS = 1;
 
   private final SharedResources resources;
 
   /** Creates a backend that runs remote reads, compactions and downloads on the executor. */
   public TieredStateBackend(StateSettings settings, Executor blockingExecutor) {
-    this(settings, blockingExecutor, Runnable::run);
+    this(settings, blockingExecutor, DownloadPacing.NONE);
   }
 
-  /** {@code downloadRunner} runs one download on the calling thread, and may delay the next. */
   public TieredStateBackend(
-      StateSettings settings, Executor blockingExecutor, Consumer<Runnable> downloadRunner) {
+      StateSettings settings, Executor blockingExecutor, DownloadPacing pacing) {
     long budgetBytes = settings.memoryBudgetBytes();
     long cacheBytes = budgetBytes / 8;
     resources =
@@ -40,7 +38,8 @@ public final class TieredStateBackend implements StateBackend {
             TableSizes.deriveFromBudget(budgetBytes),
             blockingExecutor,
             new BackgroundQueue(blockingExecutor, MAX_RUNNING_COMPACTIONS),
-            new BackgroundQueue(blockingExecutor, MAX_RUNNING_DOWNLOADS, downloadRunner),
+            new DownloadQueue(blockingExecutor, DownloadPacing.NONE),
+            new DownloadQueue(blockingExecutor, pacing),
             new AtomicInteger());
   }
 
@@ -52,6 +51,11 @@ public final class TieredStateBackend implements StateBackend {
     } finally {
       resources.restoringCount().decrementAndGet();
     }
+  }
+
+  @Override
+  public DownloadPause pauseDownloads() {
+    return resources.backgroundDownloadQueue().pauseDownloads();
   }
 
   @Override

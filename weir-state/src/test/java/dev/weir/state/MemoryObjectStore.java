@@ -7,6 +7,7 @@ import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
@@ -14,13 +15,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
-/** An object store in memory that counts requests, injects faults and checks immutability. */
+/**
+ * An object store in memory that counts requests, injects faults and refuses a second write of a
+ * name.
+ */
 final class MemoryObjectStore implements ObjectStore {
   final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
+  final Set<String> triedNames = ConcurrentHashMap.newKeySet();
   final AtomicLong readCount = new AtomicLong();
   final AtomicLong readBytes = new AtomicLong();
   final AtomicLong writtenBytes = new AtomicLong();
@@ -33,11 +39,11 @@ final class MemoryObjectStore implements ObjectStore {
 
   @Override
   public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
+    assertThat(triedNames.add(name)).as("the first write of %s", name).isTrue();
     beforePut.run();
     if (failsPut.getAsBoolean()) throw new IOException("Injected failure before storing " + name);
     byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
-    byte[] previous = objects.put(name, copy);
-    if (previous != null) assertThat(copy).as("the retry of %s", name).isEqualTo(previous);
+    objects.put(name, copy);
     writtenBytes.addAndGet(length);
     if (failsPut.getAsBoolean()) throw new IOException("Injected failure after storing " + name);
   }
@@ -75,10 +81,6 @@ final class MemoryObjectStore implements ObjectStore {
     names.forEach(objects::remove);
   }
 
-  long getStoredBytes() {
-    return objects.values().stream().mapToLong(bytes -> bytes.length).sum();
-  }
-
   /** Deletes all that the rule in {@link ObjectNames} permits once {@code checkpoint} is saved. */
   void collectGarbage(long checkpoint, List<StateHandle> handles) throws IOException {
     Set<String> referencedNames = new HashSet<>();
@@ -90,6 +92,6 @@ final class MemoryObjectStore implements ObjectStore {
         .removeIf(
             name ->
                 ObjectNames.parseCheckpoint(name).orElseThrow() <= checkpoint
-                    && !referencedNames.contains(name));
+                    && !UploadNames.containsAnyTry(referencedNames, name));
   }
 }

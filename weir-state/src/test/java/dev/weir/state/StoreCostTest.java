@@ -123,9 +123,11 @@ class StoreCostTest {
       }
       long windowBytes = handles.getFirst().stateByteCount();
       assertThat(handles).allMatch(handle -> handle.stateByteCount() < 440 * windowBytes);
-      assertThat(stores.objects.objects).hasSizeLessThan(70);
+      long packedTableBytes = MIB / 32; // The size of a step while few bytes change.
+      assertThat(stores.objects.objects)
+          .hasSizeLessThan((int) (440 * windowBytes / packedTableBytes) + 32);
       assertThat(stores.objects.writtenBytes).hasValueLessThan(1200 * windowBytes * 5 / 2);
-      assertThat(stores.objects.objects.get(handles.getLast().rootObject())).hasSizeLessThan(2500);
+      assertThat(handles.getLast().rootLength()).isLessThan(2500);
       assertThat(measureCache()).isLessThan(500 * windowBytes);
     }
   }
@@ -212,8 +214,14 @@ class StoreCostTest {
 
       stores.backend.deleteLocalFiles("job");
       assertThat(cacheDirectory).isEmptyDirectory();
+      DownloadPause pause = stores.backend.pauseDownloads();
       task = stores.restoreTask();
       stores.takeCheckpoint();
+      assertThat(cacheDirectory).isEmptyDirectory();
+      task.selectKey(4000);
+      assertThat(task.history().getValue(1)).as("a read on demand").isEqualTo(createValue(4000));
+      pause.endPause();
+      stores.runBackgroundJobs();
       stores.objects.readCount.set(0);
       task.selectKey(9);
       assertThat(task.history().getValue(1)).isEqualTo(createValue(9));

@@ -55,6 +55,8 @@ class StoreFaultTest {
       TestTask task = stores.restoreTask();
       task.writeValues(10, 0);
       task.writeHistory(10, 1);
+      stores.takeCheckpoint();
+      task.store().registerTimer(5); // The next root is in another object than those tables.
       StateHandle handle = stores.takeCheckpoint();
       task.store().needsCheckpoint();
       stores.objects.objects.keySet().removeIf(name -> !name.equals(handle.rootObject()));

@@ -163,6 +163,11 @@ final class ClusterMetrics {
         (double) checkpoint.uploadedByteCount(),
         "Bytes uploaded for the latest checkpoint");
     addGauge(
+        "checkpoint_changed_bytes",
+        tags,
+        (double) checkpoint.changedByteCount(),
+        "Uncompressed keys and values that changed in the latest checkpoint");
+    addGauge(
         "checkpoint_rows",
         tags,
         (double) checkpoint.rowCount(),

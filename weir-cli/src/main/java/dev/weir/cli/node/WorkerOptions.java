@@ -5,15 +5,16 @@ import dev.weir.cli.console.Formats;
 import dev.weir.cli.console.Ranges;
 import dev.weir.cli.job.JarJobLoader;
 import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.worker.Worker;
 import dev.weir.runtime.worker.WorkerSettings;
+import dev.weir.state.DownloadPacing;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StateSettings;
 import dev.weir.state.TieredStateBackend;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.locks.LockSupport;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -25,9 +26,6 @@ public final class WorkerOptions {
 
   /** An eighth of the state memory is indexes on the heap, which may take half of it. */
   private static final int STATE_BYTES_PER_HEAP_BYTE = 4;
-
-  /** A download fills a core, and a worker needs the others to replay (journal/scale.md). */
-  private static final int CORES_PER_DOWNLOAD = 5;
 
   @Option(names = "--cores", paramLabel = "N", description = "Task threads. Default: all cores.")
   private int coreCount = Machine.getCoreCount();
@@ -58,14 +56,6 @@ public final class WorkerOptions {
     return limit;
   }
 
-  /** Runs {@code download}, and then idles so that downloads stay within their share of cores. */
-  private void runPacedDownload(Runnable download) {
-    long startNanos = System.nanoTime();
-    download.run();
-    long elapsedNanos = System.nanoTime() - startNanos;
-    LockSupport.parkNanos(elapsedNanos * CORES_PER_DOWNLOAD / getCoreCount() - elapsedNanos);
-  }
-
   /** Starts a worker whose caches are in {@code localDirectory}. */
   public Worker startWorker(Platform platform, String name, Path localDirectory)
       throws IOException {
@@ -79,9 +69,11 @@ public final class WorkerOptions {
                         + PathUtils.sizeOfDirectory(stateDirectory))
                     / 2
                 : diskCache.value());
+    Scheduler scheduler = platform.scheduler();
+    DownloadPacing pacing =
+        new DownloadPacing(getCoreCount(), scheduler::getNanos, scheduler::scheduleAction);
     StateBackend backend =
-        new TieredStateBackend(
-            stateSettings, platform.scheduler().getBlockingExecutor(), this::runPacedDownload);
+        new TieredStateBackend(stateSettings, scheduler.getBlockingExecutor(), pacing);
     WorkerSettings settings =
         new WorkerSettings(
             name,

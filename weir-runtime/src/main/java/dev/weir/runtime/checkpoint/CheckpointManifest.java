@@ -20,7 +20,7 @@ public record CheckpointManifest(
     List<OperatorSnapshot> operators,
     List<StagedPart> output) {
   public static final DocumentFormat<CheckpointManifest> FORMAT =
-      new DocumentFormat<>("manifest", 1, CheckpointManifest.class);
+      new DocumentFormat<>("manifest", 2, CheckpointManifest.class);
 
   public long computeWatermark() {
     return sources.stream().mapToLong(SourceSnapshot::computeWatermark).min().orElseThrow();

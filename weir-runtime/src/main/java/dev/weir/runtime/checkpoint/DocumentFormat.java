@@ -6,25 +6,33 @@ import dev.weir.state.table.Checksums;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
-/** A stored JSON document. Its first line is {@code weir-KIND VERSION CRC32C}. */
+/**
+ * A stored JSON document. Its first line is {@code weir-KIND VERSION CRC32C}. A new version only
+ * adds components; in older documents they are 0 or null.
+ */
 public record DocumentFormat<T>(String kind, int version, Class<T> type) {
   public byte[] encodeDocument(T document) {
     byte[] json = RecordJson.encodeRecord(Objects.requireNonNull(document));
-    return RecordJson.prependHeader(formatHeader(json, 0), json);
+    return RecordJson.prependHeader(formatHeader(version, json, 0), json);
   }
 
   public T decodeDocument(String name, byte[] bytes) throws CorruptObjectException {
     String header = RecordJson.readHeader(bytes);
-    String expectedHeader = formatHeader(bytes, Math.min(bytes.length, header.length() + 1));
-    if (!header.equals(expectedHeader)) {
+    int jsonOffset = Math.min(bytes.length, header.length() + 1);
+    OptionalInt storedVersion =
+        IntStream.rangeClosed(1, version)
+            .filter(known -> header.startsWith("weir-" + kind + " " + known + " "))
+            .findFirst();
+    if (!header.equals(formatHeader(storedVersion.orElse(version), bytes, jsonOffset))) {
       boolean hasOtherVersion =
-          header.matches("weir-" + kind + " \\d+ .*")
-              && !header.startsWith("weir-" + kind + " " + version + " ");
+          header.matches("weir-" + kind + " \\d+ .*") && storedVersion.isEmpty();
       throw new CorruptObjectException(
           name,
           hasOtherVersion
-              ? "its header is \"%s\", and this release reads only version %d"
+              ? "its header is \"%s\", and this release reads only version %d and older"
                   .formatted(header, version)
               : "its checksum does not match");
     }
@@ -39,8 +47,8 @@ public record DocumentFormat<T>(String kind, int version, Class<T> type) {
     return decodeDocument(name, objects.getObject(name));
   }
 
-  private String formatHeader(byte[] bytes, int jsonOffset) {
+  private String formatHeader(int headerVersion, byte[] bytes, int jsonOffset) {
     int checksum = Checksums.computeChecksum(bytes, jsonOffset, bytes.length - jsonOffset);
-    return "weir-" + kind + " " + version + " " + HexFormat.of().toHexDigits(checksum);
+    return "weir-" + kind + " " + headerVersion + " " + HexFormat.of().toHexDigits(checksum);
   }
 }

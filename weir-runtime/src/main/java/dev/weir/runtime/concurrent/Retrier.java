@@ -5,6 +5,7 @@ import dev.weir.runtime.platform.Scheduler;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -76,15 +77,12 @@ public final class Retrier {
     }
   }
 
-  /** Stores an object, however long the store is down, and returns its name. */
-  public String putObject(ObjectStore objects, String name, byte[] bytes)
+  /** Stores an object, however long the store is down, and returns the name of the last try. */
+  public String uploadObject(ObjectStore objects, String firstName, byte[] bytes)
       throws InterruptedIOException {
+    UploadNames names = new UploadNames(firstName);
     return callUntilSuccess(
-        "write to the snapshot store",
-        () -> {
-          objects.putObject(name, bytes);
-          return name;
-        });
+        "write to the snapshot store", () -> objects.uploadObject(names, bytes));
   }
 
   /** Returns the latest failure of a call that has not succeeded yet. */

@@ -71,6 +71,7 @@ public record JobStatus(
    * @param saveMillis from the last acknowledgement to the save
    * @param publishMillis from the save to the sink's commit, or -1 while unpublished
    * @param slowestChannel the channel whose barrier was processed last
+   * @param changedByteCount the uncompressed keys and values of state that the job changed
    */
   public record CheckpointStatus(
       long checkpoint,
@@ -85,6 +86,7 @@ public record JobStatus(
       String slowestChannel,
       long stateByteCount,
       long uploadedByteCount,
+      long changedByteCount,
       long rowCount) {
     public CheckpointStatus withPublishMillis(long newPublishMillis) {
       return new CheckpointStatus(
@@ -100,6 +102,7 @@ public record JobStatus(
           slowestChannel,
           stateByteCount,
           uploadedByteCount,
+          changedByteCount,
           rowCount);
     }
   }

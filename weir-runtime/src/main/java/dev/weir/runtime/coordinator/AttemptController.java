@@ -236,14 +236,13 @@ final class AttemptController {
     job.leader().observeStep(ProtocolStep.CHECKPOINT_ACKNOWLEDGED);
     CheckpointManifest manifest =
         checkpoint.buildManifest(Objects.requireNonNull(savedManifest), placement.getParallelism());
-    CheckpointRef ref = checkpoint.createRef(id.epoch());
     loop.runBlocking(
         () ->
-            retrier.putObject(
+            retrier.uploadObject(
                 job.objects(),
-                ref.manifestObject(),
+                checkpoint.createManifestName(id.epoch()),
                 CheckpointManifest.FORMAT.encodeDocument(manifest)),
-        _ -> saveCheckpoint(checkpoint, ref, manifest),
+        name -> saveCheckpoint(checkpoint, checkpoint.createRef(name), manifest),
         thrown -> listener.handleFailure(Failure.classifyFailure("store a manifest", thrown)));
   }
 

@@ -8,6 +8,7 @@ import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
+import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -91,7 +92,7 @@ final class GarbageCollector {
             .filter(
                 name ->
                     ObjectNames.parseCheckpoint(name).orElse(Long.MAX_VALUE) <= saved.checkpoint()
-                        && !referencedNames.contains(name))
+                        && !UploadNames.containsAnyTry(referencedNames, name))
             .toList();
     job.leader().observeStep(ProtocolStep.GARBAGE_LISTED);
     if (!garbage.isEmpty()) job.objects().deleteObjects(garbage);

@@ -70,9 +70,12 @@ final class PendingCheckpoint {
         .findFirst();
   }
 
-  CheckpointRef createRef(long epoch) {
-    return new CheckpointRef(
-        checkpoint, ObjectNames.createName(checkpoint, epoch, "manifest"), triggerEpochMillis);
+  String createManifestName(long epoch) {
+    return ObjectNames.createName(checkpoint, epoch, "manifest");
+  }
+
+  CheckpointRef createRef(String manifestObject) {
+    return new CheckpointRef(checkpoint, manifestObject, triggerEpochMillis);
   }
 
   CheckpointManifest buildManifest(CheckpointManifest previous, int parallelism) {
@@ -107,6 +110,7 @@ final class PendingCheckpoint {
         timings.slowestChannel(),
         manifest.streamHandles().mapToLong(StateHandle::stateByteCount).sum(),
         manifest.streamHandles().mapToLong(StateHandle::uploadedByteCount).sum(),
+        manifest.streamHandles().mapToLong(StateHandle::changedByteCount).sum(),
         manifest.output().stream().mapToLong(StagedPart::rowCount).sum());
   }
 

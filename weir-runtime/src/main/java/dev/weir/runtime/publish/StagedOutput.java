@@ -52,32 +52,26 @@ public final class StagedOutput {
     return groups;
   }
 
-  /** Stores one group of chunks. Blocks. */
-  public List<StagedPart> uploadObject(String name, List<Chunk> chunks) throws IOException {
+  /** Stores one group of chunks, under {@code firstName} or the name of a later try. Blocks. */
+  public List<StagedPart> uploadObject(String firstName, List<Chunk> chunks) throws IOException {
     ByteBuffer buffer =
         ByteBuffer.allocate(
             chunks.stream().mapToInt(chunk -> Integer.BYTES + chunk.bytes().length).sum());
+    chunks.forEach(chunk -> buffer.putInt(chunk.bytes().length).put(chunk.bytes()));
+    String name = retrier.uploadObject(objects, firstName, buffer.array());
+    unpublishedObjects.put(name, buffer.array());
     List<StagedPart> parts = new ArrayList<>();
-    for (int index = 0; index < chunks.size(); ) {
+    for (int index = 0, offset = 0; index < chunks.size(); offset += parts.getLast().length()) {
       Shard shard = chunks.get(index).shard();
-      int offset = buffer.position();
+      int length = 0;
       long rowCount = 0;
       for (; index < chunks.size() && chunks.get(index).shard().equals(shard); index++) {
-        buffer.putInt(chunks.get(index).bytes().length).put(chunks.get(index).bytes());
+        length += Integer.BYTES + chunks.get(index).bytes().length;
         rowCount += chunks.get(index).rowCount();
       }
-      int length = buffer.position() - offset;
-      parts.add(
-          new StagedPart(
-              shard,
-              name,
-              offset,
-              length,
-              Checksums.computeChecksum(buffer.array(), offset, length),
-              rowCount));
+      int checksum = Checksums.computeChecksum(buffer.array(), offset, length);
+      parts.add(new StagedPart(shard, name, offset, length, checksum, rowCount));
     }
-    retrier.putObject(objects, name, buffer.array());
-    unpublishedObjects.put(name, buffer.array());
     return parts;
   }
 

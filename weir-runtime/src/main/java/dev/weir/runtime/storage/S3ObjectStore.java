@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
@@ -79,23 +80,37 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
+    requester.sendRequest(
+        describeRequest("write", name), attempt -> sendPut(attempt, name, bytes, offset, length));
+  }
+
+  @Override
+  public String uploadObject(Supplier<String> names, byte[] bytes, int length) throws IOException {
+    String firstName = names.get();
+    return requester.sendRequest(
+        describeRequest("write", firstName),
+        attempt ->
+            sendPut(attempt, attempt.index() == 0 ? firstName : names.get(), bytes, 0, length));
+  }
+
+  /** Returns {@code name}. */
+  private String sendPut(
+      S3Requester.Attempt attempt, String name, byte[] bytes, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, bytes.length);
-    PutObjectRequest.Builder request =
+    PutObjectRequest request =
         PutObjectRequest.builder()
             .bucket(bucket)
             .key(resolveName(name))
-            .checksumCRC32C(computeChecksum(bytes, offset, length));
+            .checksumCRC32C(computeChecksum(bytes, offset, length))
+            .overrideConfiguration(attempt.limitTime(length))
+            .build();
     RequestBody body =
         RequestBody.fromContentProvider(
             () -> new ByteArrayInputStream(bytes, offset, length),
             length,
             "application/octet-stream");
-    requester.sendRequest(
-        describeRequest("write", name),
-        attempt ->
-            attempt
-                .client()
-                .putObject(request.overrideConfiguration(attempt.limitTime(length)).build(), body));
+    attempt.client().putObject(request, body);
+    return name;
   }
 
   @Override

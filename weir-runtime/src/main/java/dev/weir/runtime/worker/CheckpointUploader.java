@@ -7,15 +7,23 @@ import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.CheckpointTimings;
-import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.publish.Chunk;
 import dev.weir.runtime.publish.StagedOutput;
 import dev.weir.runtime.task.TaskEnvironment;
 import dev.weir.runtime.task.TaskSnapshot;
+import dev.weir.state.SnapshotBundle;
+import dev.weir.state.SnapshotPart;
 import dev.weir.state.storage.ObjectNames;
+import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.storage.UploadNames;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -30,9 +38,12 @@ import org.jspecify.annotations.Nullable;
  * are durable.
  */
 final class CheckpointUploader {
+  private record TaskPart(long taskKey, long watermark, SnapshotPart part) {}
+
   private final TaskEnvironment environment;
   private final EventLoop loop;
   private final Retrier retrier;
+  private final ObjectStore objects;
   private final StagedOutput stagedOutput;
   private final long checkpoint;
   private final int taskCount;
@@ -43,8 +54,9 @@ final class CheckpointUploader {
   private final SortedMap<Long, SourceSnapshot> sourcesByTask = new TreeMap<>();
   private final SortedMap<Long, OperatorSnapshot> operatorsByTask = new TreeMap<>();
   private final SortedMap<Integer, List<StagedPart>> partsByObject = new TreeMap<>();
+  private final Map<Integer, List<TaskPart>> statePartsByStage = new HashMap<>();
   private int encodedTaskCount;
-  private int objectCount = -1;
+  private OptionalInt outputObjectCount = OptionalInt.empty();
   private CheckpointTimings timings = CheckpointTimings.ZERO;
   private long lastSnapshotNanos;
   private @Nullable String haltMessage;
@@ -54,6 +66,7 @@ final class CheckpointUploader {
       TaskEnvironment environment,
       EventLoop loop,
       Retrier retrier,
+      ObjectStore objects,
       StagedOutput stagedOutput,
       long checkpoint,
       int taskCount,
@@ -61,6 +74,7 @@ final class CheckpointUploader {
     this.environment = environment;
     this.loop = loop;
     this.retrier = retrier;
+    this.objects = objects;
     this.stagedOutput = stagedOutput;
     this.checkpoint = checkpoint;
     this.taskCount = taskCount;
@@ -83,15 +97,11 @@ final class CheckpointUploader {
         if (haltMessage == null) haltMessage = source.haltMessage();
       }
       case TaskSnapshot.KeyedState keyed ->
-          runUpload(
-              "store the state of " + stageName,
-              () ->
-                  retrier.callUntilSuccess(
-                      "write to the snapshot store", keyed.snapshot()::uploadSnapshot),
-              handle ->
-                  operatorsByTask.put(
-                      taskKey,
-                      new OperatorSnapshot(stageName, keyed.watermark(), List.of(handle))));
+          runStateUpload(
+              stageName,
+              keyed.snapshot()::uploadLargeTables,
+              part ->
+                  addStatePart(snapshot.stage(), new TaskPart(taskKey, keyed.watermark(), part)));
     }
     runUpload(
         "encode the output of " + stageName,
@@ -102,19 +112,62 @@ final class CheckpointUploader {
         });
   }
 
+  /** Each stage has its own bundles, so that they are stored while later stages still align. */
+  private void addStatePart(int stage, TaskPart part) {
+    List<TaskPart> parts = statePartsByStage.computeIfAbsent(stage, _ -> new ArrayList<>());
+    parts.add(part);
+    if (parts.size() < taskCount / environment.plan().getStageCount()) return;
+    statePartsByStage.remove(stage);
+    parts.sort(Comparator.comparingLong(TaskPart::taskKey));
+    int start = 0;
+    for (SnapshotBundle bundle :
+        SnapshotBundle.groupParts(parts.stream().map(TaskPart::part).toList())) {
+      uploadBundle(stage, bundle, List.copyOf(parts.subList(start, start + bundle.parts().size())));
+      start += bundle.parts().size();
+    }
+  }
+
+  private void uploadBundle(int stage, SnapshotBundle bundle, List<TaskPart> parts) {
+    String stageName = environment.plan().getStageName(stage);
+    // The job's hash keeps the name apart from objects that were copied from another job.
+    String jobHash = Integer.toHexString(environment.deployment().attempt().jobId().hashCode());
+    UploadNames names =
+        new UploadNames(
+            createName(
+                jobHash + "-" + stageName + "." + (int) parts.getFirst().taskKey() + "-bundle"));
+    runStateUpload(
+        stageName,
+        () -> bundle.uploadBundle(objects, names),
+        handles -> {
+          for (int index = 0; index < parts.size(); index++) {
+            TaskPart part = parts.get(index);
+            operatorsByTask.put(
+                part.taskKey(),
+                new OperatorSnapshot(stageName, part.watermark(), List.of(handles.get(index))));
+          }
+        });
+  }
+
+  private <T> void runStateUpload(
+      String stageName, Retrier.IoCall<T> upload, Consumer<T> recorder) {
+    runUpload(
+        "store the state of " + stageName,
+        () -> retrier.callUntilSuccess("write to the snapshot store", upload),
+        recorder);
+  }
+
+  private String createName(String suffix) {
+    return ObjectNames.createName(checkpoint, environment.deployment().attempt().epoch(), suffix);
+  }
+
   private void uploadOutput() {
     List<List<Chunk>> groups =
         StagedOutput.groupChunks(chunksByTask.values().stream().flatMap(List::stream).toList());
     chunksByTask.clear();
-    objectCount = groups.size();
-    Command.Deploy deployment = environment.deployment();
+    outputObjectCount = OptionalInt.of(groups.size());
     for (int index = 0; index < groups.size(); index++) {
       int objectIndex = index;
-      String name =
-          ObjectNames.createName(
-              checkpoint,
-              deployment.attempt().epoch(),
-              "output-" + deployment.workerIndex() + "-" + index);
+      String name = createName("output-" + environment.deployment().workerIndex() + "-" + index);
       runUpload(
           "store staged output",
           () -> stagedOutput.uploadObject(name, groups.get(objectIndex)),
@@ -136,7 +189,7 @@ final class CheckpointUploader {
   }
 
   private void acknowledgeIfComplete() {
-    if (partsByObject.size() != objectCount
+    if (!outputObjectCount.equals(OptionalInt.of(partsByObject.size()))
         || sourcesByTask.size() + operatorsByTask.size() < taskCount) return;
     environment.platform().observer().observeStep(ProtocolStep.SNAPSHOTS_UPLOADED);
     long uploadMillis =

@@ -67,6 +67,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private final ObjectStore objects;
   private final StagedOutput stagedOutput;
   private final IntakeGate gate;
+  private final DownloadGate downloads;
   private final List<WorkerAddress> peers;
   private volatile @Nullable Parts parts;
   private Phase phase = Phase.RESTORING;
@@ -85,6 +86,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     objects = context.platform().objects().withPrefix(JobRecord.getPrefix(getId().jobId()));
     stagedOutput = new StagedOutput(objects, retrier);
     gate = new IntakeGate(context.settings().stagedOutputLimitBytes(), this::handleIntakeChange);
+    downloads = new DownloadGate(context.stateBackend()::pauseDownloads, loop::scheduleEvent);
     peers = new ArrayList<>(deployment.placement().workers());
     peers.remove(deployment.workerIndex());
   }
@@ -195,6 +197,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   private void startTasks() {
     phase = Phase.RUNNING;
+    downloads.recordStart(deployment.configuration().settings().checkpointIntervalMillis());
     getParts().tasks().getTasks().forEach(Task::start);
     reportIntake();
   }
@@ -212,12 +215,14 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   private void triggerCheckpoint(Command.Trigger trigger) {
     TaskTable tasks = getParts().tasks();
+    downloads.recordTrigger();
     stagedOutput.releasePublished(trigger.publishedCheckpoint());
     uploader =
         new CheckpointUploader(
             getParts().environment(),
             loop,
             retrier,
+            objects,
             stagedOutput,
             trigger.checkpoint(),
             tasks.getExpectedCount(),
@@ -299,6 +304,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     phase = Phase.ENDED;
     loop.close();
     retrier.cancelCalls();
+    downloads.close();
     Parts current = parts;
     if (current == null) return;
     current.tasks().getTasks().forEach(Task::cancel);
@@ -353,6 +359,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   private void sendReport(Report report) {
     context.reporter().accept(report);
+    if (report instanceof Report.Acknowledged) downloads.recordAcknowledgement();
     if (report instanceof Report.Failed || report instanceof Report.LinkFailed) {
       LOG.debug("Epoch {} of job {} ended: {}", getId().epoch(), deployment.jobName(), report);
       cancel();

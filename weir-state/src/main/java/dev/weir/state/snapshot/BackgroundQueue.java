@@ -3,24 +3,16 @@ package dev.weir.state.snapshot;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs optional work on an executor in order, a few jobs at a time. Nothing ever waits for it. */
 public final class BackgroundQueue {
   private final Executor executor;
   private final int maxRunningCount;
-  private final Consumer<Runnable> jobRunner;
   private final ArrayDeque<Runnable> waitingJobs = new ArrayDeque<>();
   private int runningCount;
 
   public BackgroundQueue(Executor executor, int maxRunningCount) {
-    this(executor, maxRunningCount, Runnable::run);
-  }
-
-  /** {@code jobRunner} runs a job on the calling thread, and may delay the next one. */
-  public BackgroundQueue(Executor executor, int maxRunningCount, Consumer<Runnable> jobRunner) {
-    this.jobRunner = jobRunner;
     this.executor = executor;
     this.maxRunningCount = maxRunningCount;
   }
@@ -41,7 +33,7 @@ public final class BackgroundQueue {
   private void runJobs() {
     Runnable job = takeJobOrEndRunner();
     try {
-      for (; job != null; job = takeJobOrEndRunner()) jobRunner.accept(job);
+      for (; job != null; job = takeJobOrEndRunner()) job.run();
     } finally {
       if (job != null) endRunner();
     }

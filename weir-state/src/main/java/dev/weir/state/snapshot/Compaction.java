@@ -1,12 +1,16 @@
 package dev.weir.state.snapshot;
 
 import dev.weir.state.StoreSpec;
+import dev.weir.state.storage.UploadNames;
 import dev.weir.state.table.BlockCursor;
+import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.MergeCursor;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.RunWriter;
+import dev.weir.state.table.TableLocation;
 import dev.weir.state.table.TableSizes;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -15,116 +19,184 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Merges runs of one tree in the background, across any number of checkpoints.
+ * Merges runs of one tree in <em>steps</em>, across any number of checkpoints. A step writes the
+ * next key range in the background; between steps a compaction holds no buffer. Only the upload of
+ * a snapshot calls its methods, except {@link #abandonCompaction}.
  *
  * <p>Invariant: it writes only reserved names, which every snapshot lists from the one that planned
- * it to the one that adopts or abandons it. So the collector cannot delete an output that a later
- * snapshot references.
+ * the step to the one that adopts or abandons the compaction. So the collector cannot delete an
+ * output that a later snapshot references.
  */
-final class Compaction implements Runnable {
+final class Compaction {
   private static final Logger LOG = LoggerFactory.getLogger(Compaction.class);
-  private static final int MAX_PUT_ATTEMPTS = 8;
+  private static final int MAX_UPLOAD_TRY_COUNT = 8;
 
   /** An upper bound of an entry's header and its share of the indexes, without a separator. */
   private static final int MAX_ENTRY_OVERHEAD_BYTES = 48;
 
-  enum Phase {
-    RUNNING,
-    FINISHED,
-    ABANDONED
-  }
+  /** What the compactions of one store share. */
+  record Context(
+      StoreSpec spec, TableSizes sizes, LocalCopies localCopies, AtomicLong uploadedBytes) {}
 
-  private final StoreSpec spec;
-  private final TableSizes sizes;
-  private final LocalCopies localCopies;
-  private final AtomicLong uploadedBytes;
+  private final Context context;
   private final List<Run> inputs;
-  private final List<String> reservedNames;
   private final boolean dropsTombstones;
   private final long expiredTime;
-  private volatile Phase phase = Phase.RUNNING;
-  private volatile @Nullable Run output;
+  private final List<Run> outputs = new ArrayList<>();
+  private @Nullable EntryKey nextKey;
+  private @Nullable Step step;
+  private boolean isFinished;
+  private volatile boolean isAbandoned;
 
-  Compaction(
-      StoreSpec spec,
-      TableSizes sizes,
-      LocalCopies localCopies,
-      AtomicLong uploadedBytes,
-      String namePrefix,
-      List<Run> inputs,
-      List<Run> treeRuns,
-      long expiredTime) {
-    this.spec = spec;
-    this.sizes = sizes;
-    this.localCopies = localCopies;
-    this.uploadedBytes = uploadedBytes;
+  Compaction(Context context, List<Run> inputs, List<Run> treeRuns, long expiredTime) {
+    this.context = context;
     this.inputs = List.copyOf(inputs);
     this.expiredTime = expiredTime;
     int maxSequence = inputs.getFirst().getMaxSequence();
     dropsTombstones =
         treeRuns.stream()
             .allMatch(run -> run.getMinSequence() > maxSequence || inputs.contains(run));
-    long maxBytes =
-        inputs.stream()
-            .mapToLong(
-                run -> 2 * run.getEntryBytes() + run.getEntryCount() * MAX_ENTRY_OVERHEAD_BYTES)
-            .sum();
-    int maxTableCount = Math.toIntExact(maxBytes / sizes.tableBytes() + 1);
-    reservedNames = IntStream.range(0, maxTableCount).mapToObj(i -> namePrefix + i).toList();
   }
 
   List<Run> getInputs() {
     return inputs;
   }
 
-  List<String> getReservedNames() {
-    return reservedNames;
+  int getTreeId() {
+    return inputs.getFirst().getTreeId();
   }
 
-  Phase getPhase() {
-    return phase;
+  List<String> listReservedNames() {
+    List<String> names = new ArrayList<>();
+    RunSet.listTables(outputs).forEach(table -> names.add(table.getObjectName()));
+    if (step != null) names.addAll(step.reservedNames);
+    return names;
   }
 
-  /** Returns the result once it is {@link Phase#FINISHED}; null if no entry is left. */
-  @Nullable Run getOutput() {
-    return output;
+  long estimateRemainingBytes() {
+    return Math.max(1, RunSet.estimateOwnBytes(inputs) - RunSet.estimateOwnBytes(outputs));
+  }
+
+  boolean hasStep() {
+    return step != null;
+  }
+
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  /**
+   * Takes over the result of the step if it has ended. After a failure, the next one repeats it.
+   */
+  void collectStep() {
+    if (step == null || !step.hasEnded) return;
+    if (step.hasSucceeded) {
+      if (step.output != null) outputs.add(step.output);
+      nextKey = step.endKey;
+      isFinished = nextKey == null;
+    }
+    step = null;
+  }
+
+  /** Returns the result of a finished compaction: one run, or none if no entry is left. */
+  List<Run> getResult() {
+    return outputs.isEmpty() ? List.of() : List.of(Run.concatenateRuns(outputs));
+  }
+
+  /**
+   * Reserves names for a step that writes about {@code maxBytes} or less. The caller runs it once a
+   * stored root lists them.
+   */
+  Runnable planStep(String namePrefix, long maxBytes) {
+    long maxOutputBytes =
+        inputs.stream()
+            .mapToLong(
+                run -> 2 * run.getEntryBytes() + run.getEntryCount() * MAX_ENTRY_OVERHEAD_BYTES)
+            .sum();
+    int maxTableCount =
+        Math.toIntExact(Math.min(maxBytes, maxOutputBytes) / context.sizes().tableBytes() + 2);
+    List<String> names = IntStream.range(0, maxTableCount).mapToObj(i -> namePrefix + i).toList();
+    step = new Step(names, nextKey, maxBytes, Math.min(maxBytes, estimateRemainingBytes()));
+    return step;
   }
 
   void abandonCompaction() {
-    phase = Phase.ABANDONED;
+    isAbandoned = true;
   }
 
-  @Override
-  public void run() {
-    try {
-      if (phase == Phase.RUNNING) mergeRuns();
-    } catch (IOException e) {
-      if (phase == Phase.RUNNING) {
-        LOG.warn("Compaction of {} failed and will be retried: {}", spec.taskName(), e.toString());
-      }
-    } finally {
-      if (phase == Phase.RUNNING) phase = Phase.ABANDONED;
+  /** Its results are visible to other threads once {@link #hasEnded} is set. */
+  private final class Step implements Runnable {
+    private final List<String> reservedNames;
+    private final @Nullable EntryKey startKey;
+    private final long maxBytes;
+    private final long expectedBytes;
+    private @Nullable Run output;
+
+    /** The first key that is left for the next step, or null if there is none. */
+    private @Nullable EntryKey endKey;
+
+    private boolean hasSucceeded;
+    private volatile boolean hasEnded;
+
+    Step(
+        List<String> reservedNames,
+        @Nullable EntryKey startKey,
+        long maxBytes,
+        long expectedBytes) {
+      this.reservedNames = reservedNames;
+      this.startKey = startKey;
+      this.maxBytes = maxBytes;
+      this.expectedBytes = expectedBytes;
     }
-  }
 
-  private void mergeRuns() throws IOException {
-    Run newest = inputs.getFirst();
-    RunWriter writer =
-        new RunWriter(
-            newest.getTreeId(),
-            spec.keyGroups(),
-            newest.isDense(),
-            sizes,
-            RunSet.estimateOwnBytes(inputs),
-            reservedNames::get,
-            this::storeTable);
-    MergeCursor cursor = new MergeCursor(localCopies.getReader(), inputs);
-    for (BlockCursor entry; (entry = cursor.readNextEntry()) != null; ) {
-      if (phase != Phase.RUNNING) return;
+    @Override
+    public void run() {
+      try {
+        if (!isAbandoned) mergeRuns();
+      } catch (IOException e) {
+        if (!isAbandoned) {
+          LOG.warn(
+              "Compaction of {} failed and will be retried: {}",
+              context.spec().taskName(),
+              e.toString());
+        }
+      } finally {
+        hasEnded = true;
+      }
+    }
+
+    private void mergeRuns() throws IOException {
+      RunWriter writer =
+          new RunWriter(
+              getTreeId(),
+              context.spec().keyGroups(),
+              inputs.getFirst().isDense(),
+              context.sizes(),
+              expectedBytes,
+              reservedNames::get,
+              (name, bytes, length, _) -> storeTable(name, bytes, length));
+      MergeCursor cursor = new MergeCursor(context.localCopies().getReader(), inputs, startKey);
+      BlockCursor entry = cursor.readNextEntry();
+      while (entry != null && startKey != null && entry.getKey().compareKey(startKey) < 0) {
+        entry = cursor.readNextEntry();
+      }
+      for (; entry != null && writer.getByteCount() < maxBytes; entry = cursor.readNextEntry()) {
+        if (isAbandoned) return;
+        copyEntry(entry, writer);
+      }
+      if (entry != null) {
+        endKey = new EntryKey();
+        endKey.copyFrom(entry.getKey());
+      }
+      output = writer.finishRun();
+      hasSucceeded = true;
+    }
+
+    private void copyEntry(BlockCursor entry, RunWriter writer) throws IOException {
       int length = entry.getValueLength();
       if ((length < 0 && dropsTombstones)
           || StateDescriptor.isExpired(entry.getKey().getTime(), expiredTime)) {
-        continue;
+        return;
       }
       int offset = writer.addEntry(entry.getKey(), entry.getSequence(), length);
       if (length > 0) {
@@ -132,20 +204,20 @@ final class Compaction implements Runnable {
             entry.getBytes(), entry.getValueOffset(), writer.getBlockBytes(), offset, length);
       }
     }
-    output = writer.finishRun();
-    phase = Phase.FINISHED;
-  }
 
-  private void storeTable(String name, byte[] bytes, int length) throws IOException {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        spec.objects().putObject(name, bytes, 0, length);
-        break;
-      } catch (IOException e) {
-        if (attempt == MAX_PUT_ATTEMPTS || phase != Phase.RUNNING) throw e;
+    private TableLocation storeTable(String name, byte[] bytes, int length) throws IOException {
+      UploadNames names = new UploadNames(name);
+      for (int tryCount = 1; ; tryCount++) {
+        try {
+          TableLocation location =
+              new TableLocation(context.spec().objects().uploadObject(names, bytes, length), 0);
+          context.uploadedBytes().addAndGet(length);
+          context.localCopies().writeCopy(location, bytes, length);
+          return location;
+        } catch (IOException e) {
+          if (tryCount == MAX_UPLOAD_TRY_COUNT || isAbandoned) throw e;
+        }
       }
     }
-    uploadedBytes.addAndGet(length);
-    localCopies.writeCopy(name, bytes, length);
   }
 }

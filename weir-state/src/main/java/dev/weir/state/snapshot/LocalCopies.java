@@ -4,6 +4,7 @@ import dev.weir.state.StoreSpec;
 import dev.weir.state.table.DiskCache;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.Table;
+import dev.weir.state.table.TableLocation;
 import dev.weir.state.table.TableReader;
 import java.io.IOException;
 import java.util.Collection;
@@ -22,7 +23,8 @@ final class LocalCopies {
 
   private final DiskCache.JobFiles files;
   private final TableReader reader;
-  private final BackgroundQueue downloadQueue;
+  private final DownloadQueue urgentQueue;
+  private final DownloadQueue backgroundQueue;
   private final Set<String> pinnedNames = new LinkedHashSet<>();
   private final AtomicBoolean isDownloading = new AtomicBoolean();
   private volatile boolean isClosed;
@@ -30,20 +32,26 @@ final class LocalCopies {
   LocalCopies(StoreSpec spec, SharedResources resources) {
     files = resources.diskCache().getJobFiles(spec.jobId());
     reader = new TableReader(spec.objects(), files, resources.tableCache());
-    downloadQueue = resources.downloadQueue();
+    urgentQueue = resources.urgentDownloadQueue();
+    backgroundQueue = resources.backgroundDownloadQueue();
   }
 
   TableReader getReader() {
     return reader;
   }
 
-  void writeCopy(String name, byte[] bytes, int length) {
+  void writeCopy(TableLocation location, byte[] bytes, int length) {
+    String name = location.formatName();
     if (pinName(name)) files.writeFile(name, bytes, length);
   }
 
   private synchronized boolean pinName(String name) {
     if (!isClosed && pinnedNames.add(name)) files.pinName(name);
     return !isClosed;
+  }
+
+  private synchronized boolean isPinned(Table table) {
+    return pinnedNames.contains(table.getName());
   }
 
   /** Pins exactly {@code names}. */
@@ -61,8 +69,16 @@ final class LocalCopies {
     if (!isClosed) files.deleteUnpinnedFiles();
   }
 
+  void downloadUrgently(List<Run> runs) {
+    downloadRuns(runs, urgentQueue);
+  }
+
+  void downloadInBackground(List<Run> runs) {
+    downloadRuns(runs, backgroundQueue);
+  }
+
   /** Starts to fetch missing tables within the disk budget; dense runs, rarely read, come last. */
-  void downloadRuns(List<Run> runs) {
+  private void downloadRuns(List<Run> runs, DownloadQueue queue) {
     List<Table> missingTables =
         runs.stream()
             .sorted(Comparator.comparing(Run::isDense))
@@ -71,20 +87,21 @@ final class LocalCopies {
             .toList();
     if (!missingTables.isEmpty() && isDownloading.compareAndSet(false, true)) {
       Iterator<Table> tables = missingTables.iterator();
-      downloadQueue.submitJob(() -> downloadNextTable(tables));
+      queue.submitDownload(() -> downloadNextTable(tables, queue));
     }
   }
 
-  private void downloadNextTable(Iterator<Table> tables) {
+  private void downloadNextTable(Iterator<Table> tables, DownloadQueue queue) {
     Table table = tables.next();
     boolean continues = true;
     try {
-      if (!isClosed && reader.canDownloadTable(table)) continues = reader.downloadTable(table);
+      if (isPinned(table) && reader.canDownloadTable(table))
+        continues = reader.downloadTable(table);
     } catch (IOException e) {
       LOG.debug("Cannot download {}; the next checkpoint tries again", table.getName(), e);
     }
     if (continues && !isClosed && tables.hasNext()) {
-      downloadQueue.submitJob(() -> downloadNextTable(tables)); // Stores take turns.
+      queue.submitDownload(() -> downloadNextTable(tables, queue)); // Stores take turns.
     } else {
       isDownloading.set(false);
     }

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * What all stores of a backend share.
  *
+ * @param urgentDownloadQueue is never paused or paced
  * @param restoringCount the stores that are being opened, which share the heap for their reads
  */
 public record SharedResources(
@@ -19,7 +20,8 @@ public record SharedResources(
     TableSizes tableSizes,
     Executor executor,
     BackgroundQueue compactionQueue,
-    BackgroundQueue downloadQueue,
+    DownloadQueue urgentDownloadQueue,
+    DownloadQueue backgroundDownloadQueue,
     AtomicInteger restoringCount) {
   /** Returns the size of one read of a restore, which has up to five in memory. */
   public int computeRestoreChunkBytes() {

@@ -3,17 +3,21 @@ package dev.weir.state.snapshot;
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.LittleEndian;
+import dev.weir.state.StateHandle;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.table.Checksums;
 import dev.weir.state.table.Run;
+import dev.weir.state.table.TableLocation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
- * The object that describes one task's snapshot. Runs that rarely change are in a nested root, so
- * that they are not written at each checkpoint. The last four bytes are the CRC32C of the others.
+ * Describes one task's snapshot. It follows the snapshot's inline tables, in an object that other
+ * tasks' snapshots may share. Runs that rarely change are in a nested root, so that they are not
+ * written at each checkpoint. The last four bytes are the CRC32C of the others.
  *
  * @param nestedRoots objects of this format whose runs belong to the snapshot too
  * @param reservedNames the objects that running compactions may write
@@ -27,11 +31,16 @@ public record SnapshotRoot(
     List<String> reservedNames,
     long rowCount,
     long rowBytes) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
-  byte[] encodeRoot() {
+  /** Version 1 has no inline tables, and each of its tables is a whole object. */
+  private static final int FIRST_VERSION = 1;
+
+  /** Encodes a root that follows {@code inlineBytes} of inline tables. */
+  byte[] encodeRoot(int inlineBytes) {
     ByteArrayOutput output = new ByteArrayOutput(256);
     output.writeInt(FORMAT_VERSION);
+    output.writeVarLong(inlineBytes);
     output.writeVarLong(states.size());
     states.forEach(state -> state.writeDescriptor(output));
     output.writeVarLong(runs.size());
@@ -44,23 +53,47 @@ public record SnapshotRoot(
     return output.toByteArray();
   }
 
-  /** Reads and verifies a root. Its {@link #runs} include those of the nested roots. */
-  public static SnapshotRoot loadRoot(ObjectStore objects, String name) throws IOException {
-    byte[] bytes = objects.getObject(name);
+  SnapshotRoot resolveLocations(TableLocation inlineStart) {
+    List<Run> resolvedRuns = runs.stream().map(run -> run.resolveLocations(inlineStart)).toList();
+    return new SnapshotRoot(states, resolvedRuns, nestedRoots, reservedNames, rowCount, rowBytes);
+  }
+
+  /**
+   * Reads and verifies the root of a handle that has one. Its {@link #runs} have absolute
+   * locations, and include those of the nested roots.
+   */
+  public static SnapshotRoot loadRoot(ObjectStore objects, StateHandle handle) throws IOException {
+    return loadRoot(
+        objects,
+        Objects.requireNonNull(handle.rootObject()),
+        handle.rootOffset(),
+        handle.rootLength());
+  }
+
+  private static SnapshotRoot loadRoot(ObjectStore objects, String name, int offset, int byteCount)
+      throws IOException {
+    byte[] bytes =
+        byteCount == 0 ? objects.getObject(name) : objects.getRange(name, offset, byteCount);
     int length = bytes.length - Integer.BYTES;
     if (length < Integer.BYTES) {
       throw new CorruptObjectException(name, "it has only %d bytes".formatted(bytes.length));
     }
     Checksums.checkChecksum(name, bytes, 0, length, LittleEndian.getInt(bytes, length));
     ByteArrayInput input = new ByteArrayInput(bytes);
-    Checksums.checkVersion(name, input.readInt(), FORMAT_VERSION);
+    int version = input.readInt();
+    boolean hasOffsets = version != FIRST_VERSION;
+    if (hasOffsets) Checksums.checkVersion(name, version, FORMAT_VERSION);
+    int inlineBytes = hasOffsets ? (int) input.readVarLong() : 0;
+    TableLocation inlineStart = new TableLocation(name, offset - inlineBytes);
     List<StateDescriptor> states = new ArrayList<>();
     for (long i = input.readVarLong(); i > 0; i--)
       states.add(StateDescriptor.readDescriptor(input));
     List<Run> runs = new ArrayList<>();
-    for (long i = input.readVarLong(); i > 0; i--) runs.add(Run.readRun(input));
+    for (long i = input.readVarLong(); i > 0; i--) {
+      runs.add(Run.readRun(input, hasOffsets).resolveLocations(inlineStart));
+    }
     List<String> nestedRoots = StateDescriptor.readStrings(input);
-    for (String nestedRoot : nestedRoots) runs.addAll(loadRoot(objects, nestedRoot).runs);
+    for (String nestedRoot : nestedRoots) runs.addAll(loadRoot(objects, nestedRoot, 0, 0).runs);
     List<String> reservedNames = StateDescriptor.readStrings(input);
     return new SnapshotRoot(
         states, runs, nestedRoots, reservedNames, input.readVarLong(), input.readVarLong());

@@ -1,12 +1,15 @@
 package dev.weir.state.snapshot;
 
 import dev.weir.state.PendingSnapshot;
+import dev.weir.state.SnapshotBundle;
+import dev.weir.state.SnapshotPart;
 import dev.weir.state.StateHandle;
 import dev.weir.state.StoreSpec;
 import dev.weir.state.memory.MemoryBudget;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.Table;
+import dev.weir.state.table.TableLocation;
 import dev.weir.state.table.TableReader;
 import dev.weir.state.table.TableSizes;
 import java.io.IOException;
@@ -14,8 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +33,14 @@ public final class SnapshotWriter {
   /** The number of packed runs from which they are listed in a nested root. */
   private static final int MIN_NESTED_RUN_COUNT = 4;
 
-  /** A root object and its content. */
-  private static final class RootObject {
-    final String name;
-    final byte[] bytes;
+  /** Inline tables may take this fraction of a table; so a packed run is never inline. */
+  private static final int INLINE_DIVISOR = 8;
 
-    RootObject(String name, byte[] bytes) {
-      this.name = name;
-      this.bytes = bytes;
+  /** A stored root and its content, with absolute locations. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record StoredRoot(TableLocation location, int length, byte[] content) {
+    static boolean hasContent(@Nullable StoredRoot root, byte[] content) {
+      return root != null && Arrays.equals(root.content, content);
     }
   }
 
@@ -46,11 +48,11 @@ public final class SnapshotWriter {
   private final SharedResources resources;
   private final MemoryBudget.Account account;
   private final LocalCopies localCopies;
-  private final List<Compaction> compactions = new CopyOnWriteArrayList<>();
-  private final AtomicLong uploadedBytes = new AtomicLong();
+  private final CompactionScheduler compactions;
+  private final AtomicLong compactedBytes = new AtomicLong();
   private volatile RunSet runSet;
-  private volatile @Nullable RootObject previousRoot;
-  private volatile @Nullable RootObject previousNestedRoot;
+  private volatile @Nullable StoredRoot previousRoot;
+  private volatile @Nullable StoredRoot previousNestedRoot;
   private volatile @Nullable Upload latestUpload;
   private volatile boolean isClosed;
 
@@ -60,6 +62,9 @@ public final class SnapshotWriter {
     this.resources = resources;
     this.account = account;
     localCopies = new LocalCopies(spec, resources);
+    compactions =
+        new CompactionScheduler(
+            new Compaction.Context(spec, resources.tableSizes(), localCopies, compactedBytes));
     runSet = new RunSet(runs.stream().mapToInt(Run::getMaxSequence).max().orElse(0), runs);
     pinUsedNames();
   }
@@ -72,9 +77,9 @@ public final class SnapshotWriter {
     return localCopies.getReader();
   }
 
-  /** Starts to copy the tables of one tree to the local disk. */
+  /** Starts at once to copy a tree that the task reads for most records to the local disk. */
   public void downloadTree(int treeId) {
-    localCopies.downloadRuns(runSet.getRuns(treeId));
+    localCopies.downloadUrgently(runSet.getRuns(treeId));
   }
 
   /** Takes over the references of {@code state}'s trees. */
@@ -90,7 +95,7 @@ public final class SnapshotWriter {
 
   public void closeWriter() {
     isClosed = true;
-    compactions.forEach(Compaction::abandonCompaction);
+    compactions.abandonCompactions();
     Upload upload = latestUpload;
     if (upload != null) upload.releaseRows();
     localCopies.closeCopies();
@@ -98,15 +103,9 @@ public final class SnapshotWriter {
   }
 
   private void pinUsedNames() {
-    List<String> names = listReservedNames();
+    List<String> names = compactions.listReservedNames();
     for (Table table : RunSet.listTables(runSet.getAllRuns())) names.add(table.getName());
     localCopies.setPinnedNames(names);
-  }
-
-  private List<String> listReservedNames() {
-    List<String> names = new ArrayList<>();
-    for (Compaction compaction : compactions) names.addAll(compaction.getReservedNames());
-    return names;
   }
 
   private void checkOpen() throws IOException {
@@ -119,43 +118,57 @@ public final class SnapshotWriter {
     private final TableSizes sizes;
     private final boolean followsSavedSnapshot;
     private final AtomicBoolean holdsRows = new AtomicBoolean(true);
-    private final Set<String> storedNames = new HashSet<>();
+    private final SnapshotObjects objects;
     private final List<Run> writtenRuns = new ArrayList<>();
-    private final List<Compaction> plannedCompactions = new ArrayList<>();
+    private boolean hasStarted;
     private int writtenTreeCount;
-    private @Nullable RunSet nextRunSet;
+    private long changedBytes;
+    private @Nullable List<Run> nextRuns;
+    private List<Runnable> compactionSteps = List.of();
     private @Nullable StateHandle handle;
 
     Upload(FrozenState state, TableSizes sizes, boolean followsSavedSnapshot) {
       this.sizes = sizes;
       this.state = state;
       this.followsSavedSnapshot = followsSavedSnapshot;
+      objects =
+          new SnapshotObjects(spec.objects(), localCopies, sizes.tableBytes() / INLINE_DIVISOR);
     }
 
     @Override
     public StateHandle uploadSnapshot() throws IOException {
       if (handle != null) return handle;
+      return new SnapshotBundle(List.of(uploadLargeTables()))
+          .uploadBundle(spec.objects(), objects.getNames(createName("root")))
+          .getFirst();
+    }
+
+    @Override
+    public SnapshotPart uploadLargeTables() throws IOException {
       checkOpen();
-      if (followsSavedSnapshot && storedNames.isEmpty()) {
+      if (followsSavedSnapshot && !hasStarted) {
         // No recovery can return to the files that only earlier snapshots used.
         pinUsedNames();
         localCopies.deleteUnpinnedFiles();
       }
+      hasStarted = true;
       for (; writtenTreeCount < state.trees().size(); writtenTreeCount++) {
         writeTree(state.trees().get(writtenTreeCount));
       }
       releaseRows();
-      if (nextRunSet == null) nextRunSet = planRuns();
-      List<Run> runs = nextRunSet.getAllRuns();
-      String rootName = storeRoots(runs);
-      publishRuns(nextRunSet);
-      handle =
-          new StateHandle(
-              spec.keyGroups(),
-              rootName,
-              RunSet.estimateOwnBytes(runs),
-              uploadedBytes.getAndSet(0));
-      return handle;
+      if (nextRuns == null) nextRuns = planRuns();
+      List<Run> runs = nextRuns;
+      SnapshotRoot root = createRoot(runs);
+      byte[] rootBytes = root.encodeRoot(objects.getInlineBytes());
+      byte[] partBytes =
+          runs.isEmpty() || StoredRoot.hasContent(previousRoot, rootBytes)
+              ? new byte[0]
+              : objects.encodePart(rootBytes);
+      int partLength = partBytes.length;
+      return new SnapshotPart(
+          partBytes,
+          (name, offset) ->
+              completeSnapshot(runs, root, new TableLocation(name, offset), partLength));
     }
 
     void releaseRows() {
@@ -178,127 +191,106 @@ public final class SnapshotWriter {
         throw new IllegalStateException("The rows of an open store were released");
       }
       try {
-        writtenRuns.addAll(
+        List<Run> runs =
             tree.writeRuns(
                 state.sequence(),
                 state.getExpiredTime(tree.treeId()),
                 spec.keyGroups(),
                 sizes,
                 createName(Integer.toHexString(tree.treeId()) + "-"),
-                (name, bytes, length) -> {
-                  if (storeObject(name, bytes, length)) localCopies.writeCopy(name, bytes, length);
-                }));
+                (name, bytes, length, isWholeRun) -> {
+                  checkOpen();
+                  return objects.storeTable(name, bytes, length, isWholeRun);
+                });
+        writtenRuns.addAll(runs);
+        changedBytes += runs.stream().mapToLong(Run::getEntryBytes).sum();
       } finally {
         tree.rows().releaseReference();
       }
     }
 
-    /** Stores an object, and returns false if an earlier attempt did. */
-    private boolean storeObject(String name, byte[] bytes, int length) throws IOException {
-      if (storedNames.contains(name)) return false;
-      checkOpen();
-      spec.objects().putObject(name, bytes, 0, length);
-      storedNames.add(name);
-      uploadedBytes.addAndGet(length);
-      return true;
-    }
-
-    private RunSet planRuns() {
+    /** The new runs are no input of a compaction yet, because their locations are not final. */
+    private List<Run> planRuns() {
       List<Run> runs = new ArrayList<>(runSet.getAllRuns());
       runs.removeIf(state::isObsolete);
-      Set<Run> busyRuns = new HashSet<>();
-      for (Compaction compaction : List.copyOf(compactions)) {
-        Compaction.Phase phase =
-            runs.containsAll(compaction.getInputs())
-                ? compaction.getPhase()
-                : Compaction.Phase.ABANDONED;
-        switch (phase) {
-          case RUNNING -> busyRuns.addAll(compaction.getInputs());
-          case ABANDONED -> compaction.abandonCompaction();
-          case FINISHED -> {
-            runs.removeAll(compaction.getInputs());
-            Run output = compaction.getOutput();
-            if (output != null) runs.add(output);
-          }
-        }
-        if (phase != Compaction.Phase.RUNNING) compactions.remove(compaction);
-      }
-      runs.addAll(writtenRuns);
-      RunSet next = new RunSet(state.sequence(), runs);
-      for (int treeId : next.getTreeIds()) {
-        List<Run> treeRuns = next.getRuns(treeId);
-        boolean isResident =
-            treeId == Run.TIMER_TREE || (treeId == Run.KEY_TREE && state.isResident());
-        planCompaction(CompactionPolicy.selectTieredRuns(treeRuns, busyRuns, isResident), treeRuns);
-        planCompaction(
-            CompactionPolicy.selectDenseRuns(treeRuns, busyRuns, resources.tableSizes()), treeRuns);
-      }
-      compactions.addAll(plannedCompactions);
-      return next;
-    }
-
-    private void planCompaction(List<Run> inputs, List<Run> treeRuns) {
-      if (inputs.isEmpty()) return;
-      plannedCompactions.add(
-          new Compaction(
-              spec,
+      compactions.adoptResults(runs);
+      compactions.planCompactions(new RunSet(state.sequence(), runs), state);
+      CompactionBudget budget =
+          new CompactionBudget(
+              spec.keyGroups(),
+              state.checkpoint(),
               resources.tableSizes(),
-              localCopies,
-              uploadedBytes,
-              createName("merge" + plannedCompactions.size() + "-"),
-              inputs,
-              treeRuns,
-              state.getExpiredTime(inputs.getFirst().getTreeId())));
+              changedBytes,
+              RunSet.estimateOwnBytes(writtenRuns));
+      compactionSteps = compactions.planSteps(state, budget, createName("merge"));
+      runs.addAll(writtenRuns);
+      return new RunSet(state.sequence(), runs).getAllRuns();
     }
 
-    private @Nullable String storeRoots(List<Run> runs) throws IOException {
+    /** Returns the root of {@code runs}, after it has stored the nested root if that changed. */
+    private SnapshotRoot createRoot(List<Run> runs) throws IOException {
       List<Run> packedRuns = runs.stream().filter(this::isPacked).toList();
-      List<Run> listedRuns = runs;
-      RootObject nestedRoot = null;
-      if (packedRuns.size() >= MIN_NESTED_RUN_COUNT) {
-        SnapshotRoot content = new SnapshotRoot(List.of(), packedRuns, List.of(), List.of(), 0, 0);
-        nestedRoot = storeRootIfChanged("packs", content, previousNestedRoot);
-        listedRuns = runs.stream().filter(run -> !isPacked(run)).toList();
-      }
-      RootObject root = null;
-      if (!runs.isEmpty()) {
-        SnapshotRoot content =
-            new SnapshotRoot(
-                state.states(),
-                listedRuns,
-                nestedRoot == null ? List.of() : List.of(nestedRoot.name),
-                listReservedNames(),
-                state.rowCount(),
-                state.rowBytes());
-        root = storeRootIfChanged("root", content, previousRoot);
-      }
-      previousNestedRoot = nestedRoot;
-      previousRoot = root;
-      return root == null ? null : root.name;
+      boolean isNested = packedRuns.size() >= MIN_NESTED_RUN_COUNT;
+      if (!isNested) previousNestedRoot = null;
+      return new SnapshotRoot(
+          state.states(),
+          runs.stream().filter(run -> !isNested || !isPacked(run)).toList(),
+          isNested ? List.of(storeNestedRoot(packedRuns)) : List.of(),
+          compactions.listReservedNames(),
+          state.rowCount(),
+          state.rowBytes());
     }
 
     private boolean isPacked(Run run) {
       return run.isDense() && run.getObjectBytes() >= resources.tableSizes().getPackedRunBytes();
     }
 
-    private RootObject storeRootIfChanged(
-        String suffix, SnapshotRoot content, @Nullable RootObject previous) throws IOException {
-      byte[] bytes = content.encodeRoot();
-      if (previous != null && Arrays.equals(previous.bytes, bytes)) return previous;
-      RootObject root = new RootObject(createName(suffix), bytes);
-      storeObject(root.name, bytes, bytes.length);
-      return root;
+    private String storeNestedRoot(List<Run> runs) throws IOException {
+      byte[] bytes = new SnapshotRoot(List.of(), runs, List.of(), List.of(), 0, 0).encodeRoot(0);
+      if (!StoredRoot.hasContent(previousNestedRoot, bytes)) {
+        TableLocation location = objects.storeObject(createName("packs"), bytes, bytes.length);
+        previousNestedRoot = new StoredRoot(location, bytes.length, bytes);
+      }
+      return Objects.requireNonNull(previousNestedRoot).location().objectName();
     }
 
-    private void publishRuns(RunSet next) throws IOException {
+    private StateHandle completeSnapshot(
+        List<Run> runs, SnapshotRoot root, TableLocation partStart, int partLength)
+        throws IOException {
       checkOpen();
+      if (handle != null) return handle;
+      int inlineBytes = objects.getInlineBytes();
+      if (partLength > 0) {
+        previousRoot =
+            new StoredRoot(
+                TableLocation.createInline(inlineBytes).resolveLocation(partStart),
+                partLength - inlineBytes,
+                root.resolveLocations(partStart).encodeRoot(0));
+      } else if (runs.isEmpty()) {
+        previousRoot = null;
+      }
+      objects.cacheInlineTables(partStart);
+      StoredRoot stored = previousRoot;
+      handle =
+          new StateHandle(
+              spec.keyGroups(),
+              stored == null ? null : stored.location().objectName(),
+              stored == null ? 0 : stored.location().offset(),
+              stored == null ? 0 : stored.length(),
+              RunSet.estimateOwnBytes(runs),
+              compactedBytes.getAndSet(0) + objects.getUploadedBytes() + partLength,
+              changedBytes);
+      publishRuns(runs.stream().map(run -> run.resolveLocations(partStart)).toList());
+      return handle;
+    }
+
+    private void publishRuns(List<Run> runs) {
       List<Run> droppedRuns = new ArrayList<>(runSet.getAllRuns());
-      droppedRuns.removeAll(new HashSet<>(next.getAllRuns()));
-      runSet = next;
+      droppedRuns.removeAll(new HashSet<>(runs));
+      runSet = new RunSet(state.sequence(), runs);
       RunSet.listTables(droppedRuns).forEach(resources.tableCache()::removeIndex);
-      plannedCompactions.forEach(resources.compactionQueue()::submitJob);
-      // History is fetched only after a checkpoint, so that it does not slow down the replay.
-      localCopies.downloadRuns(next.getAllRuns());
+      compactionSteps.forEach(resources.compactionQueue()::submitJob);
+      localCopies.downloadInBackground(runs);
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.weir.state.storage;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Durable storage of immutable objects. All methods may block and are thread-safe. A name is a
@@ -11,13 +12,27 @@ import java.util.List;
  */
 public interface ObjectStore extends AutoCloseable {
   /**
-   * Stores an object atomically and durably. After an exception the outcome is unknown; a retry
-   * must pass the same bytes.
+   * Tries once to store an object atomically and durably. After an exception the outcome is
+   * unknown, and {@code name} must not be written again; see {@link UploadNames}.
    */
   void putObject(String name, byte[] bytes, int offset, int length) throws IOException;
 
   default void putObject(String name, byte[] bytes) throws IOException {
     putObject(name, bytes, 0, bytes.length);
+  }
+
+  /**
+   * Stores the first {@code length} bytes, and returns the name that was confirmed. A store may try
+   * several times, and takes another of {@code names} for each try.
+   */
+  default String uploadObject(Supplier<String> names, byte[] bytes, int length) throws IOException {
+    String name = names.get();
+    putObject(name, bytes, 0, length);
+    return name;
+  }
+
+  default String uploadObject(Supplier<String> names, byte[] bytes) throws IOException {
+    return uploadObject(names, bytes, bytes.length);
   }
 
   /** Returns a whole object, or throws {@link ObjectNotFoundException}. */

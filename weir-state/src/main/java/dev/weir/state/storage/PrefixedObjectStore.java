@@ -3,12 +3,18 @@ package dev.weir.state.storage;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The objects of {@code store} below {@code prefix}. */
 record PrefixedObjectStore(ObjectStore store, String prefix) implements ObjectStore {
   @Override
   public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
     store.putObject(prefix + name, bytes, offset, length);
+  }
+
+  @Override
+  public String uploadObject(Supplier<String> names, byte[] bytes, int length) throws IOException {
+    return store.uploadObject(() -> prefix + names.get(), bytes, length).substring(prefix.length());
   }
 
   @Override

@@ -16,7 +16,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +36,7 @@ record RestoredState(List<StateDescriptor> states, List<Run> runs, long rowCount
             .toList();
     List<ReadAhead.Read<SnapshotRoot>> reads = new ArrayList<>();
     for (StateHandle handle : handles) {
-      String name = Objects.requireNonNull(handle.rootObject());
-      reads.add(() -> SnapshotRoot.loadRoot(spec.objects(), name));
+      reads.add(() -> SnapshotRoot.loadRoot(spec.objects(), handle));
     }
     ReadAhead<SnapshotRoot> roots = new ReadAhead<>(reads, executor);
     List<StateDescriptor> states = new ArrayList<>();

@@ -15,7 +15,12 @@ public final class MergeCursor {
   private @Nullable RunCursor current;
 
   public MergeCursor(TableReader reader, List<Run> runs) throws IOException {
-    this(reader, runs, null, BUFFER_BYTES);
+    this(reader, runs, null);
+  }
+
+  public MergeCursor(TableReader reader, List<Run> runs, @Nullable EntryKey startKey)
+      throws IOException {
+    this(reader, runs, startKey, BUFFER_BYTES);
   }
 
   /**

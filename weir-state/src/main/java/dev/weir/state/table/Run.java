@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,7 +99,33 @@ public final class Run {
     return new Run(treeId, tables, range, writtenGroupCount, minSequence, maxSequence, denseTimes);
   }
 
-  /** Returns the size of the objects, with the entries of other key groups. */
+  /** Returns this run, or a copy with absolute locations if it is inline. */
+  public Run resolveLocations(TableLocation inlineStart) {
+    if (!tables.getFirst().location.isInline()) return this;
+    return mapLocations(location -> location.resolveLocation(inlineStart));
+  }
+
+  public Run mapLocations(UnaryOperator<TableLocation> mapper) {
+    List<Table> movedTables =
+        tables.stream().map(table -> table.withLocation(mapper.apply(table.location))).toList();
+    return new Run(
+        treeId, movedTables, keyGroups, writtenGroupCount, minSequence, maxSequence, denseTimes);
+  }
+
+  /** Joins runs of one tree and key group range, whose key ranges are disjoint and ascending. */
+  public static Run concatenateRuns(List<Run> runs) {
+    Run first = runs.getFirst();
+    return new Run(
+        first.treeId,
+        runs.stream().flatMap(run -> run.tables.stream()).toList(),
+        first.keyGroups,
+        first.writtenGroupCount,
+        runs.stream().mapToInt(Run::getMinSequence).min().orElseThrow(),
+        runs.stream().mapToInt(Run::getMaxSequence).max().orElseThrow(),
+        runs.stream().flatMapToLong(run -> Arrays.stream(run.denseTimes)).distinct().toArray());
+  }
+
+  /** Returns the size of the tables, with the entries of other key groups. */
   public long getObjectBytes() {
     return sumTables(table -> table.byteCount);
   }
@@ -163,10 +190,10 @@ public final class Run {
     output.writeVarLong(maxSequence);
   }
 
-  public static Run readRun(BinaryInput input) {
+  public static Run readRun(BinaryInput input, boolean hasOffsets) {
     int treeId = input.readInt();
     List<Table> tables = new ArrayList<>();
-    for (long i = input.readVarLong(); i > 0; i--) tables.add(Table.readTable(input));
+    for (long i = input.readVarLong(); i > 0; i--) tables.add(Table.readTable(input, hasOffsets));
     long[] denseTimes = new long[(int) input.readVarLong()];
     for (int i = 0; i < denseTimes.length; i++) {
       denseTimes[i] = (i == 0 ? 0 : denseTimes[i - 1]) + input.readVarLong();

@@ -98,8 +98,8 @@ public final class RunCursor {
     table = next;
     index = nextIndex;
     chunkEndBlock = 0;
-    nextBlock = nextIndex.findBlock(startKey);
     endBlock = endKey == null ? nextIndex.getBlockCount() : nextIndex.findBlock(endKey) + 1;
+    nextBlock = Math.min(endBlock, nextIndex.findBlock(startKey));
   }
 
   private static EntryKey createFirstKey(int keyGroup) {

@@ -20,7 +20,9 @@ public final class RunWriter {
   /** Stores a finished table. */
   @FunctionalInterface
   public interface TableSink {
-    void storeTable(String name, byte[] bytes, int length) throws IOException;
+    /** {@code isWholeRun} tells whether the table is the only one of its run. */
+    TableLocation storeTable(String name, byte[] bytes, int length, boolean isWholeRun)
+        throws IOException;
   }
 
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
@@ -45,6 +47,7 @@ public final class RunWriter {
   private TableIndex.Builder sectionsIndex = new TableIndex.Builder();
   private int sectionOffset;
   private EntryKey firstKey = new EntryKey();
+  private long storedBytes;
   private int entryCount;
   private long entryBytes;
   private int previousSequence;
@@ -85,7 +88,7 @@ public final class RunWriter {
     if (block.getLength() >= blockBytes) {
       finishBlock();
       if (table.getLength() >= tableBytes) {
-        finishTable();
+        finishTable(false);
       } else if (index.getBlockCount() == sectionBlockCount) {
         finishSection();
       }
@@ -116,6 +119,11 @@ public final class RunWriter {
     entryCount++;
     entryBytes += keyLength + Math.max(0, valueLength);
     return block.reserveBytes(Math.max(0, valueLength));
+  }
+
+  /** Returns the size of the run so far, without its unfinished block and index. */
+  public long getByteCount() {
+    return storedBytes + table.getLength();
   }
 
   public byte[] getBlockBytes() {
@@ -174,7 +182,7 @@ public final class RunWriter {
     index = new TableIndex.Builder();
   }
 
-  private void finishTable() throws IOException {
+  private void finishTable(boolean isWholeRun) throws IOException {
     boolean hasSections = sectionOffset > 0;
     if (hasSections) finishSection();
     int indexOffset = table.getLength();
@@ -182,11 +190,13 @@ public final class RunWriter {
     int length = table.getLength();
     int checksum = Checksums.computeChecksum(table.getArray(), indexOffset, length - indexOffset);
     String name = tableNames.apply(tables.size());
-    sink.storeTable(name, table.getArray(), length);
+    TableLocation location = sink.storeTable(name, table.getArray(), length, isWholeRun);
+    storedBytes += length;
     EntryKey lastKey = new EntryKey();
     lastKey.copyFrom(previousKey);
     tables.add(
-        new Table(name, length, indexOffset, checksum, entryCount, entryBytes, firstKey, lastKey));
+        new Table(
+            location, length, indexOffset, checksum, entryCount, entryBytes, firstKey, lastKey));
     table.truncateTo(0);
     index = new TableIndex.Builder();
     sectionsIndex = new TableIndex.Builder();
@@ -200,7 +210,7 @@ public final class RunWriter {
   public @Nullable Run finishRun() throws IOException {
     if (entryCount == 0) return null;
     finishBlock();
-    finishTable();
+    finishTable(tables.isEmpty());
     return new Run(
         treeId,
         tables,

@@ -5,18 +5,22 @@ import dev.weir.api.codec.BinaryOutput;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Describes one immutable object of sorted entries: blocks, followed by a {@link TableIndex}.
+ * Describes one immutable range of an object, with sorted entries: blocks, followed by a {@link
+ * TableIndex}.
  *
  * <p>Invariant: the snapshot root has the checksum of the index, and the index has the checksum of
  * each block. So a local file with this name but other content is never trusted.
  */
 public final class Table {
+  final TableLocation location;
+
+  /** Identifies the table in the disk cache and in errors. */
   final String name;
 
-  /** The offset in the object at which the blocks start; 0 unless this is a section. */
+  /** The offset in the table at which the blocks start; 0 unless this is a section. */
   final int startOffset;
 
-  /** The offset in the object at which the index ends. */
+  /** The offset in the table at which the index ends. */
   final int byteCount;
 
   final int indexOffset;
@@ -36,7 +40,7 @@ public final class Table {
   boolean isIndexReferenced;
 
   Table(
-      String name,
+      TableLocation location,
       int byteCount,
       int indexOffset,
       int indexChecksum,
@@ -44,7 +48,8 @@ public final class Table {
       long entryBytes,
       EntryKey firstKey,
       EntryKey lastKey) {
-    this.name = name;
+    this.location = location;
+    name = location.formatName();
     startOffset = 0;
     this.byteCount = byteCount;
     this.indexOffset = indexOffset;
@@ -57,6 +62,7 @@ public final class Table {
 
   /** Describes one section of {@code table}, whose index is {@code index}, as a table. */
   Table(Table table, TableIndex index, int section) {
+    location = table.location;
     name = table.name;
     startOffset = index.getBlockStart(section);
     byteCount = index.getBlockEnd(section);
@@ -72,8 +78,25 @@ public final class Table {
     return name;
   }
 
+  public String getObjectName() {
+    return location.objectName();
+  }
+
+  Table withLocation(TableLocation newLocation) {
+    return new Table(
+        newLocation,
+        byteCount,
+        indexOffset,
+        indexChecksum,
+        entryCount,
+        entryBytes,
+        firstKey,
+        lastKey);
+  }
+
   void writeTable(BinaryOutput output) {
-    output.writeString(name);
+    output.writeString(location.objectName());
+    output.writeVarLong(location.offset());
     output.writeVarLong(byteCount);
     output.writeVarLong(indexOffset);
     output.writeInt(indexChecksum);
@@ -83,9 +106,9 @@ public final class Table {
     output.writeByteArray(lastKey.toByteArray());
   }
 
-  static Table readTable(BinaryInput input) {
+  static Table readTable(BinaryInput input, boolean hasOffset) {
     return new Table(
-        input.readString(),
+        new TableLocation(input.readString(), hasOffset ? (int) input.readVarLong() : 0),
         (int) input.readVarLong(),
         (int) input.readVarLong(),
         input.readInt(),

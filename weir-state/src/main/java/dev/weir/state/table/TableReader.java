@@ -42,7 +42,7 @@ public final class TableReader {
     if (index == null) index = readLocalIndex(table);
     if (index != null) return index;
     int length = table.byteCount - table.indexOffset;
-    return new TableIndex(table, objects.getRange(table.name, table.indexOffset, length));
+    return new TableIndex(table, readRemoteRange(table, table.indexOffset, length));
   }
 
   private @Nullable TableIndex readLocalIndex(Table table) {
@@ -96,10 +96,14 @@ public final class TableReader {
       throws IOException {
     int offset = index.getBlockStart(startBlock);
     byte[] bytes =
-        objects.getRange(
-            table.name, table.startOffset + offset, index.getBlockEnd(endBlock - 1) - offset);
+        readRemoteRange(
+            table, table.startOffset + offset, index.getBlockEnd(endBlock - 1) - offset);
     index.verifyBlocks(table.name, startBlock, endBlock, bytes, 0);
     return bytes;
+  }
+
+  private byte[] readRemoteRange(Table table, int offset, int length) throws IOException {
+    return objects.getRange(table.getObjectName(), table.location.offset() + offset, length);
   }
 
   /** Returns whether {@code table} has no local copy and the disk budget has space for one. */
@@ -109,7 +113,7 @@ public final class TableReader {
 
   /** Copies {@code table} to the local disk, and returns whether the copy exists. */
   public boolean downloadTable(Table table) throws IOException {
-    byte[] bytes = objects.getObject(table.name);
+    byte[] bytes = readRemoteRange(table, 0, table.byteCount);
     files.writeFile(table.name, bytes, bytes.length);
     return files.hasFile(table.name);
   }

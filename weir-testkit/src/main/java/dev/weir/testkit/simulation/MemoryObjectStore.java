@@ -34,8 +34,12 @@ public final class MemoryObjectStore implements ObjectStore {
 
   /** Damages an object by inverting its bits. A second call repairs it. */
   public void invertContent(String name) {
+    invertRange(name, 0, Objects.requireNonNull(objects.get(name)).length);
+  }
+
+  public void invertRange(String name, int offset, int length) {
     byte[] content = Objects.requireNonNull(objects.get(name));
-    for (int index = 0; index < content.length; index++) content[index] ^= (byte) -1;
+    for (int index = offset; index < offset + length; index++) content[index] ^= (byte) -1;
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.platform.ProtocolObserver;
 import dev.weir.runtime.worker.Worker;
 import dev.weir.runtime.worker.WorkerSettings;
+import dev.weir.state.DownloadPacing;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StateSettings;
 import dev.weir.state.StoreSpec;
@@ -199,7 +200,11 @@ public final class SimulatedCluster implements AutoCloseable {
             settings.diskBudgetBytes());
     OwningStateBackend backend =
         new OwningStateBackend(
-            new TieredStateBackend(stateSettings, process.getBlockingExecutor()));
+            new TieredStateBackend(
+                stateSettings,
+                process.getBlockingExecutor(),
+                new DownloadPacing(
+                    settings.coreCount(), process::getNanos, process::scheduleAction)));
     stateBackends.add(backend);
     node.stateBackend = backend;
     WorkerSettings workerSettings =

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
+import dev.weir.state.StateHandle;
 import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.EventLoop;
@@ -73,18 +74,14 @@ final class ScriptedFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {".*-root", ".*-s\\d+"})
-  void haltsOnDamagedStateAndResumesAfterRepair(String namePattern) {
+  @ValueSource(booleans = {false, true})
+  void haltsOnDamagedStateAndResumesAfterRepair(boolean damagesTables) {
     loop.runScenario(
         () -> {
           startJob();
           long savepoint =
               client.sendRequest(control -> control.stopJob(job.getName()), TIMEOUT).orElseThrow();
-          List<String> names =
-              job.getStorageChecker().getNeededNames().stream()
-                  .filter(name -> name.matches(namePattern))
-                  .toList();
-          names.forEach(cluster.getStoredObjects()::invertContent);
+          invertState(damagesTables);
 
           operator.resumeJob();
           loop.waitUntil(() -> !getStatus().state().isActive(), TIMEOUT);
@@ -92,10 +89,23 @@ final class ScriptedFaultTest {
           assertThat(getStatus().state()).isEqualTo(JobState.HALTED);
           assertThat(getStatus().message()).contains("is damaged");
           assertThat(job.findLastCommit().orElseThrow().checkpoint()).isEqualTo(savepoint);
-          names.forEach(cluster.getStoredObjects()::invertContent);
+          invertState(damagesTables);
           operator.resumeJob();
           finishJob();
         });
+  }
+
+  /** Inverts only the saved roots, or only the tables, which share objects with them. */
+  private void invertState(boolean invertsTables) {
+    StorageChecker checker = job.getStorageChecker();
+    for (StateHandle handle : checker.listSavedHandles()) {
+      if (handle.rootObject() == null) continue;
+      String name = checker.getJobPrefix() + handle.rootObject();
+      cluster.getStoredObjects().invertRange(name, handle.rootOffset(), handle.rootLength());
+    }
+    checker.getNeededNames().stream()
+        .filter(name -> invertsTables && name.matches(".*-(bundle|s\\d+)"))
+        .forEach(cluster.getStoredObjects()::invertContent);
   }
 
   private void startJob() {

@@ -12,6 +12,7 @@ import dev.weir.state.snapshot.SnapshotRoot;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.storage.UploadNames;
 import dev.weir.testkit.simulation.MemoryObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ import java.util.stream.Collectors;
 final class StorageChecker {
   private final MemoryObjectStore objects;
   private final Map<String, CheckpointManifest> manifestsByName = new HashMap<>();
-  private final Map<String, Set<String>> stateObjectsByRoot = new HashMap<>();
+  private final Map<StateHandle, Set<String>> stateObjectsByHandle = new HashMap<>();
   private final Set<String> neededNames = new HashSet<>();
   private final Set<String> reservedNames = new HashSet<>();
   private JobRecord latestRecord;
@@ -43,13 +44,22 @@ final class StorageChecker {
     return neededNames;
   }
 
+  String getJobPrefix() {
+    return JobRecord.getPrefix(latestRecord.id());
+  }
+
+  List<StateHandle> listSavedHandles() {
+    return readManifest(latestRecord, latestRecord.checkpoints().saved()).streamHandles().toList();
+  }
+
   /** Returns the objects that are no longer needed, and that the next collection may delete. */
   List<String> listGarbage() {
-    String prefix = JobRecord.getPrefix(latestRecord.id());
+    String prefix = getJobPrefix();
     long savedCheckpoint = latestRecord.checkpoints().saved().checkpoint();
     return objects.listObjects(prefix).stream()
         .map(ObjectInfo::name)
-        .filter(name -> !neededNames.contains(name) && !reservedNames.contains(name))
+        .filter(
+            name -> !neededNames.contains(name) && !UploadNames.containsAnyTry(reservedNames, name))
         .filter(
             name ->
                 ObjectNames.parseCheckpoint(name.substring(prefix.length())).orElse(Long.MAX_VALUE)
@@ -96,18 +106,18 @@ final class StorageChecker {
 
   private Set<String> listStateObjects(JobRecord job, StateHandle handle) {
     if (handle.rootObject() == null) return Set.of();
-    return stateObjectsByRoot.computeIfAbsent(
-        handle.rootObject(),
-        root -> {
+    return stateObjectsByHandle.computeIfAbsent(
+        handle,
+        _ -> {
           try {
             Set<String> names = Snapshots.listReferencedObjects(getJobObjects(job), handle);
-            for (String name : SnapshotRoot.loadRoot(getJobObjects(job), root).reservedNames()) {
+            for (String name : SnapshotRoot.loadRoot(getJobObjects(job), handle).reservedNames()) {
               names.remove(name);
               reservedNames.add(JobRecord.getPrefix(job.id()) + name);
             }
             return names;
           } catch (IOException exception) {
-            throw new AssertionError("P1: cannot read the saved snapshot " + root, exception);
+            throw new AssertionError("P1: cannot read the saved snapshot " + handle, exception);
           }
         });
   }

@@ -1,5 +1,6 @@
 package dev.weir.benchmarks.state;
 
+import dev.weir.state.DownloadPause;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StoreSpec;
@@ -63,6 +64,11 @@ final class RocksDbBackend implements StateBackend {
     } catch (RocksDBException e) {
       throw new IOException(e);
     }
+  }
+
+  @Override
+  public DownloadPause pauseDownloads() {
+    return () -> {};
   }
 
   @Override

@@ -176,7 +176,7 @@ final class RocksDbStore implements KeyedStore {
         Files.delete(path);
       }
     }
-    return new StateHandle(spec.keyGroups(), null, stateBytes, uploadedBytes);
+    return new StateHandle(spec.keyGroups(), null, 0, 0, stateBytes, uploadedBytes, 0);
   }
 
   @Override

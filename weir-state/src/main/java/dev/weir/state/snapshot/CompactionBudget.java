@@ -1,0 +1,62 @@
+package dev.weir.state.snapshot;
+
+import dev.weir.state.KeyGroupRange;
+import dev.weir.state.KeyGroups;
+import dev.weir.state.table.TableSizes;
+
+/**
+ * The bytes that one store's compactions may upload after one checkpoint, so that all tasks of the
+ * operator together upload at most 1.5 times what they changed (journal/state-uploads.md).
+ *
+ * <p>One store's share is often less than a table of useful size. The stores then take turns, in
+ * the order of their key groups: each spends the shares of several checkpoints in one of them.
+ */
+final class CompactionBudget {
+  private static final double MAX_UPLOAD_RATIO = 1.5;
+
+  /** The rest is a margin for uneven tasks, and for a next checkpoint with fewer changes. */
+  private static final double USED_FRACTION = 0.5;
+
+  private final long checkpoint;
+  private final int tableBytes;
+  private final int taskCount;
+  private final int taskIndex;
+  private long shareBytes;
+
+  CompactionBudget(
+      KeyGroupRange keyGroups,
+      long checkpoint,
+      TableSizes sizes,
+      long changedBytes,
+      long snapshotBytes) {
+    this.checkpoint = checkpoint;
+    tableBytes = sizes.tableBytes();
+    // At a high parallelism these are estimates, because the ranges differ by one key group.
+    taskCount = Math.round((float) KeyGroups.COUNT / keyGroups.getGroupCount());
+    taskIndex = (keyGroups.start() + keyGroups.end()) * taskCount / (2 * KeyGroups.COUNT);
+    double spareBytes = MAX_UPLOAD_RATIO * (double) changedBytes - (double) snapshotBytes;
+    // However little an operator changes, one of its tasks may write half a table.
+    long minBytes = Math.ceilDiv(tableBytes / 2, taskCount);
+    shareBytes = Math.max(minBytes, (long) (USED_FRACTION * spareBytes));
+  }
+
+  /**
+   * Returns how much a compaction that has about {@code remainingBytes} to write may write now: 0,
+   * a limit, or {@code Long.MAX_VALUE} for all. Call it for the smallest compaction first.
+   */
+  long takeBytes(long remainingBytes) {
+    if (remainingBytes <= shareBytes) {
+      shareBytes -= remainingBytes;
+      return Long.MAX_VALUE;
+    }
+    long totalBytes = shareBytes * taskCount;
+    shareBytes = 0;
+    int tasksPerTurn = taskCount;
+    while (tasksPerTurn > 1 && totalBytes / tasksPerTurn < Math.min(remainingBytes, tableBytes)) {
+      tasksPerTurn = Math.ceilDiv(tasksPerTurn, 2);
+    }
+    if (checkpoint % Math.ceilDiv(taskCount, tasksPerTurn) != taskIndex / tasksPerTurn) return 0;
+    long turnBytes = totalBytes / tasksPerTurn;
+    return remainingBytes <= turnBytes ? Long.MAX_VALUE : turnBytes;
+  }
+}

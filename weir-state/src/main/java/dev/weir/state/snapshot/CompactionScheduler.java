@@ -1,0 +1,93 @@
+package dev.weir.state.snapshot;
+
+import dev.weir.state.table.Run;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * The unfinished compactions of one store. Only the upload of a snapshot calls its methods, except
+ * {@link #abandonCompactions}.
+ */
+final class CompactionScheduler {
+  /** With more, the budget is too small for the job, and would let the runs grow without limit. */
+  private static final int MAX_BUDGETED_COUNT = 6;
+
+  private final Compaction.Context context;
+  private final List<Compaction> compactions = new CopyOnWriteArrayList<>();
+
+  CompactionScheduler(Compaction.Context context) {
+    this.context = context;
+  }
+
+  /**
+   * Replaces the inputs of finished compactions in {@code runs}, and drops those without inputs.
+   */
+  void adoptResults(List<Run> runs) {
+    for (Compaction compaction : List.copyOf(compactions)) {
+      compaction.collectStep();
+      if (!runs.containsAll(compaction.getInputs())) {
+        compaction.abandonCompaction();
+        compactions.remove(compaction);
+      } else if (compaction.isFinished()) {
+        runs.removeAll(compaction.getInputs());
+        runs.addAll(compaction.getResult());
+        compactions.remove(compaction);
+      }
+    }
+  }
+
+  /** Adds the compactions that {@code runs} need. */
+  void planCompactions(RunSet runs, FrozenState state) {
+    Set<Run> busyRuns = new HashSet<>();
+    compactions.forEach(compaction -> busyRuns.addAll(compaction.getInputs()));
+    for (int treeId : runs.getTreeIds()) {
+      List<Run> treeRuns = runs.getRuns(treeId);
+      boolean isResident =
+          treeId == Run.TIMER_TREE || (treeId == Run.KEY_TREE && state.isResident());
+      for (List<Run> inputs :
+          List.of(
+              CompactionPolicy.selectTieredRuns(treeRuns, busyRuns, isResident),
+              CompactionPolicy.selectDenseRuns(treeRuns, busyRuns, context.sizes()))) {
+        if (inputs.isEmpty()) continue;
+        compactions.add(new Compaction(context, inputs, treeRuns, state.getExpiredTime(treeId)));
+      }
+    }
+  }
+
+  /**
+   * Returns the steps that {@code budget} permits. A key tree that is not all in memory has no
+   * budget, because each of its runs slows down the task's reads.
+   */
+  List<Runnable> planSteps(FrozenState state, CompactionBudget budget, String namePrefix) {
+    List<Runnable> steps = new ArrayList<>();
+    for (Compaction compaction :
+        compactions.stream()
+            .sorted(Comparator.comparingLong(Compaction::estimateRemainingBytes))
+            .toList()) {
+      boolean isUrgent =
+          compactions.size() > MAX_BUDGETED_COUNT
+              || (compaction.getTreeId() == Run.KEY_TREE && !state.isResident());
+      // A step that is still running uses up its share too.
+      long maxBytes =
+          isUrgent ? Long.MAX_VALUE : budget.takeBytes(compaction.estimateRemainingBytes());
+      if (maxBytes > 0 && !compaction.hasStep()) {
+        steps.add(compaction.planStep(namePrefix + steps.size() + "-", maxBytes));
+      }
+    }
+    return steps;
+  }
+
+  List<String> listReservedNames() {
+    List<String> names = new ArrayList<>();
+    compactions.forEach(compaction -> names.addAll(compaction.listReservedNames()));
+    return names;
+  }
+
+  void abandonCompactions() {
+    compactions.forEach(Compaction::abandonCompaction);
+  }
+}
