@@ -19,6 +19,7 @@ import dev.weir.runtime.control.ClusterStatus.CoordinatorStatus;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.state.KeyGroups;
+import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import io.javalin.config.RoutesConfig;
@@ -191,13 +192,13 @@ public final class ApiRoutes {
           "The body's SHA-256 gives the name %s, not %s"
               .formatted(jar.getObjectName(), objectName));
     }
-    objects.putObject(objectName, jar.getContent());
+    jar.storeJar(objects);
     sendJson(context, null);
   }
 
   private void sendJar(Context context) throws IOException {
     try {
-      byte[] content = objects.getObject(getJarObjectName(context));
+      byte[] content = ContentObjects.readContent(objects, getJarObjectName(context));
       context.contentType("application/java-archive").result(content);
     } catch (ObjectNotFoundException exception) {
       throw new CommandException(ExitCode.NOT_FOUND, String.valueOf(exception.getMessage()));

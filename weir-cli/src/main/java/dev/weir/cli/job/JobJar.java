@@ -2,12 +2,12 @@ package dev.weir.cli.job;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.cli.console.Failures;
+import dev.weir.state.storage.ContentObjects;
+import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
+import java.util.UUID;
 import java.util.jar.JarFile;
 import java.util.regex.Pattern;
 
@@ -22,12 +22,7 @@ public final class JobJar {
 
   public JobJar(byte[] content) {
     this.content = content;
-    try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(content);
-      this.objectName = "jars/" + HexFormat.of().formatHex(digest) + ".jar";
-    } catch (NoSuchAlgorithmException exception) {
-      throw new IllegalStateException("Every JDK provides SHA-256", exception);
-    }
+    objectName = "jars/" + ContentObjects.computeDigest(content) + ".jar";
   }
 
   /** Reads the file of {@code --jar}. */
@@ -50,6 +45,10 @@ public final class JobJar {
       throw new ConfigurationException("Invalid jar name: expected jars/<SHA-256 in hex>.jar");
     }
     return name;
+  }
+
+  public void storeJar(ObjectStore objects) throws IOException {
+    ContentObjects.storeContent(objects, objectName, content, () -> UUID.randomUUID().toString());
   }
 
   public byte[] getContent() {

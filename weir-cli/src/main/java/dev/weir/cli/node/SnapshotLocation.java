@@ -53,9 +53,10 @@ public final class SnapshotLocation {
     ObjectStore store = ObjectStores.open(location);
     try {
       while (recorded.isEmpty()) {
-        Entry entry = new Entry(VERSION, location, "clusters/" + UUID.randomUUID());
+        String marker =
+            store.uploadObject(() -> "clusters/" + UUID.randomUUID(), location.getBytes(UTF_8));
+        Entry entry = new Entry(VERSION, location, marker);
         byte[] json = ApiJson.formatJson(entry).getBytes(UTF_8);
-        store.putObject(entry.markerObject(), json);
         if (!metadata.compareAndSet(KEY, MetadataStore.ABSENT, json)) {
           store.deleteObjects(List.of(entry.markerObject()));
         }

@@ -12,6 +12,7 @@ import dev.weir.state.DownloadPacing;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StateSettings;
 import dev.weir.state.TieredStateBackend;
+import dev.weir.state.storage.ContentObjects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,7 +86,8 @@ public final class WorkerOptions {
             platform,
             settings,
             backend,
-            new JarJobLoader(platform.objects()::getObject, localDirectory));
+            new JarJobLoader(
+                jar -> ContentObjects.readContent(platform.objects(), jar), localDirectory));
     worker.start();
     return worker;
   }

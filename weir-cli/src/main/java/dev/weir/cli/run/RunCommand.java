@@ -105,7 +105,7 @@ public final class RunCommand implements Callable<Integer> {
                 job.settings().clockJumpDecisions());
       }
       if (jar.isPresent()) {
-        engine.getObjects().putObject(jar.get().getObjectName(), jar.get().getContent());
+        jar.get().storeJar(engine.getObjects());
       }
       engine.startWorker(resources);
       JobSettings settings = options.overrideSettings(defaults);

@@ -17,6 +17,7 @@ import dev.weir.state.StateHandle;
 import dev.weir.state.StateSettings;
 import dev.weir.state.StoreSpec;
 import dev.weir.state.TieredStateBackend;
+import dev.weir.state.storage.ContentObjects;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -69,7 +70,8 @@ final class GetCommand extends CheckpointCommand {
     List<Long> times = listTimes();
     try (TemporaryDirectory directory = TemporaryDirectory.createDirectory("weir-state")) {
       JobGraph graph =
-          new JarJobLoader(checkpoint.objects()::getObject, directory.path())
+          new JarJobLoader(
+                  jar -> ContentObjects.readContent(checkpoint.objects(), jar), directory.path())
               .loadPipeline(checkpoint.definition(), checkpoint.definition().createArguments())
               .buildGraph();
       KeyedNode<?, ?, ?> node = findFunction(graph);

@@ -3,6 +3,9 @@ package dev.weir.runtime.checkpoint;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
+import dev.weir.state.storage.ContentObjects;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +63,10 @@ public record JobRecord(
   }
 
   /** Returns the prefix of the job's objects in the snapshot store. */
+  public static JobDefinition readDefinition(ObjectStore objects, String name) throws IOException {
+    return DEFINITION_FORMAT.decodeDocument(name, ContentObjects.readContent(objects, name));
+  }
+
   public static String getPrefix(String jobId) {
     return "jobs/" + jobId + "/";
   }

@@ -10,11 +10,9 @@ import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.CheckpointRequests.Kind;
 import dev.weir.runtime.protocol.Command;
+import dev.weir.state.storage.ContentObjects;
 import java.io.IOException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -35,7 +33,7 @@ record JobOperations(JobController controller) {
     byte[] definition = JobRecord.DEFINITION_FORMAT.encodeDocument(submission.definition());
     JobRecord.Configuration configuration =
         new JobRecord.Configuration(
-            "definitions/" + computeDigest(definition), submission.settings());
+            "definitions/" + ContentObjects.computeDigest(definition), submission.settings());
     return runBlocking(() -> storeDefinition(configuration.definitionObject(), definition))
         .thenCompose(_ -> updateRecord(record -> record))
         .thenCompose(_ -> prepareJob(configuration, submission.isUpgrade(), origin));
@@ -74,8 +72,7 @@ record JobOperations(JobController controller) {
         () ->
             new JobSubmission(
                 name,
-                JobRecord.DEFINITION_FORMAT.readDocument(
-                    getJob().objects(), configuration.definitionObject()),
+                JobRecord.readDefinition(getJob().objects(), configuration.definitionObject()),
                 configuration.settings(),
                 false,
                 null));
@@ -160,7 +157,11 @@ record JobOperations(JobController controller) {
   private String storeDefinition(String name, byte[] definition) throws IOException {
     for (int tryCount = 1; ; tryCount++) {
       try {
-        getJob().objects().putObject(name, definition);
+        ContentObjects.storeContent(
+            getJob().objects(),
+            name,
+            definition,
+            getJob().leader().platform().scheduler()::createUniqueId);
         return name;
       } catch (IOException exception) {
         if (tryCount == MAX_STORE_TRY_COUNT) throw exception;
@@ -203,13 +204,5 @@ record JobOperations(JobController controller) {
 
   private static RequestException refuseRequest(String message) {
     return new RequestException(RequestException.Reason.REFUSED, message);
-  }
-
-  private static String computeDigest(byte[] bytes) {
-    try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
-    } catch (NoSuchAlgorithmException exception) {
-      throw new IllegalStateException("Every JDK has SHA-256", exception);
-    }
   }
 }

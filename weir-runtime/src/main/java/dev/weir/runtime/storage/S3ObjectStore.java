@@ -1,5 +1,6 @@
 package dev.weir.runtime.storage;
 
+import dev.weir.state.storage.ObjectCopy;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
-import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
 import software.amazon.awssdk.services.s3.model.Delete;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
@@ -41,8 +41,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
- * Stores objects below a prefix of an S3 bucket. Every request is idempotent, because objects are
- * immutable, so {@link S3Requester} may repeat it.
+ * Stores objects below a prefix of an S3 bucket. {@link S3Requester} may repeat any request,
+ * because a repeated write takes a new name and the others are idempotent.
  */
 final class S3ObjectStore implements ObjectStore {
   /** S3's limit for one list page and for one delete request. */
@@ -80,7 +80,7 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
-    requester.sendRequest(
+    requester.sendOnce(
         describeRequest("write", name), attempt -> sendPut(attempt, name, bytes, offset, length));
   }
 
@@ -152,16 +152,11 @@ final class S3ObjectStore implements ObjectStore {
 
   /** The server copies the bytes, so that their volume does not depend on this machine. */
   @Override
-  public void copyObjects(String sourcePrefix, String targetPrefix, List<ObjectInfo> objects)
-      throws IOException {
+  public List<String> copyObjects(List<ObjectCopy> copies) throws IOException {
     try {
-      var _ =
-          objects.stream()
-              .gather(
-                  Gatherers.mapConcurrent(
-                      MAX_CONCURRENT_COPIES,
-                      object -> copyObject(sourcePrefix, targetPrefix, object)))
-              .toList();
+      return copies.stream()
+          .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_COPIES, this::copyObject))
+          .toList();
     } catch (UncheckedIOException e) {
       throw Objects.requireNonNull(e.getCause());
     }
@@ -192,22 +187,23 @@ final class S3ObjectStore implements ObjectStore {
     requester.close();
   }
 
-  private CopyObjectResponse copyObject(
-      String sourcePrefix, String targetPrefix, ObjectInfo object) {
-    String sourceName = sourcePrefix + object.name();
+  private String copyObject(ObjectCopy copy) {
+    String sourceName = copy.source().name();
     CopyObjectRequest.Builder request =
         CopyObjectRequest.builder()
             .sourceBucket(bucket)
             .sourceKey(resolveName(sourceName))
-            .destinationBucket(bucket)
-            .destinationKey(resolveName(targetPrefix + object.name()));
+            .destinationBucket(bucket);
     try {
       return requester.sendRequest(
           describeRequest("copy", sourceName),
           attempt -> {
-            request.overrideConfiguration(attempt.limitTime(object.byteCount()));
+            String targetName = copy.targetNames().get();
+            request.destinationKey(resolveName(targetName));
+            request.overrideConfiguration(attempt.limitTime(copy.source().byteCount()));
             try {
-              return attempt.client().copyObject(request.build());
+              attempt.client().copyObject(request.build());
+              return targetName;
             } catch (NoSuchKeyException e) {
               throw new ObjectNotFoundException(sourceName);
             }

@@ -60,6 +60,16 @@ final class S3Requester implements AutoCloseable {
 
   /** Returns the first successful result. A failure has a one-line message. */
   <T> T sendRequest(String description, Request<T> request) throws IOException {
+    return sendAttempts(description, MAX_ATTEMPTS, request);
+  }
+
+  /** Like {@link #sendRequest}, for a request that must not be repeated. */
+  <T> T sendOnce(String description, Request<T> request) throws IOException {
+    return sendAttempts(description, 1, request);
+  }
+
+  private <T> T sendAttempts(String description, int maxAttemptCount, Request<T> request)
+      throws IOException {
     for (int attemptIndex = 0; ; attemptIndex++) {
       int endpointIndex = selectEndpoint();
       S3Clients.Endpoint endpoint = endpoints.get(endpointIndex);
@@ -68,7 +78,7 @@ final class S3Requester implements AutoCloseable {
       } catch (ObjectNotFoundException e) {
         throw e;
       } catch (SdkException | IOException e) {
-        if (attemptIndex + 1 == MAX_ATTEMPTS || !isTransient(e)) {
+        if (attemptIndex + 1 == maxAttemptCount || !isTransient(e)) {
           throw new IOException(
               "Cannot %s at %s: %s".formatted(description, endpoint.name(), describeFailure(e)), e);
         }

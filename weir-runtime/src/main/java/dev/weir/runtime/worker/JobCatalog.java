@@ -34,8 +34,7 @@ final class JobCatalog {
       cached =
           new CachedDefinition(
               definitionObject,
-              JobRecord.DEFINITION_FORMAT.readDocument(
-                  objects, JobRecord.getPrefix(jobId) + definitionObject));
+              JobRecord.readDefinition(objects, JobRecord.getPrefix(jobId) + definitionObject));
       definitionsByJobId.put(jobId, cached);
     }
     JobArguments arguments = cached.definition().createArguments();

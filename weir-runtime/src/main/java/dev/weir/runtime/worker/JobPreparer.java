@@ -19,18 +19,16 @@ import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.publish.OutputCheck;
-import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
-import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.snapshot.SnapshotCopier;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -90,12 +88,12 @@ final class JobPreparer {
             sink.prepareStreams(
                 job.plan().getGraph().getOutputSchemas(),
                 command.configuration().settings().parallelism()));
-    if (saved != null && origin != null) copyState(saved, JobRecord.getPrefix(origin.jobId()));
-    Map<String, JobShape.OperatorShape> shapes = new TreeMap<>();
-    functions.forEach((name, declarations) -> shapes.put(name, declarations.describeShape()));
+    long checkpoint = savedRef == null ? 0 : savedRef.checkpoint();
     List<OperatorSnapshot> operators =
         functions.keySet().stream().map(name -> findOperator(saved, name)).toList();
-    long checkpoint = savedRef == null ? 0 : savedRef.checkpoint();
+    if (origin != null) operators = copyState(operators, origin);
+    Map<String, JobShape.OperatorShape> shapes = new TreeMap<>();
+    functions.forEach((name, declarations) -> shapes.put(name, declarations.describeShape()));
     CheckpointManifest manifest =
         new CheckpointManifest(
             command.job().id(),
@@ -111,11 +109,9 @@ final class JobPreparer {
             operators,
             List.of());
     String name =
-        ObjectNames.createName(
-            Math.max(log.nextCheckpoint(), checkpoint + 1),
-            command.job().epoch(),
-            "manifest-" + command.requestId());
-    objects.putObject(name, CheckpointManifest.FORMAT.encodeDocument(manifest));
+        objects.uploadObject(
+            new UploadNames(createName(checkpoint, "manifest")),
+            CheckpointManifest.FORMAT.encodeDocument(manifest));
     return new CheckpointRef(
         checkpoint,
         name,
@@ -240,21 +236,33 @@ final class JobPreparer {
         .orElse(new OperatorSnapshot(name, Long.MIN_VALUE, List.of()));
   }
 
-  /**
-   * Copies a savepoint's objects, so that the two jobs can collect garbage independently. A
-   * reserved name may have no object.
-   */
-  private void copyState(CheckpointManifest saved, String savedPrefix) throws IOException {
-    ObjectStore savedObjects = platform.objects().withPrefix(savedPrefix);
-    Set<String> referencedNames = new HashSet<>();
-    for (StateHandle handle : saved.streamHandles().toList())
-      referencedNames.addAll(Snapshots.listReferencedObjects(savedObjects, handle));
-    List<ObjectInfo> referencedObjects =
-        savedObjects.listObjects(ObjectNames.DATA_PREFIX).stream()
-            .filter(object -> referencedNames.contains(object.name()))
-            .toList();
-    platform
-        .objects()
-        .copyObjects(savedPrefix, JobRecord.getPrefix(command.job().id()), referencedObjects);
+  /** Returns a name that no other request uses, and that is kept until a later save. */
+  private String createName(long restoredCheckpoint, String kind) {
+    return ObjectNames.createName(
+        Math.max(command.job().checkpoints().nextCheckpoint(), restoredCheckpoint + 1),
+        command.job().epoch(),
+        kind + "-" + command.requestId());
+  }
+
+  /** Copies a savepoint's objects, so that the two jobs can collect garbage independently. */
+  private List<OperatorSnapshot> copyState(List<OperatorSnapshot> operators, Command.Origin origin)
+      throws IOException {
+    SnapshotCopier copier =
+        new SnapshotCopier(
+            platform.objects(),
+            JobRecord.getPrefix(origin.jobId()),
+            JobRecord.getPrefix(command.job().id()),
+            createName(origin.savepoint().checkpoint(), "copy") + "-");
+    Map<StateHandle, StateHandle> copies =
+        copier.copySnapshots(
+            operators.stream().flatMap(saved -> saved.handles().stream()).toList());
+    return operators.stream()
+        .map(
+            saved ->
+                new OperatorSnapshot(
+                    saved.name(),
+                    saved.watermark(),
+                    saved.handles().stream().map(copies::get).toList()))
+        .toList();
   }
 }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.state.storage.CorruptObjectException;
+import dev.weir.state.storage.ObjectCopy;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -43,7 +45,6 @@ abstract class ObjectStoreContract {
     byte[] bytes = new byte[length + 10];
     random.nextBytes(bytes);
     store.putObject("data/object", bytes, 3, length);
-    store.putObject("data/object", bytes, 3, length); // A retry.
     assertThat(store.getObject("data/object")).isEqualTo(Arrays.copyOfRange(bytes, 3, 3 + length));
     for (int round = 0; round < 5; round++) {
       int offset = random.nextInt(length + 1);
@@ -85,11 +86,15 @@ abstract class ObjectStoreContract {
     store.putObject("jobs/old/data/a b+c", new byte[] {1, 2});
     store.putObject("jobs/old/data/second", new byte[] {3});
     ObjectStore jobs = store.withPrefix("jobs/");
-    List<ObjectInfo> objects = jobs.withPrefix("old/").listObjects("data/");
-    jobs.copyObjects("old/", "new/", objects);
-    assertThat(jobs.withPrefix("new/").listObjects("data/")).hasSize(2).isEqualTo(objects);
-    assertThat(store.getObject("jobs/new/data/a b+c")).containsExactly(1, 2);
-    assertThatThrownBy(() -> jobs.copyObjects("missing/", "new/", objects))
+    List<ObjectCopy> copies =
+        jobs.listObjects("old/").stream()
+            .map(source -> new ObjectCopy(source, new UploadNames("new/" + source.byteCount())))
+            .toList();
+    assertThat(jobs.copyObjects(copies)).containsExactly("new/2", "new/1");
+    assertThat(store.getObject("jobs/new/2")).containsExactly(1, 2);
+    assertThat(store.getObject("jobs/new/1")).containsExactly(3);
+    ObjectCopy missing = new ObjectCopy(new ObjectInfo("missing", 1), new UploadNames("new/3"));
+    assertThatThrownBy(() -> jobs.copyObjects(List.of(missing)))
         .isInstanceOf(ObjectNotFoundException.class);
   }
 

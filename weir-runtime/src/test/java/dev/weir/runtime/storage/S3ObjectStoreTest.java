@@ -9,7 +9,10 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.weir.servers.MinioServer;
 import dev.weir.servers.Ports;
+import dev.weir.state.storage.ObjectCopy;
+import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -74,7 +77,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
           ObjectStores.open(
               "s3://weir/spread", createEnvironment("WEIR_S3_ENDPOINTS", endpoints))) {
         for (int index = 0; index < 4; index++) {
-          spread.putObject("object-" + index, new byte[1]);
+          spread.uploadObject(new UploadNames("object-" + index), new byte[1]);
         }
         assertThat(spread.listObjects("")).hasSize(4);
       }
@@ -101,6 +104,29 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         },
         mocked -> assertThat(mocked.getObject("object")).containsExactly(1, 2, 3, 4));
     assertThat(attemptCount).hasValue(4);
+  }
+
+  @Test
+  void takesANewNameForEachTryOfAnUploadOrCopy() throws IOException {
+    List<String> paths = new CopyOnWriteArrayList<>();
+    runWithMockServer(
+        exchange -> {
+          paths.add(exchange.getRequestURI().getPath().replace("/weir/", ""));
+          exchange.getRequestBody().readAllBytes();
+          exchange.sendResponseHeaders(paths.getLast().endsWith("-try3") ? 200 : 503, 0);
+          exchange.getResponseBody().write("<CopyObjectResult/>".getBytes(UTF_8));
+          exchange.close();
+        },
+        mocked -> {
+          assertThat(mocked.withPrefix("object/").uploadObject(new UploadNames("a"), new byte[1]))
+              .isEqualTo("a-try3");
+          ObjectCopy copy =
+              new ObjectCopy(new ObjectInfo("source", 1), new UploadNames("object/b"));
+          assertThat(mocked.copyObjects(List.of(copy))).containsExactly("object/b-try3");
+          assertThatThrownBy(() -> mocked.putObject("object/c", new byte[1]))
+              .hasMessageContaining("HTTP 503");
+        });
+    assertThat(paths).hasSize(7).doesNotHaveDuplicates();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.weir.state.storage;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
@@ -47,14 +48,13 @@ public interface ObjectStore extends AutoCloseable {
   /** Returns all objects below {@code prefix}, which ends in '/', sorted by name. */
   List<ObjectInfo> listObjects(String prefix) throws IOException;
 
-  /**
-   * Copies {@code objects}, whose names are relative to {@code sourcePrefix}, to the same names
-   * below {@code targetPrefix}. Each copy is atomic and durable.
-   */
-  default void copyObjects(String sourcePrefix, String targetPrefix, List<ObjectInfo> objects)
-      throws IOException {
-    for (ObjectInfo object : objects)
-      putObject(targetPrefix + object.name(), getObject(sourcePrefix + object.name()));
+  /** Makes each copy atomically and durably, and returns the confirmed names in the same order. */
+  default List<String> copyObjects(List<ObjectCopy> copies) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (ObjectCopy copy : copies) {
+      names.add(uploadObject(copy.targetNames(), getObject(copy.source().name())));
+    }
+    return names;
   }
 
   /** Deletes objects. A missing one is ignored. */

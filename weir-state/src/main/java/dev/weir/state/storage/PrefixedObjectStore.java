@@ -35,9 +35,10 @@ record PrefixedObjectStore(ObjectStore store, String prefix) implements ObjectSt
   }
 
   @Override
-  public void copyObjects(String sourcePrefix, String targetPrefix, List<ObjectInfo> objects)
-      throws IOException {
-    store.copyObjects(prefix + sourcePrefix, prefix + targetPrefix, objects);
+  public List<String> copyObjects(List<ObjectCopy> copies) throws IOException {
+    return store.copyObjects(copies.stream().map(copy -> copy.withPrefix(prefix)).toList()).stream()
+        .map(name -> name.substring(prefix.length()))
+        .toList();
   }
 
   @Override

@@ -7,8 +7,10 @@ import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -16,6 +18,7 @@ import java.util.function.Consumer;
 /** The content of the simulated snapshot store. Calls take no time and never fail at random. */
 public final class MemoryObjectStore implements ObjectStore {
   private final SortedMap<String, byte[]> objects = new TreeMap<>();
+  private final Set<String> writtenNames = new HashSet<>();
   private Consumer<String> deletionObserver = _ -> {};
   private long rangeReadCount;
 
@@ -44,11 +47,10 @@ public final class MemoryObjectStore implements ObjectStore {
 
   @Override
   public void putObject(String name, byte[] bytes, int offset, int length) {
-    byte[] content = Arrays.copyOfRange(bytes, offset, offset + length);
-    byte[] previous = objects.put(name, content);
-    if (previous != null && !Arrays.equals(previous, content)) {
-      throw new AssertionError("The immutable object " + name + " was written with other bytes");
-    }
+    // A replicated store may lose the second write of a name, although it confirms it.
+    if (!writtenNames.add(name))
+      throw new AssertionError("The name " + name + " was written twice");
+    objects.put(name, Arrays.copyOfRange(bytes, offset, offset + length));
   }
 
   @Override

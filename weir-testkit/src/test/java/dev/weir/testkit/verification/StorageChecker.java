@@ -9,6 +9,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.SnapshotRoot;
+import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
@@ -70,7 +71,13 @@ final class StorageChecker {
   void checkRecord(JobRecord job) {
     latestRecord = job;
     List<String> names = new ArrayList<>();
-    if (job.configuration() != null) names.add(job.configuration().definitionObject());
+    if (job.configuration() != null) {
+      String definition = job.configuration().definitionObject();
+      List<ObjectInfo> copies =
+          objects.listObjects(getJobPrefix() + ContentObjects.getCopyPrefix(definition));
+      checkThat(!copies.isEmpty(), "P1: the definition %s is missing", definition);
+      copies.forEach(copy -> names.add(copy.name().substring(getJobPrefix().length())));
+    }
     CheckpointLog log = job.checkpoints();
     List<CheckpointRef> restorable = new ArrayList<>(log.savepoints());
     if (log.saved() != null) restorable.add(log.saved());
