@@ -10,7 +10,6 @@ import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -20,8 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes a job's objects that no checkpoint can reference any more. It spends at most a tenth of
- * the time on that.
+ * Deletes a job's objects that no checkpoint can reference any more.
  *
  * <p>Invariant: it deletes only objects that are named for a checkpoint up to the saved one of some
  * durable record, and that this record does not reference. By {@link ObjectNames} that holds
@@ -29,16 +27,15 @@ import org.slf4j.LoggerFactory;
  */
 final class GarbageCollector {
   private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
-  private static final int IDLE_FACTOR = 9;
 
   private final JobContext job;
+  private final CollectionSchedule schedule;
   private CheckpointLog collectedLog = CheckpointLog.EMPTY;
   private boolean isRunning;
-  private long nextStartNanos;
 
   GarbageCollector(JobContext job) {
     this.job = job;
-    nextStartNanos = job.leader().getNanos();
+    schedule = new CollectionSchedule(job.leader().getNanos());
   }
 
   /**
@@ -49,8 +46,12 @@ final class GarbageCollector {
     boolean hasChanged =
         log.getPublishedNumber() != collectedLog.getPublishedNumber()
             || !log.savepoints().equals(collectedLog.savepoints());
-    long startNanos = job.leader().getNanos();
-    if (isRunning || !hasChanged || log.saved() == null || startNanos - nextStartNanos < 0) return;
+    long nowNanos = job.leader().getNanos();
+    if (isRunning
+        || !hasChanged
+        || log.saved() == null
+        || !schedule.isDue(log.getPublishedNumber(), nowNanos)) return;
+    schedule.recordStart(log.getPublishedNumber(), nowNanos);
     isRunning = true;
     job.leader()
         .loop()
@@ -58,19 +59,17 @@ final class GarbageCollector {
             () -> deleteGarbage(log),
             _ -> {
               collectedLog = log;
-              finishCollection(startNanos);
+              finishCollection();
             },
             failure -> {
               LOG.debug("Garbage collection of job {} failed", job.getRecord().name(), failure);
-              finishCollection(startNanos);
+              finishCollection();
             });
   }
 
-  private void finishCollection(long startNanos) {
-    long nowNanos = job.leader().getNanos();
+  private void finishCollection() {
     isRunning = false;
-    nextStartNanos =
-        nowNanos + Math.min((nowNanos - startNanos) * IDLE_FACTOR, Duration.ofMinutes(1).toNanos());
+    schedule.recordEnd(job.leader().getNanos());
   }
 
   private int deleteGarbage(CheckpointLog log) throws IOException {
