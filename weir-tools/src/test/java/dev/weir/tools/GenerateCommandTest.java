@@ -51,22 +51,20 @@ class GenerateCommandTest {
         .hasSize(4 * 3);
   }
 
-  @Test
-  void refusesToOverwriteFiles() {
+  @ParameterizedTest
+  @ValueSource(strings = {"--partitions=5", "--partitions=64", "--format=csv"})
+  void refusesToChangeExistingLoad(String flag) throws IOException {
     generateLoad("load", "--rounds", 1);
+    List<Reading> readings = readRecords("load");
 
     CommandResult result =
         CommandResult.runCommand(
-            new GenerateCommand(),
-            "--output",
-            directory.resolve("load"),
-            "--rounds",
-            1,
-            "--partitions",
-            5);
+            new GenerateCommand(), "--output", directory.resolve("load"), "--rounds", 1, flag);
 
     assertThat(result.exitCode()).isNotZero();
     assertThat(result.output()).contains("exists; choose another --output");
+    assertThat(directory.resolve("load").toFile().list()).hasSize(5);
+    assertThat(readRecords("load")).isEqualTo(readings);
   }
 
   private void generateLoad(String name, Object... flags) {

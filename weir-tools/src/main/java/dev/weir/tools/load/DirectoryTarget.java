@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +23,21 @@ record DirectoryTarget(Path directory, RecordEncoding encoding) implements LoadT
     Files.createDirectories(directory);
   }
 
+  /** Checks all files before any is written, so that a refusal leaves an existing load as it is. */
   @Override
-  public RecordWriter openWriter(List<Integer> partitions, boolean isContinuation)
-      throws IOException {
+  public void checkFirstRound(Collection<Integer> partitions) {
+    for (int partition : partitions) {
+      for (RecordEncoding otherEncoding : List.of(RecordEncoding.JSON, RecordEncoding.CSV)) {
+        Path path = resolveFile(partition, otherEncoding);
+        if (Files.exists(path))
+          throw new ConfigurationException(
+              path + " exists; choose another --output, or continue it with --first-round");
+      }
+    }
+  }
+
+  @Override
+  public RecordWriter openWriter(List<Integer> partitions) throws IOException {
     Map<Integer, OutputStream> files = new HashMap<>();
     RecordWriter writer =
         new RecordWriter() {
@@ -45,24 +58,23 @@ record DirectoryTarget(Path directory, RecordEncoding encoding) implements LoadT
           }
         };
     try {
-      for (int partition : partitions) files.put(partition, openFile(partition, isContinuation));
-    } catch (IOException | ConfigurationException exception) {
+      for (int partition : partitions) files.put(partition, openFile(partition));
+    } catch (IOException exception) {
       writer.close();
       throw exception;
     }
     return writer;
   }
 
-  private OutputStream openFile(int partition, boolean isContinuation) throws IOException {
-    Path path =
-        directory.resolve(
-            "partition-%04d.%s"
-                .formatted(partition, encoding == RecordEncoding.CSV ? "csv" : "jsonl"));
+  private Path resolveFile(int partition, RecordEncoding fileEncoding) {
+    return directory.resolve(
+        "partition-%04d.%s"
+            .formatted(partition, fileEncoding == RecordEncoding.CSV ? "csv" : "jsonl"));
+  }
+
+  private OutputStream openFile(int partition) throws IOException {
+    Path path = resolveFile(partition, encoding);
     boolean isNew = !Files.exists(path);
-    if (!isNew && !isContinuation) {
-      throw new ConfigurationException(
-          path + " exists; choose another --output, or continue it with --first-round");
-    }
     OutputStream file =
         new BufferedOutputStream(
             Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND),

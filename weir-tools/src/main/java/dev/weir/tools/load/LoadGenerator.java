@@ -54,13 +54,13 @@ public record LoadGenerator(Workload workload, long firstRound, long roundCount,
                     .filter(partition -> partition % shardCount == shardIndex)
                     .boxed()
                     .toList());
+    if (firstRound == 0) target.checkFirstRound(meters.keySet());
     LongAdder recordCount = new LongAdder();
     List<ParallelTasks.Task> tasks = new ArrayList<>();
     for (Map<Integer, int[]> share : divideEvenly(meters, threadCount)) {
       tasks.add(
           () -> {
-            try (LoadTarget.RecordWriter writer =
-                target.openWriter(List.copyOf(share.keySet()), firstRound > 0)) {
+            try (LoadTarget.RecordWriter writer = target.openWriter(List.copyOf(share.keySet()))) {
               List<PartitionCursor> cursors = new ArrayList<>();
               share.forEach(
                   (partition, partitionMeters) ->

@@ -6,6 +6,7 @@ import dev.weir.tools.io.Reading;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +21,10 @@ public interface LoadTarget {
   /** Creates the topic or directory, unless it exists. */
   void createPartitions(int partitionCount) throws IOException;
 
-  /**
-   * Opens a writer; {@code isContinuation} tells whether an earlier run wrote the earlier rounds.
-   */
-  RecordWriter openWriter(List<Integer> partitions, boolean isContinuation) throws IOException;
+  /** Throws if round 0 must not be written to {@code partitions}. A topic accepts any round. */
+  default void checkFirstRound(Collection<Integer> partitions) {}
+
+  RecordWriter openWriter(List<Integer> partitions) throws IOException;
 
   /**
    * Returns the target at {@code location}. The default encoding is Protobuf for Kafka and JSON for

@@ -60,7 +60,7 @@ record TopicTarget(KafkaLocation topic, RecordEncoding encoding) implements Load
   }
 
   @Override
-  public RecordWriter openWriter(List<Integer> partitions, boolean isContinuation) {
+  public RecordWriter openWriter(List<Integer> partitions) {
     KafkaProducer<byte[], byte[]> producer =
         new KafkaProducer<>(
             topic.createConfig(PRODUCER_DEFAULTS),
