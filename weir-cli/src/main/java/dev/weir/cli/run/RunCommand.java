@@ -3,7 +3,6 @@ package dev.weir.cli.run;
 import dev.weir.cli.cluster.ClusterDirectory;
 import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
-import dev.weir.cli.console.Failures;
 import dev.weir.cli.console.Ranges;
 import dev.weir.cli.job.JobJar;
 import dev.weir.cli.job.JobOptions;
@@ -17,15 +16,11 @@ import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,7 +34,6 @@ import picocli.CommandLine.Parameters;
     footer = JobOptions.JOB_FLAGS_HELP)
 public final class RunCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
   @Parameters(index = "0", paramLabel = "JOB", description = "meter, or a job in --jar.")
   private String jobType = "";
@@ -68,9 +62,6 @@ public final class RunCommand implements Callable<Integer> {
   /** Off by default: it lets whoever can write the file kill the process. For fault tests only. */
   @Option(names = "--fault-trigger", hidden = true)
   private @Nullable Path faultTrigger;
-
-  private volatile boolean hasJobEnded;
-  private volatile boolean isTerminating;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -118,48 +109,13 @@ public final class RunCommand implements Callable<Integer> {
   private void runJob(ClusterControl control, JobSubmission submission)
       throws IOException, InterruptedException {
     control.submitJob(submission).join();
-    Thread terminationHook = new Thread(() -> stopJob(control), "weir-stop");
-    Runtime.getRuntime().addShutdownHook(terminationHook);
-    try {
-      deleteTerminationSavepoint(control);
+    try (TerminationHook hook = TerminationHook.installHook(control, jobType, root)) {
+      hook.deletePreviousSavepoint(getJob(control).savepoints());
       JobStatus job = JobWatcher.waitUntilEnded(() -> getJob(control), POLL_INTERVAL, System.err);
-      if (isTerminating) terminationHook.join();
-      if (!isTerminating || job.state() != JobState.STOPPED) {
+      if (!hook.waitIfRunning() || job.state() != JobState.STOPPED) {
         System.out.println(JobWatcher.checkFinished(job, "of this run"));
       }
-    } finally {
-      hasJobEnded = true;
     }
-  }
-
-  /** Runs on SIGTERM and SIGINT. */
-  private void stopJob(ClusterControl control) {
-    if (hasJobEnded) return;
-    isTerminating = true;
-    try {
-      long savepoint = control.stopJob(jobType).get(STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-      Files.writeString(getSavepointFile(), Long.toString(savepoint));
-      System.err.printf("Stopped at checkpoint %d. The same command resumes the job.%n", savepoint);
-    } catch (ExecutionException | TimeoutException | InterruptedException | IOException failure) {
-      System.err.printf(
-          "weir: No last checkpoint was taken (%s). The same command resumes from the previous one.%n",
-          Failures.describeFailure(failure));
-    }
-  }
-
-  /** Otherwise each SIGTERM would keep a copy of the state forever. */
-  private void deleteTerminationSavepoint(ClusterControl control) throws IOException {
-    if (!Files.exists(getSavepointFile())) return;
-    String number = Files.readString(getSavepointFile());
-    for (long savepoint : getJob(control).savepoints()) {
-      if (number.equals(Long.toString(savepoint)))
-        control.deleteSavepoint(jobType, savepoint).join();
-    }
-    Files.delete(getSavepointFile());
-  }
-
-  private Path getSavepointFile() {
-    return root.resolve("termination-savepoint");
   }
 
   private JobStatus getJob(ClusterControl control) {

@@ -1,0 +1,75 @@
+package dev.weir.cli.run;
+
+import dev.weir.cli.console.Failures;
+import dev.weir.runtime.control.ClusterControl;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Stops the job of {@code weir run} with a savepoint on SIGTERM and SIGINT, until it is closed. */
+final class TerminationHook implements AutoCloseable {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ClusterControl control;
+  private final String jobName;
+  private final Path savepointFile;
+  private final Thread thread = new Thread(this::stopJob, "weir-stop");
+  private volatile boolean isClosed;
+  private volatile boolean isTerminating;
+
+  private TerminationHook(ClusterControl control, String jobName, Path stateDirectory) {
+    this.control = control;
+    this.jobName = jobName;
+    savepointFile = stateDirectory.resolve("termination-savepoint");
+  }
+
+  static TerminationHook installHook(ClusterControl control, String jobName, Path stateDirectory) {
+    TerminationHook hook = new TerminationHook(control, jobName, stateDirectory);
+    Runtime.getRuntime().addShutdownHook(hook.thread);
+    return hook;
+  }
+
+  /**
+   * Deletes the savepoint of the previous run's hook, which would keep a copy of the state forever.
+   */
+  void deletePreviousSavepoint(List<Long> savepoints) throws IOException {
+    if (!Files.exists(savepointFile)) return;
+    String number = Files.readString(savepointFile);
+    for (long savepoint : savepoints) {
+      if (number.equals(Long.toString(savepoint)))
+        control.deleteSavepoint(jobName, savepoint).join();
+    }
+    Files.delete(savepointFile);
+  }
+
+  /** Returns whether a signal has arrived; if so, only after the hook has ended. */
+  boolean waitIfRunning() throws InterruptedException {
+    if (!isTerminating) return false;
+    thread.join();
+    return true;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  private void stopJob() {
+    if (isClosed) return;
+    isTerminating = true;
+    try {
+      long savepoint = control.stopJob(jobName).get(STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      Files.writeString(savepointFile, Long.toString(savepoint));
+      System.err.printf("Stopped at checkpoint %d. The same command resumes the job.%n", savepoint);
+    } catch (ExecutionException | TimeoutException | InterruptedException | IOException failure) {
+      System.err.printf(
+          "weir: No last checkpoint was taken (%s). The same command resumes from the previous one.%n",
+          Failures.describeFailure(failure));
+    }
+  }
+}
