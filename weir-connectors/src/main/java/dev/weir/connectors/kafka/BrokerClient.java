@@ -139,7 +139,8 @@ public final class BrokerClient implements AutoCloseable {
 
   /**
    * Queues a request without blocking. It makes progress only while the network is polled. {@code
-   * timeout} includes connecting and the time behind earlier requests.
+   * timeout} includes connecting and the time behind earlier requests, but not the time for which a
+   * quota throttles the connection.
    */
   public <R extends AbstractResponse> PendingResponse<R> sendRequest(
       Node broker, AbstractRequest.Builder<?> request, Class<R> responseType, Duration timeout) {
@@ -150,7 +151,7 @@ public final class BrokerClient implements AutoCloseable {
                 new Connection(
                     new Node(connectionsByAddress.size(), broker.host(), broker.port())));
     PendingResponse<R> pending =
-        new PendingResponse<>(request, responseType, TIME.milliseconds() + timeout.toMillis());
+        new PendingResponse<>(request, responseType, TIME.milliseconds(), timeout.toMillis());
     connection.unsentRequests.add(pending);
     return pending;
   }
@@ -229,6 +230,14 @@ public final class BrokerClient implements AutoCloseable {
         failUnsentRequests(connection, createConnectionFailure(connection.node));
       }
     }
+  }
+
+  /** Returns for how long {@code broker} accepts no request, because a quota was exceeded. */
+  public long getThrottleMillis(Node broker) {
+    Connection connection = connectionsByAddress.get(formatAddress(broker));
+    return connection == null
+        ? 0
+        : networkClient.throttleDelayMs(connection.node, TIME.milliseconds());
   }
 
   /** Returns the buffers of all responses received so far to the pool. */
@@ -311,6 +320,12 @@ public final class BrokerClient implements AutoCloseable {
     while (!connection.unsentRequests.isEmpty()) {
       PendingResponse<?> pending = connection.unsentRequests.element();
       long nowMillis = TIME.milliseconds();
+      long throttleMillis = networkClient.throttleDelayMs(node, nowMillis);
+      if (throttleMillis > 0) {
+        connection.unsentRequests.forEach(
+            request -> request.restartTimeout(nowMillis + throttleMillis));
+        return throttleMillis;
+      }
       long remainingMillis = pending.deadlineMillis - nowMillis;
       if (remainingMillis <= 0) {
         closeConnection(connection, createTimeout(node));
@@ -331,8 +346,7 @@ public final class BrokerClient implements AutoCloseable {
       } else if (networkClient.connectionFailed(node)) {
         failUnsentRequests(connection, createConnectionFailure(node));
       } else {
-        long throttleMillis = networkClient.throttleDelayMs(node, nowMillis);
-        return throttleMillis > 0 ? Math.min(throttleMillis, remainingMillis) : remainingMillis;
+        return remainingMillis;
       }
     }
     return Long.MAX_VALUE;

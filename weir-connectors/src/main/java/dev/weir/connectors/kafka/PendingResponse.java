@@ -8,16 +8,22 @@ import org.jspecify.annotations.Nullable;
 /** The outcome of one request. It completes once, inside {@link BrokerClient#pollNetwork}. */
 public final class PendingResponse<R extends AbstractResponse> {
   final AbstractRequest.Builder<?> request;
-  final long deadlineMillis;
+  long deadlineMillis;
+  private final long timeoutMillis;
 
   private final Class<R> responseType;
   private @Nullable R response;
   private @Nullable Exception failure;
 
-  PendingResponse(AbstractRequest.Builder<?> request, Class<R> responseType, long deadlineMillis) {
+  PendingResponse(
+      AbstractRequest.Builder<?> request,
+      Class<R> responseType,
+      long nowMillis,
+      long timeoutMillis) {
     this.request = request;
     this.responseType = responseType;
-    this.deadlineMillis = deadlineMillis;
+    this.timeoutMillis = timeoutMillis;
+    deadlineMillis = nowMillis + timeoutMillis;
   }
 
   public boolean isDone() {
@@ -40,6 +46,10 @@ public final class PendingResponse<R extends AbstractResponse> {
       case RuntimeException exception -> throw exception;
       case null, default -> throw new IllegalStateException(request.apiKey() + " is not done");
     }
+  }
+
+  void restartTimeout(long startMillis) {
+    deadlineMillis = startMillis + timeoutMillis;
   }
 
   void setResponse(AbstractResponse body) {

@@ -7,11 +7,14 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
@@ -23,6 +26,8 @@ import org.slf4j.LoggerFactory;
 /** One connection, with the settings that the sink's promises depend on. */
 final class Database implements AutoCloseable {
   static final String SET_LOCK_TIMEOUT = "SET lock_timeout = '20s'";
+
+  static final Duration SOCKET_TIMEOUT = Duration.ofMinutes(2);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Database.class);
 
@@ -37,7 +42,8 @@ final class Database implements AutoCloseable {
   private static final String SETTINGS =
       """
       SET default_transaction_isolation = 'read committed';
-      SET statement_timeout = 0;
+      SELECT set_config(name, '0', false) FROM pg_settings
+      WHERE name IN ('statement_timeout', 'idle_session_timeout', 'transaction_timeout');
       SET idle_in_transaction_session_timeout = '10min';
       SELECT set_config('synchronous_commit', 'on', false)
         WHERE current_setting('synchronous_commit') <> 'remote_apply'
@@ -62,7 +68,7 @@ final class Database implements AutoCloseable {
     properties.setProperty("ApplicationName", applicationName);
     properties.setProperty("connectTimeout", "10");
     properties.setProperty("loginTimeout", "20");
-    properties.setProperty("socketTimeout", "120");
+    properties.setProperty("socketTimeout", Long.toString(SOCKET_TIMEOUT.toSeconds()));
     properties.setProperty("tcpKeepAlive", "true");
     properties.setProperty("logServerErrorDetail", "false");
     Connection connection = new Driver().connect(location.formatJdbcUrl(), properties);
@@ -125,6 +131,26 @@ final class Database implements AutoCloseable {
 
   CopyIn beginCopy(String sql) throws SQLException {
     return connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql);
+  }
+
+  /**
+   * Closes the connection if the write takes longer than {@code timeout}. The driver's socket
+   * timeout covers only reads, so a write to a silent server would block without limit.
+   */
+  void writeCopyData(CopyIn copy, byte[] bytes, Duration timeout) throws SQLException {
+    CompletableFuture<Boolean> isFinished = new CompletableFuture<>();
+    var _ =
+        isFinished
+            .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .thenAccept(
+                isInTime -> {
+                  if (!isInTime) close();
+                });
+    try {
+      copy.writeToCopy(bytes, 0, bytes.length);
+    } finally {
+      isFinished.complete(true);
+    }
   }
 
   void beginTransaction() throws SQLException {

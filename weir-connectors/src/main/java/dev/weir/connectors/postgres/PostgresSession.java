@@ -42,6 +42,7 @@ final class PostgresSession implements SinkSession {
     lastCommit = progress.claimOwnership(context);
     for (StreamTable table : tablesByStream.values()) {
       table.checkColumns(database);
+      table.checkLogged(database);
       if (table.isUpsert()) table.createTemporaryTable(database);
     }
     // A batch then stays in memory while it is copied and sorted.
@@ -125,8 +126,8 @@ final class PostgresSession implements SinkSession {
       return chunk != null;
     }
 
-    private static void writeBytes(CopyIn copy, byte[] bytes) throws SQLException {
-      copy.writeToCopy(bytes, 0, bytes.length);
+    private void writeBytes(CopyIn copy, byte[] bytes) throws SQLException {
+      database.writeCopyData(copy, bytes, Database.SOCKET_TIMEOUT);
     }
   }
 }

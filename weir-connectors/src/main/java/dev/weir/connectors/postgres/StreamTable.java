@@ -57,6 +57,7 @@ final class StreamTable {
   void prepareTable(Database database) throws SQLException {
     if (database.hasTable(table)) {
       checkColumns(database);
+      checkLogged(database);
       if (isUpsert()) checkPrimaryKey(database);
     } else if (isUpsert()) {
       database.executeStatement(
@@ -128,6 +129,22 @@ final class StreamTable {
     throw new JobHaltedException(
         "Table %s lacks the column %s. Add or convert it with ALTER TABLE, or choose another schema."
             .formatted(table, String.join(", ", missingColumns)));
+  }
+
+  /** A crash empties an unlogged table, or partition, and leaves the commit records. */
+  void checkLogged(Database database) throws SQLException {
+    List<String> unloggedTables =
+        database.queryValues(
+            """
+            SELECT oid::regclass::text FROM pg_class WHERE relpersistence = 'u'
+            AND (oid = ?::regclass OR oid IN (SELECT relid FROM pg_partition_tree(?::regclass)))
+            """,
+            table,
+            table);
+    if (unloggedTables.isEmpty()) return;
+    throw new JobHaltedException(
+        "Table %s is unlogged, so a server crash would delete its rows. Change it with ALTER TABLE ... SET LOGGED."
+            .formatted(unloggedTables.getFirst()));
   }
 
   private void checkPrimaryKey(Database database) throws SQLException {

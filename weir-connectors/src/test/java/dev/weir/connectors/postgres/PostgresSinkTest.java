@@ -9,6 +9,7 @@ import static dev.weir.connectors.SinkFixtures.createContext;
 import static dev.weir.connectors.SinkFixtures.createRows;
 import static dev.weir.connectors.SinkFixtures.encodeRows;
 import static dev.weir.connectors.SinkFixtures.stageRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +31,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.copy.CopyIn;
 
 @Timeout(value = 2, unit = TimeUnit.MINUTES)
 class PostgresSinkTest extends FencingContract {
@@ -57,9 +60,14 @@ class PostgresSinkTest extends FencingContract {
     server =
         PostgresServer.start(
             Map.of(
-                "synchronous_commit", "off",
-                "wal_writer_delay", "10s",
-                "default_transaction_isolation", "serializable"));
+                "synchronous_commit",
+                "off",
+                "idle_session_timeout",
+                "1h",
+                "wal_writer_delay",
+                "10s",
+                "default_transaction_isolation",
+                "serializable"));
   }
 
   @AfterAll
@@ -251,6 +259,46 @@ class PostgresSinkTest extends FencingContract {
       assertThat(new PostgresSink(location, null).readLastCommit()).isEmpty();
     } finally {
       System.clearProperty("org.postgresql.pgpassfile");
+    }
+  }
+
+  @Test
+  void refusesUnloggedTable() throws Exception {
+    executeInSchema("ALTER TABLE $.events SET UNLOGGED");
+    assertPreparationHalts("is unlogged");
+    assertThatThrownBy(() -> sink.openSession(createContext(1)))
+        .hasMessageContaining("is unlogged");
+  }
+
+  @Test
+  void disablesServerTimeoutBetweenCheckpoints() throws Exception {
+    assertThat(querySchema("SHOW idle_session_timeout")).containsExactly("0");
+  }
+
+  /** A trigger blocks the backend, so it stops reading and the socket buffers fill. */
+  @Test
+  void abortsCopyThatServerDoesNotRead() throws Exception {
+    executeInSchema(
+        """
+        CREATE TABLE $.blocked (value text);
+        CREATE FUNCTION $.block_row() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN PERFORM pg_advisory_xact_lock(2); RETURN NULL; END';
+        CREATE TRIGGER block_row BEFORE INSERT ON $.blocked FOR EACH ROW EXECUTE FUNCTION $.block_row()
+        """);
+    try (Database lockHolder = Database.openConnection(location, server.getPassword());
+        Database database = Database.openConnection(location, server.getPassword())) {
+      lockHolder.queryValues("SELECT pg_advisory_lock(2)");
+      database.executeStatement("SET lock_timeout = 0");
+      CopyIn copy =
+          database.beginCopy(
+              "COPY %s FROM STDIN".formatted(Identifiers.quoteTable(location.schema(), "blocked")));
+      byte[] rows = "row\n".repeat(1 << 18).getBytes(UTF_8);
+      assertThatThrownBy(
+              () -> {
+                while (copy.isActive()) database.writeCopyData(copy, rows, Duration.ofSeconds(1));
+              })
+          .isInstanceOfSatisfying(
+              SQLException.class, failure -> assertThat(failure.getSQLState()).startsWith("08"));
     }
   }
 

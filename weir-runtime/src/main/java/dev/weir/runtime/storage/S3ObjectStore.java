@@ -51,6 +51,9 @@ final class S3ObjectStore implements ObjectStore {
   /** The time that a list or delete request gets for each key, expressed as bytes transferred. */
   private static final long BYTES_PER_KEY = 16 << 10;
 
+  /** Sets the timeout of a chunked response, which a proxy may send. It has no Content-Length. */
+  private static final long ASSUMED_BODY_BYTES = 32 << 20;
+
   private static final int MAX_CONCURRENT_COPIES = 32;
   private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
 
@@ -260,8 +263,11 @@ final class S3ObjectStore implements ObjectStore {
           request.overrideConfiguration(attempt.limitTime(0));
           try (ResponseInputStream<GetObjectResponse> body =
               attempt.client().getObject(request.build())) {
-            int length = Math.toIntExact(body.response().contentLength());
-            return readBody(body, length, attempt.computeTimeout(length));
+            Long length = body.response().contentLength();
+            return readBody(
+                body,
+                length,
+                attempt.computeTimeout(Objects.requireNonNullElse(length, ASSUMED_BODY_BYTES)));
           } catch (NoSuchKeyException e) {
             throw new ObjectNotFoundException(name);
           } catch (S3Exception e) {
@@ -273,8 +279,8 @@ final class S3ObjectStore implements ObjectStore {
         });
   }
 
-  private static byte[] readBody(ResponseInputStream<?> body, int length, Duration timeout)
-      throws IOException {
+  private static byte[] readBody(
+      ResponseInputStream<?> body, @Nullable Long length, Duration timeout) throws IOException {
     CompletableFuture<Boolean> isRead = new CompletableFuture<>();
     var _ =
         isRead
@@ -286,8 +292,8 @@ final class S3ObjectStore implements ObjectStore {
                   }
                 });
     try {
-      byte[] bytes = new byte[length];
-      if (body.readNBytes(bytes, 0, length) < length) {
+      byte[] bytes = length == null ? body.readAllBytes() : new byte[Math.toIntExact(length)];
+      if (length != null && body.readNBytes(bytes, 0, bytes.length) < length) {
         throw new EOFException("The response ended before its Content-Length of " + length);
       }
       isRead.complete(true);

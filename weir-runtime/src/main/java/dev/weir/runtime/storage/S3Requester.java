@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -120,9 +121,12 @@ final class S3Requester implements AutoCloseable {
       return true;
     }
     return response.statusCode() >= 500
+        || response.statusCode() == HttpStatusCode.REQUEST_TIMEOUT
         || response.isThrottlingException()
+        || response.isClockSkewException() // The SDK has adjusted its clock to the response.
         || switch (String.valueOf(response.awsErrorDetails().errorCode())) {
           case "RequestTimeout", "IncompleteBody", "OperationAborted" -> true;
+          case "InternalError", "ServiceUnavailable" -> true; // A copy reports them with HTTP 200.
           case "BadDigest", "XAmzContentChecksumMismatch" -> true; // Damage in transit.
           default -> false;
         };

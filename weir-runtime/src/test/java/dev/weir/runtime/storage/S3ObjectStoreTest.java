@@ -130,6 +130,43 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void readsResponseWithoutContentLength() throws IOException {
+    runWithMockServer(
+        exchange -> sendResponse(exchange, 200, "chunked"),
+        mocked -> assertThat(mocked.getObject("object")).asString(UTF_8).isEqualTo("chunked"));
+  }
+
+  @Test
+  void repeatsRequestAfterClockSkew() throws IOException {
+    runWithMockServer(
+        exchange -> {
+          // The mock server always sends its own time, so only the repetition can be observed.
+          boolean isFirstAttempt =
+              exchange.getHttpContext().getAttributes().put("seen", true) == null;
+          sendResponse(
+              exchange,
+              isFirstAttempt ? 403 : 200,
+              isFirstAttempt ? "<Error><Code>RequestTimeTooSkewed</Code></Error>" : "value");
+        },
+        mocked -> assertThat(mocked.getObject("object")).asString(UTF_8).isEqualTo("value"));
+  }
+
+  @Test
+  void repeatsCopyThatFailsInsideSuccessfulResponse() throws IOException {
+    AtomicInteger attemptCount = new AtomicInteger();
+    runWithMockServer(
+        exchange ->
+            sendResponse(
+                exchange,
+                200,
+                attemptCount.incrementAndGet() == 1
+                    ? "<Error><Code>InternalError</Code></Error>"
+                    : "<CopyObjectResult/>"),
+        mocked -> mocked.copyObjects(List.of(new ObjectCopy(new ObjectInfo("source", 1), new UploadNames("object/a")))));
+    assertThat(attemptCount).hasValue(2);
+  }
+
+  @Test
   void uploadsPlainBodyWithChecksum() throws IOException {
     List<String> received = new CopyOnWriteArrayList<>();
     runWithMockServer(
@@ -154,6 +191,14 @@ class S3ObjectStoreTest extends ObjectStoreContract {
               .isInstanceOf(IOException.class)
               .hasMessageContaining("no continuation token");
         });
+  }
+
+  /** Sends {@code body} with chunked encoding. */
+  private static void sendResponse(HttpExchange exchange, int statusCode, String body)
+      throws IOException {
+    exchange.sendResponseHeaders(statusCode, 0);
+    exchange.getResponseBody().write(body.getBytes(UTF_8));
+    exchange.close();
   }
 
   private interface StoreAction {

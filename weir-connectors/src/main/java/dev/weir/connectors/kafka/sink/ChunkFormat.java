@@ -109,6 +109,12 @@ final class ChunkFormat {
     return chunk.length - BATCH_OFFSET;
   }
 
+  /** Returns a bound on the batch's size with any compression type, each of which may expand it. */
+  static int getMaxRecompressedSize(byte[] chunk) {
+    int uncompressedSize = ByteBuffer.wrap(chunk).getInt(UNCOMPRESSED_SIZE_OFFSET);
+    return 2 * HEADER_BYTES + uncompressedSize + uncompressedSize / 5;
+  }
+
   /** Returns a view of the batch. */
   static MemoryRecords getBatch(byte[] chunk) {
     return MemoryRecords.readableRecords(

@@ -62,7 +62,12 @@ final class ChunkResizer implements ChunkIterator {
   private void enqueueWithinLimit(byte[] chunk) {
     int batchSize = ChunkFormat.getBatchSize(chunk);
     int recordCount = ChunkFormat.getRecordCount(chunk);
-    if (batchSize <= topic.maxMessageBytes()) {
+    // For a single row the bound could refuse too much, so the broker decides.
+    int storedSize =
+        topic.isRecompressed() && recordCount > 1
+            ? ChunkFormat.getMaxRecompressedSize(chunk)
+            : batchSize;
+    if (storedSize <= topic.maxMessageBytes()) {
       readyChunks.add(chunk);
     } else if (recordCount == 1) {
       throw topic.createRowTooLargeError("takes %d bytes after compression".formatted(batchSize));

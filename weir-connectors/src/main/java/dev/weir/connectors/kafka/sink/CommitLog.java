@@ -69,8 +69,7 @@ final class CommitLog {
   /** Returns a partition of {@code topics} that has a committed record, if there is one. */
   Optional<TopicPartition> findPartitionWithRows(Collection<OutputTopic> topics)
       throws IOException {
-    List<TopicPartition> partitions =
-        topics.stream().flatMap(topic -> topic.listPartitions().stream()).toList();
+    List<TopicPartition> partitions = OutputTopic.listPartitions(topics);
     for (var end : reader.readEndOffsets(partitions, IsolationLevel.READ_COMMITTED).entrySet()) {
       TopicPartition candidate = end.getKey();
       if (end.getValue() > 0

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -35,6 +34,12 @@ final class CommittedRecordReader {
 
   private static final int MAX_FETCH_BYTES = 1 << 20;
   private static final int MAX_FETCH_WAIT_MILLIS = 100;
+
+  /** A condition on a batch whose transaction, if it has one, has ended. */
+  @FunctionalInterface
+  interface BatchMatcher {
+    boolean matchesBatch(RecordBatch batch, boolean isAborted);
+  }
 
   private final RetryingClient client;
 
@@ -107,30 +112,52 @@ final class CommittedRecordReader {
   List<byte[]> readValues(TopicPartition partition, long startOffset, long endOffset, int maxCount)
       throws IOException {
     List<byte[]> values = new ArrayList<>();
-    long offset = startOffset;
-    while (offset < endOffset && values.size() < maxCount) {
-      FetchResponseData.PartitionData fetched = fetchBatches(partition, offset);
-      List<AbortedTransaction> abortedTransactions =
-          new ArrayList<>(Objects.requireNonNullElse(fetched.abortedTransactions(), List.of()));
-      for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
-        batch.ensureValid();
-        if (batch.isControlBatch()) {
-          abortedTransactions.removeIf(transaction -> containsBatch(transaction, batch));
-        } else if (!batch.isTransactional()
-            || abortedTransactions.stream()
-                .noneMatch(transaction -> containsBatch(transaction, batch))) {
+    scanBatches(
+        partition,
+        startOffset,
+        endOffset,
+        (batch, isAborted) -> {
+          if (isAborted) return false;
           for (Record record : batch) {
-            if (record.offset() >= offset
+            if (record.offset() >= startOffset
                 && record.offset() < endOffset
                 && values.size() < maxCount) {
               values.add(record.hasValue() ? Utils.toArray(record.value()) : new byte[0]);
             }
           }
+          return values.size() == maxCount;
+        });
+    return values;
+  }
+
+  /**
+   * Visits the data batches that overlap {@code startOffset} up to, but excluding, {@code
+   * endOffset}, and returns whether {@code matcher} has accepted one, which ends the scan. It waits
+   * for open transactions in that range to end.
+   */
+  boolean scanBatches(
+      TopicPartition partition, long startOffset, long endOffset, BatchMatcher matcher)
+      throws IOException {
+    for (long offset = startOffset; offset < endOffset; ) {
+      FetchResponseData.PartitionData fetched = fetchBatches(partition, offset);
+      List<AbortedTransaction> abortedTransactions =
+          new ArrayList<>(Objects.requireNonNullElse(fetched.abortedTransactions(), List.of()));
+      for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
+        if (batch.baseOffset() >= endOffset) return false;
+        batch.ensureValid();
+        if (batch.isControlBatch()) {
+          abortedTransactions.removeIf(transaction -> containsBatch(transaction, batch));
+        } else {
+          boolean isAborted =
+              batch.isTransactional()
+                  && abortedTransactions.stream()
+                      .anyMatch(transaction -> containsBatch(transaction, batch));
+          if (matcher.matchesBatch(batch, isAborted)) return true;
         }
         offset = batch.nextOffset();
       }
     }
-    return values;
+    return false;
   }
 
   /** Valid until the transaction's marker, which is the producer's next control batch. */
@@ -176,24 +203,22 @@ final class CommittedRecordReader {
     return client.executeWithRetries(
         "list the offsets of " + partitions.getFirst().topic(),
         () -> {
-          Map<Node, Map<TopicPartition, ListOffsetsPartition>> queriesByLeader = new HashMap<>();
-          for (TopicPartition partition : partitions) {
-            queriesByLeader
-                .computeIfAbsent(client.findLeader(partition), _ -> new HashMap<>())
-                .put(
-                    partition,
-                    new ListOffsetsPartition()
-                        .setPartitionIndex(partition.partition())
-                        .setTimestamp(timestamp));
-          }
           Map<TopicPartition, ListOffsetsPartitionResponse> offsets = new HashMap<>();
-          for (var queries : queriesByLeader.entrySet()) {
+          for (var group : client.groupByLeader(partitions).entrySet()) {
+            Map<TopicPartition, ListOffsetsPartition> queries = new HashMap<>();
+            for (TopicPartition partition : group.getValue()) {
+              queries.put(
+                  partition,
+                  new ListOffsetsPartition()
+                      .setPartitionIndex(partition.partition())
+                      .setTimestamp(timestamp));
+            }
             ListOffsetsRequest.Builder request =
                 ListOffsetsRequest.Builder.forConsumer(false, isolation)
-                    .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(queries.getValue()));
+                    .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(queries));
             for (var topic :
                 client
-                    .executeRequest(queries.getKey(), request, ListOffsetsResponse.class)
+                    .executeRequest(group.getKey(), request, ListOffsetsResponse.class)
                     .topics()) {
               topic
                   .partitions()

@@ -12,6 +12,8 @@ import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.protocol.Errors;
@@ -68,6 +70,12 @@ final class KafkaErrors {
                 failure);
         case InvalidTopicException _, PolicyViolationException _, UnsupportedVersionException _ ->
             throw new JobHaltedException(prefix + cause.getMessage(), failure);
+        case RecordTooLargeException _, RecordBatchTooLargeException _ ->
+            throw new JobHaltedException(
+                prefix
+                    + cause.getMessage()
+                    + " Raise the topic's max.message.bytes and segment.bytes, and resume the job.",
+                failure);
         case InterruptedException _ -> {
           Thread.currentThread().interrupt();
           return new InterruptedIOException(prefix + "the thread was interrupted");

@@ -2,6 +2,7 @@ package dev.weir.connectors.kafka.sink;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobArguments;
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.OutputSchema;
@@ -23,6 +24,8 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
  * Publishes each stream to the topic {@code PREFIX.<stream>} and commit records to {@code
@@ -71,6 +74,24 @@ public final class KafkaSink implements Sink {
       return commitLog
           .findLastValue(commitLog.readEndOffset(IsolationLevel.READ_COMMITTED))
           .map(CommitRecordJson::decodeCommit);
+    }
+  }
+
+  /** Asks each partition's leader and the transaction coordinator. */
+  @Override
+  public void checkReachable(List<OutputSchema<?>> streams) throws IOException {
+    try (RetryingClient client = createClient()) {
+      Map<String, OutputTopic> topics =
+          new OutputTopics(settings.location(), client)
+              .describeTopics(streams, JobHaltedException::new);
+      new CommittedRecordReader(client).readLogEnds(OutputTopic.listPartitions(topics.values()));
+      client.executeWithRetries(
+          "reach the transaction coordinator",
+          () ->
+              client.executeRequest(
+                  client.findCoordinator(settings.getTransactionalId()),
+                  new MetadataRequest.Builder(List.of(), false),
+                  MetadataResponse.class));
     }
   }
 

@@ -100,6 +100,8 @@ final class KafkaSinkSession implements SinkSession {
         new TransactionCoordinatorClient(
             client, settings.getTransactionalId(), settings.transactionTimeout());
     coordinator.incrementEpoch();
+    HangingTransactions.abortTransactions(
+        client, coordinator, OutputTopic.listPartitions(topics.values()));
     return switch (settings.writerType()) {
       case DIRECT -> new DirectWriter(settings, coordinator, topics);
       case PRODUCER ->
@@ -152,6 +154,7 @@ final class KafkaSinkSession implements SinkSession {
           "The Kafka session is closed, or its previous transaction did not complete");
     }
     canBeginTransaction = false;
+    lossDetector.checkNoUnrecordedRows();
     writer.beginTransaction(
         Stream.concat(rowCounts.keySet().stream(), Stream.of(COMMITS_SHARD)).toList());
     return new Transaction(commit, rowCounts);

@@ -1,19 +1,29 @@
 package dev.weir.connectors.kafka.sink;
 
 import dev.weir.api.JobHaltedException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
-/** What a writer must know of one topic. */
-record OutputTopic(String name, int partitionCount, int maxMessageBytes) {
+/**
+ * What a writer must know of one topic.
+ *
+ * @param isRecompressed whether brokers convert batches to another {@code compression.type}, after
+ *     which they apply {@code maxMessageBytes} again
+ */
+record OutputTopic(String name, int partitionCount, int maxMessageBytes, boolean isRecompressed) {
   TopicPartition getPartition(int index) {
     return new TopicPartition(name, Objects.checkIndex(index, partitionCount));
   }
 
   List<TopicPartition> listPartitions() {
     return IntStream.range(0, partitionCount).mapToObj(this::getPartition).toList();
+  }
+
+  static List<TopicPartition> listPartitions(Collection<OutputTopic> topics) {
+    return topics.stream().flatMap(topic -> topic.listPartitions().stream()).toList();
   }
 
   JobHaltedException createRowTooLargeError(String sizeDescription) {

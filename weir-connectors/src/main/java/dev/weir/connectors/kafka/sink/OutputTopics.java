@@ -20,6 +20,8 @@ import org.apache.kafka.common.errors.NotControllerException;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.protocol.Errors;
@@ -47,6 +49,9 @@ final class OutputTopics {
   /** Keeps every commit record. */
   private static final Map<String, String> COMMITS_CONFIG =
       Map.of(TopicConfig.RETENTION_MS_CONFIG, "-1", TopicConfig.RETENTION_BYTES_CONFIG, "-1");
+
+  /** The values of {@code compression.type} with which a broker stores an LZ4 batch as it is. */
+  private static final Set<String> UNCHANGED_COMPRESSION_TYPES = Set.of("producer", "lz4");
 
   private final KafkaLocation location;
   private final RetryingClient client;
@@ -84,8 +89,36 @@ final class OutputTopics {
     CreateTopicsRequestData request =
         new CreateTopicsRequestData().setTimeoutMs((int) RetryingClient.REQUEST_TIMEOUT.toMillis());
     missingNames.forEach(name -> request.topics().add(defineTopic(name, partitionCount)));
-    client.executeWithRetries(
-        "create topics " + getTopicNames(missingNames),
+    // A validation reports the broker's defaults, and needs no permission on the cluster.
+    for (CreatableTopicResult defaults :
+        requestCreation(request.duplicate().setValidateOnly(true))) {
+      addConfig(request.topics().find(defaults.name()), chooseDurabilityConfig(defaults));
+    }
+    requestCreation(request);
+  }
+
+  /**
+   * Staged output is dropped once Kafka has confirmed it, so a confirmation must mean more than the
+   * page cache of one broker. See journal/upstream-review.md for the cost.
+   */
+  private static Map<String, String> chooseDurabilityConfig(CreatableTopicResult defaults) {
+    List<CreatableTopicConfigs> configs = Objects.requireNonNullElse(defaults.configs(), List.of());
+    boolean needsTwoReplicas =
+        configs.stream()
+            .anyMatch(
+                entry ->
+                    entry.name().equals(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG)
+                        && !"1".equals(entry.value()));
+    // With two replicas, a minimum of two would stop the output whenever a broker restarts.
+    if (defaults.replicationFactor() <= 2)
+      return Map.of(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, "1");
+    return needsTwoReplicas ? Map.of() : Map.of(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, "2");
+  }
+
+  private Iterable<CreatableTopicResult> requestCreation(CreateTopicsRequestData request)
+      throws IOException {
+    return client.executeWithRetries(
+        "create topics " + request.topics().stream().map(CreatableTopic::name).toList(),
         () -> {
           Node controller = client.fetchMetadata(List.of()).controller();
           if (controller == null) throw new NotControllerException("the cluster has no controller");
@@ -102,7 +135,7 @@ final class OutputTopics {
               KafkaErrors.checkErrorCode(result.errorCode(), result.errorMessage());
             }
           }
-          return response;
+          return response.data().topics();
         });
   }
 
@@ -146,7 +179,9 @@ final class OutputTopics {
               name,
               partitionCount,
               Integer.parseInt(
-                  Objects.requireNonNull(config.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG)))));
+                  Objects.requireNonNull(config.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG))),
+              !UNCHANGED_COMPRESSION_TYPES.contains(
+                  config.getOrDefault(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer"))));
     }
     return topics;
   }
@@ -179,10 +214,14 @@ final class OutputTopics {
             .setName(getTopicName(location, streamName))
             .setNumPartitions(streamName.equals(COMMITS) ? 1 : partitionCount)
             .setReplicationFactor(CreateTopicsRequest.NO_REPLICATION_FACTOR);
+    addConfig(topic, config);
+    return topic;
+  }
+
+  private static void addConfig(CreatableTopic topic, Map<String, String> config) {
     config.forEach(
         (key, value) ->
             topic.configs().add(new CreatableTopicConfig().setName(key).setValue(value)));
-    return topic;
   }
 
   private Map<String, Integer> readPartitionCounts(List<String> topicNames) throws IOException {

@@ -6,6 +6,7 @@ import dev.weir.connectors.kafka.KafkaLocation;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -122,6 +123,18 @@ final class RetryingClient implements AutoCloseable {
     Node leader = leadersByPartition.get(partition);
     if (leader == null) throw new LeaderNotAvailableException(partition + " has no leader");
     return leader;
+  }
+
+  /** Groups {@code partitions} by their leaders. It is called within an {@link Attempt}. */
+  Map<Node, List<TopicPartition>> groupByLeader(List<TopicPartition> partitions)
+      throws IOException {
+    Map<Node, List<TopicPartition>> partitionsByLeader = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      partitionsByLeader
+          .computeIfAbsent(findLeader(partition), _ -> new ArrayList<>())
+          .add(partition);
+    }
+    return partitionsByLeader;
   }
 
   /** Returns a transaction coordinator. It is called within an {@link Attempt}. */

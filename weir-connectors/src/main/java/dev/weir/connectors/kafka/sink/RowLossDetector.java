@@ -31,12 +31,18 @@ final class RowLossDetector {
 
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(250);
 
+  /** A transaction's last batch is followed by its marker, which the coordinator may repeat. */
+  private static final int TAIL_OFFSET_COUNT = 8;
+
   private final RetryingClient client;
   private final CommittedRecordReader reader;
   private final Map<String, OutputTopic> topicsByStream;
   private final List<TopicPartition> partitions;
   private long checkpoint;
   private Map<String, RowPosition> positions = Map.of();
+
+  /** The positions of the last commit record, until {@link #checkNoUnrecordedRows} has passed. */
+  private Map<String, RowPosition> recordedPositions = Map.of();
 
   /** {@code topicsByStream} may include the commits topic, which is ignored. */
   RowLossDetector(RetryingClient client, Map<String, OutputTopic> topicsByStream) {
@@ -55,6 +61,31 @@ final class RowLossDetector {
     checkpoint = lastCheckpoint;
     positions = lastPositions;
     positions = readPositions(Set.of());
+    recordedPositions = lastPositions;
+  }
+
+  /**
+   * Checks, before a session's first transaction, that no rows were committed after the last commit
+   * record. Publishing would repeat them. It throws {@link IOException} and does not halt, because
+   * the record may have been read from a deposed leader.
+   */
+  void checkNoUnrecordedRows() throws IOException {
+    for (TopicPartition partition : partitions) {
+      RowPosition recorded = recordedPositions.get(partition.toString());
+      if (recorded == null) continue;
+      long endOffset = Objects.requireNonNull(positions.get(partition.toString())).endOffset();
+      long startOffset = Math.max(recorded.endOffset(), endOffset - TAIL_OFFSET_COUNT);
+      if (containsBatch(
+          partition,
+          startOffset,
+          endOffset,
+          (batch, isAborted) -> batch.isTransactional() && !isAborted)) {
+        throw new IOException(
+            "Kafka partition %s has committed rows after offset=%d, where checkpoint %d ends, so a later commit record was lost or another producer writes there. Restore the commit record, or continue on another --output."
+                .formatted(partition, recorded.endOffset(), checkpoint));
+      }
+    }
+    recordedPositions = Map.of();
   }
 
   /**
@@ -145,9 +176,36 @@ final class RowLossDetector {
         if (epochEndOffset >= 0 && epochEndOffset < expected.rowEndOffset()) {
           return Optional.of(describeLoss(partition, epochEndOffset, expected.rowEndOffset()));
         }
+        // If the marker and the coordinator's decision were lost, an abort marker has the same
+        // offset.
+        if (expected.endOffset() > expected.rowEndOffset()
+            && containsBatch(
+                partition,
+                expected.rowEndOffset() - 1,
+                expected.rowEndOffset(),
+                (_, isAborted) -> isAborted)) {
+          return Optional.of(
+              "topic %s partition=%d has aborted the rows of checkpoint %d"
+                  .formatted(partition.topic(), partition.partition(), checkpoint));
+        }
       }
     }
     return Optional.empty();
+  }
+
+  /** Ignores the offsets that retention has deleted. */
+  private boolean containsBatch(
+      TopicPartition partition,
+      long startOffset,
+      long endOffset,
+      CommittedRecordReader.BatchMatcher matcher)
+      throws IOException {
+    return startOffset < endOffset
+        && reader.scanBatches(
+            partition,
+            Math.max(startOffset, reader.readStartOffset(partition)),
+            endOffset,
+            matcher);
   }
 
   private String describeLoss(TopicPartition partition, long offset, long expectedOffset) {

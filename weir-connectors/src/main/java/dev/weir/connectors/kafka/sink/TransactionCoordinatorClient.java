@@ -69,14 +69,23 @@ final class TransactionCoordinatorClient {
 
   /** Commits the transaction. It is idempotent until the next {@link #incrementEpoch}. */
   void commitTransaction() throws IOException {
+    endTransaction(true);
+  }
+
+  /** Aborts the transaction, and whatever else of this producer id is open in its partitions. */
+  void abortTransaction() throws IOException {
+    endTransaction(false);
+  }
+
+  private void endTransaction(boolean isCommitted) throws IOException {
     EndTxnRequestData request =
         new EndTxnRequestData()
             .setTransactionalId(transactionalId)
             .setProducerId(producer.id())
             .setProducerEpoch(producer.epoch())
-            .setCommitted(true);
+            .setCommitted(isCommitted);
     executeOnCoordinator(
-        "commit a transaction of ",
+        isCommitted ? "commit a transaction of " : "abort a transaction of ",
         new EndTxnRequest.Builder(request, /* isTransactionV2Enabled= */ false));
   }
 

@@ -11,7 +11,7 @@ import java.util.Objects;
 /** All that a worker needs to write shards of an open transaction. It holds no secret. */
 record TransactionHandle(
     String transactionalId, ProducerIdentity producer, Map<String, OutputTopic> topicsByStream) {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   byte[] encodeHandle() {
     ByteArrayOutput output = new ByteArrayOutput(256);
@@ -26,6 +26,7 @@ record TransactionHandle(
           output.writeString(topic.name());
           output.writeInt(topic.partitionCount());
           output.writeInt(topic.maxMessageBytes());
+          output.writeInt(topic.isRecompressed() ? 1 : 0);
         });
     return output.toByteArray();
   }
@@ -44,7 +45,8 @@ record TransactionHandle(
     for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
       topicsByStream.put(
           input.readString(),
-          new OutputTopic(input.readString(), input.readInt(), input.readInt()));
+          new OutputTopic(
+              input.readString(), input.readInt(), input.readInt(), input.readInt() == 1));
     }
     return new TransactionHandle(transactionalId, producer, topicsByStream);
   }

@@ -77,7 +77,13 @@ final class DirectFetcher extends Fetcher {
       if (broker.pollOverdue(nowMillis)) { // The metadata may name a new leader.
         suspendRequestedPartitions(broker, "broker " + broker.node.id() + " does not answer");
       }
-      wakeMillis = Math.min(wakeMillis, broker.sendFetchIfDue(client, nowMillis));
+      long throttleMillis = client.getThrottleMillis(broker.node);
+      wakeMillis =
+          Math.min(
+              wakeMillis,
+              throttleMillis > 0
+                  ? nowMillis + throttleMillis
+                  : broker.sendFetchIfDue(client, nowMillis));
     }
     try {
       client.pollNetwork(Math.min(wakeMillis, nextRefreshMillis) - nowMillis);
@@ -182,8 +188,12 @@ final class DirectFetcher extends Fetcher {
       PendingResponse<FetchResponse> fetch = broker.pollCompletedFetch();
       if (fetch != null) {
         try {
-          handleResponse(broker, fetch.getResponse());
-          suspendRequestedPartitions(broker, "the leader's response lacks the partition");
+          FetchResponse response = fetch.getResponse();
+          handleResponse(broker, response);
+          // A broker answers a fetch that exceeds a quota with no partitions.
+          if (response.throttleTimeMs() == 0) {
+            suspendRequestedPartitions(broker, "the leader's response lacks the partition");
+          }
         } catch (IOException exception) {
           suspendRequestedPartitions(broker, exception.getMessage());
         }

@@ -105,6 +105,18 @@ public final class KafkaSource<T> implements Source<T> {
     }
   }
 
+  /** Asks each partition's leader. */
+  @Override
+  public void checkReachable(List<PartitionPosition> savedPositions) throws IOException {
+    try (BrokerClient client = new BrokerClient(location, config)) {
+      TopicInspector inspector = new TopicInspector(client, location);
+      inspector.listOffsets(
+          inspector.describeTopic(decodePositions(savedPositions)),
+          savedPositions.stream().map(PartitionPosition::partition).toList(),
+          ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    }
+  }
+
   @Override
   public SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
       throws IOException {

@@ -58,7 +58,7 @@ class ChunkFormatTest {
       assertThat(encoder.getBufferedByteCount()).isZero();
     }
     ChunkIterator resized =
-        new ChunkResizer(chunks::poll, new OutputTopic("topic", 1, maxMessageBytes));
+        new ChunkResizer(chunks::poll, new OutputTopic("topic", 1, maxMessageBytes, false));
     List<String> records = new ArrayList<>();
     for (byte[] chunk = resized.readChunk(); chunk != null; chunk = resized.readChunk()) {
       assertThat(ChunkFormat.getBatchSize(chunk)).isLessThanOrEqualTo(maxMessageBytes);
@@ -80,7 +80,7 @@ class ChunkFormatTest {
   @Example
   void haltsOnChunkOfAnotherVersion() {
     ChunkIterator resized =
-        new ChunkResizer(() -> new byte[] {2}, new OutputTopic("topic", 1, 1000));
+        new ChunkResizer(() -> new byte[] {2}, new OutputTopic("topic", 1, 1000, false));
     assertThatThrownBy(resized::readChunk)
         .isInstanceOf(JobHaltedException.class)
         .hasMessageContaining("format version 2");

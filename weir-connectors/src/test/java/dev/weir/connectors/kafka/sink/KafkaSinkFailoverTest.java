@@ -81,6 +81,8 @@ class KafkaSinkFailoverTest {
                     "PLAIN",
                     "listener.name.secure.plain.sasl.jaas.config",
                     LOGIN_MODULE + "user_weir=\"" + PASSWORD + "\";",
+                    "min.insync.replicas",
+                    "1", // The default, which the sink raises for its topics.
                     "broker.heartbeat.interval.ms",
                     "250",
                     "broker.session.timeout.ms",
@@ -150,6 +152,15 @@ class KafkaSinkFailoverTest {
       }
     }
     output.assertPublished(1);
+  }
+
+  @Test
+  void createsReplicatedTopicsThatNeedTwoReplicas() throws Exception {
+    TestOutput output = createOutput("direct", PASSWORD);
+    output.prepareStreams();
+    output.openSession(1).close();
+    waitUntilReplicasAreInSync(List.of(output));
+    assertThat(output.readTopicConfig(admin, "rows", "min.insync.replicas")).isEqualTo("2");
   }
 
   @ForBothWriters

@@ -192,6 +192,30 @@ class KafkaSinkTest {
         .isEqualTo(rows.stream().map(row -> TestOutput.createExpectedRecord(0, row, 1)).toList());
   }
 
+  @ForBothWriters
+  void splitsChunkThatExceedsTopicLimitAfterBrokerDecompressesIt(String writer) throws Exception {
+    TestOutput output = createOutput(writer);
+    createTopic(
+        output, "rows", Map.of("max.message.bytes", "20000", "compression.type", "uncompressed"));
+    output.prepareStreams();
+    List<Row> rows = IntStream.range(0, 500).mapToObj(id -> new Row(id, "a".repeat(400))).toList();
+
+    assertThatThrownBy(() -> publishRows(output, List.of(new Row(0, "a".repeat(30_000)))))
+        .isInstanceOf(JobHaltedException.class);
+    publishRows(output, rows);
+
+    assertThat(output.readTopic("rows"))
+        .isEqualTo(rows.stream().map(row -> TestOutput.createExpectedRecord(0, row, 1)).toList());
+  }
+
+  @Test
+  void createsUnreplicatedTopicsThatSyncEachBatch() throws Exception {
+    TestOutput output = createPreparedOutput("direct");
+    for (String streamName : List.of("rows", "commits")) {
+      assertThat(output.readTopicConfig(admin, streamName, "flush.messages")).isEqualTo("1");
+    }
+  }
+
   @Test
   void refusesRowsWithoutCommitRecord() throws Exception {
     TestOutput output = createPreparedOutput("direct");
@@ -300,6 +324,12 @@ class KafkaSinkTest {
               return null;
             });
       }
+      directOutput.createSink().checkReachable(List.of(TestOutput.STREAM));
+      calls.add(
+          () -> {
+            directOutput.createSink().checkReachable(List.of(TestOutput.STREAM));
+            return null;
+          });
       proxy.setDiscardingRequests(true);
       for (Future<Void> call : executor.invokeAll(calls)) {
         assertThatThrownBy(call::get).cause().isExactlyInstanceOf(IOException.class);
@@ -381,16 +411,7 @@ class KafkaSinkTest {
                 List.of(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET))))
         .all()
         .get();
-    waitUntil(
-        () ->
-            admin
-                .describeConfigs(List.of(topic))
-                .all()
-                .get()
-                .get(topic)
-                .get(key)
-                .value()
-                .equals(value));
+    waitUntil(() -> output.readTopicConfig(admin, streamName, key).equals(value));
   }
 
   private static void setTransactionVersion(int version) throws Exception {

@@ -35,9 +35,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
@@ -228,6 +230,11 @@ final class TestOutput {
       records.sort(Comparator.comparingInt(VisibleRecord::partition));
       return records;
     }
+  }
+
+  String readTopicConfig(Admin admin, String streamName, String key) throws Exception {
+    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, prefix + "." + streamName);
+    return admin.describeConfigs(List.of(topic)).all().get().get(topic).get(key).value();
   }
 
   /** Returns text that LZ4 cannot compress. */

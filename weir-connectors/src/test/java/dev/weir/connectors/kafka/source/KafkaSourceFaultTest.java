@@ -5,6 +5,7 @@ import static dev.weir.connectors.kafka.source.ReaderDriver.waitUntil;
 import static dev.weir.connectors.kafka.source.TestTopic.READER_NAMES;
 import static dev.weir.connectors.kafka.source.TestTopic.generateValues;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
@@ -95,6 +96,8 @@ final class KafkaSourceFaultTest {
     cluster.getBroker(0).kill();
     List<ReaderDriver> boundedDrivers = openDrivers(topic::createBoundedSource, boundedPositions);
     topic.waitForLeader(0, 1);
+    assertThatThrownBy(() -> topic.createBoundedSource("direct").checkReachable(boundedPositions))
+        .isInstanceOf(IOException.class);
     replicatedRecords.addAll(topic.appendValues(0, generateValues("during", 100)));
     for (ReaderDriver driver : drivers) {
       assertThat(driver.readToOffset(0, 200)).isEqualTo(replicatedRecords);
@@ -111,6 +114,7 @@ final class KafkaSourceFaultTest {
       assertThat(driver.readToOffset(1, 200)).isEqualTo(unreplicatedRecords);
       waitUntil("the outage has ended", () -> driver.reader.findOutage().isEmpty());
     }
+    topic.createBoundedSource("direct").checkReachable(boundedPositions);
     for (ReaderDriver driver : boundedDrivers) {
       assertThat(driver.readToEnd(0)).isEqualTo(replicatedRecords.subList(0, 100));
       assertThat(driver.readToEnd(1)).isEqualTo(unreplicatedRecords.subList(0, 100));

@@ -13,6 +13,7 @@ import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -31,6 +32,8 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -58,6 +61,47 @@ final class KafkaSourceTest {
   static void stopCluster() {
     admin.close();
     cluster.close();
+  }
+
+  /** The records exceed the quota of one window, so the broker throttles for seconds. */
+  @Test
+  void reportsNoOutageWhileQuotaThrottlesFetches(@TempDir Path directory) throws Exception {
+    topic.createTopic(1);
+    List<String> expectedRecords = topic.appendValues(0, generateValues("v".repeat(1000), 1500));
+    ClientQuotaEntity client =
+        new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, topic.name));
+    admin
+        .alterClientQuotas(
+            List.of(
+                new ClientQuotaAlteration(
+                    client, List.of(new ClientQuotaAlteration.Op("consumer_byte_rate", 90_000.0)))))
+        .all()
+        .get();
+    Path configFile =
+        Files.writeString(directory.resolve("client.properties"), "client.id=" + topic.name);
+    Source<String> source =
+        TestTopic.createSource(
+            topic.getLocation(),
+            "direct",
+            "bounded",
+            "true",
+            "kafka-config",
+            configFile.toString());
+
+    try (ReaderDriver driver = new ReaderDriver(source)) {
+      ReaderDriver.waitUntil(
+          "all records are read",
+          () -> {
+            assertThat(driver.reader.findOutage()).isEmpty();
+            try {
+              return driver.reader.readRecords(0, 1_000, driver.getCollector(0))
+                  == ReadStatus.FINISHED;
+            } catch (IOException exception) {
+              throw new AssertionError(exception);
+            }
+          });
+      assertThat(driver.getCollector(0).records).isEqualTo(expectedRecords);
+    }
   }
 
   @ParameterizedTest
