@@ -184,7 +184,10 @@ final class AttemptController {
             && pending.addAcknowledgement(workerIndex, acknowledgement, job.leader().getNanos()))
           storeManifest(pending);
       }
-      case Report.Failed failed -> listener.handleFailure(failed.failure());
+      case Report.Failed failed -> {
+        listener.recordFailedWorker(worker);
+        listener.handleFailure(failed.failure());
+      }
       case Report.LinkFailed failed ->
           listener.handleBrokenLink(worker, workers.get(failed.peerIndex()), failed.cause());
       case Report.InputGrew _ -> listener.handleNewPartition();
@@ -295,6 +298,16 @@ final class AttemptController {
         .flatMap(worker -> worker.getHeartbeat().attempts().stream())
         .filter(metrics -> metrics.attempt().equals(id))
         .toList();
+  }
+
+  /** Returns whether the leader's own reads or writes of manifests are failing. */
+  boolean hasStoreOutage() {
+    return retrier.findOutage().isPresent();
+  }
+
+  /** Returns the sources of the saved checkpoint, or none until its manifest is loaded. */
+  List<SourceSnapshot> listSavedSources() {
+    return savedManifest == null ? List.of() : savedManifest.sources();
   }
 
   /** Returns which store, input or sink the attempt waits for. */

@@ -20,6 +20,9 @@ interface AttemptListener {
   /** The checkpoint is durably recorded as published. The attempt may have ended meanwhile. */
   void handlePublished(long checkpoint);
 
+  /** A task or a publication has failed on {@code worker}, which may be cut off from a server. */
+  void recordFailedWorker(WorkerSession worker);
+
   void handleFailure(Failure failure);
 
   void handleBrokenLink(WorkerSession reporter, WorkerSession peer, String cause);

@@ -54,7 +54,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     this.platform = platform;
     this.settings = settings;
     loop = new EventLoop(platform.scheduler(), platform.scheduler().getControlExecutor());
-    election = new LeaderElection(platform, settings, loop, this::handleLeaderRecord);
+    election =
+        new LeaderElection(
+            platform, settings, loop, this::handleLeaderRecord, this::getConnectivity);
     standbyConnection = new LeaderConnection(platform, loop, new StandbyListener());
   }
 
@@ -83,6 +85,10 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     lastLedTerm = record.term();
     leader = new Leader(platform, settings, record.term(), loop, staleWrites, this::handleFenced);
     leader.start();
+  }
+
+  private LeaderElection.Connectivity getConnectivity() {
+    return leader == null ? LeaderElection.Connectivity.SUFFICIENT : leader.getConnectivity();
   }
 
   private void handleFenced() {

@@ -49,6 +49,7 @@ final class JobController implements AttemptListener {
   private final RestartPolicy restarts = new RestartPolicy();
   private final CheckpointRequests requests = new CheckpointRequests();
   private final GarbageCollector collector;
+  private final CutOffDetector cutOffDetector;
   private @Nullable Preparation preparation;
   private @Nullable AttemptController attempt;
   private @Nullable Placement lastPlacement;
@@ -72,6 +73,7 @@ final class JobController implements AttemptListener {
             new JobHistory(store.getRecord().name(), leader));
     this.taskCounter = taskCounter;
     collector = new GarbageCollector(job);
+    cutOffDetector = new CutOffDetector(job);
     isSuspended = !leader.settings().resumesJobs();
     if (isActive())
       job.history()
@@ -89,6 +91,15 @@ final class JobController implements AttemptListener {
 
   Optional<Preparation> getPreparation() {
     return Optional.ofNullable(preparation);
+  }
+
+  CutOffDetector getCutOffDetector() {
+    return cutOffDetector;
+  }
+
+  /** Returns whether the job would run if more workers were connected. */
+  boolean needsWorkers() {
+    return attempt == null && isActive() && findWorkerShortage().isPresent();
   }
 
   boolean isActive() {
@@ -122,6 +133,8 @@ final class JobController implements AttemptListener {
       }
     }
     attempt.handleTick();
+    if (attempt != null)
+      cutOffDetector.handleTick(attempt).ifPresent(cause -> restartJob(cause, false));
   }
 
   private List<WorkerSession> listUsableWorkers() {
@@ -274,6 +287,11 @@ final class JobController implements AttemptListener {
   }
 
   @Override
+  public void recordFailedWorker(WorkerSession worker) {
+    cutOffDetector.recordFailure(worker);
+  }
+
+  @Override
   public void handleFailure(Failure failure) {
     restarts
         .recordFailure(failure)
@@ -340,6 +358,7 @@ final class JobController implements AttemptListener {
 
   @Override
   public void handlePublished(long checkpoint) {
+    cutOffDetector.recordProgress();
     job.manifests().evictUnneeded(job.getRecord().checkpoints());
     if (!job.getRecord().needsAttempt()) {
       endAttempt(job.getRecord().goal().state() == JobState.FINISHED);

@@ -36,11 +36,16 @@ final class Leader {
   /** An earlier leader may create a job after this one has listed them. */
   private static final Duration JOB_LISTING_PERIOD = Duration.ofSeconds(5);
 
+  /** How long no further worker must have connected, before the leader counts as short of them. */
+  private static final int SHORTAGE_TICKS = Timeouts.countTicks(Duration.ofSeconds(5));
+
   private final LeaderContext context;
   private final Retrier retrier;
   private final SortedMap<String, JobController> jobsByName = new TreeMap<>();
   private final Map<String, CompletableFuture<JobController>> claimsByName = new HashMap<>();
   private final CompletableFuture<Void> jobsLoaded = new CompletableFuture<>();
+  private int shortageTickCount;
+  private int workerCount;
 
   Leader(
       Platform platform,
@@ -78,7 +83,31 @@ final class Leader {
             () -> {
               context.workers().handleTick();
               jobsByName.values().forEach(JobController::handleTick);
+              countShortageTick();
             });
+  }
+
+  private void countShortageTick() {
+    int previousWorkerCount = workerCount;
+    workerCount = context.workers().listResponsive().size();
+    boolean isShort =
+        workerCount <= previousWorkerCount
+            && streamAttempts().findAny().isEmpty()
+            && (workerCount == 0
+                || jobsByName.values().stream().anyMatch(JobController::needsWorkers));
+    shortageTickCount = isShort ? shortageTickCount + 1 : 0;
+  }
+
+  /** Returns what this leader lacks. While any job can make progress, that is nothing. */
+  LeaderElection.Connectivity getConnectivity() {
+    if (shortageTickCount >= SHORTAGE_TICKS) return LeaderElection.Connectivity.LACKS_WORKERS;
+
+    // All jobs share the snapshot store, so one verdict is enough.
+    return jobsByName.values().stream()
+            .anyMatch(
+                job -> job.getAttempt().isPresent() && job.getCutOffDetector().isLeaderCutOff())
+        ? LeaderElection.Connectivity.LACKS_SNAPSHOT_STORE
+        : LeaderElection.Connectivity.SUFFICIENT;
   }
 
   void close() {
@@ -150,8 +179,14 @@ final class Leader {
       }
       case Report.Prepared prepared when worker != null ->
           jobsByName.values().forEach(job -> job.handlePrepared(prepared));
-      case Report.PrepareFailed failed when worker != null ->
-          jobsByName.values().forEach(job -> job.handlePrepareFailed(failed));
+      case Report.PrepareFailed failed when worker != null -> {
+        if (failed.failure().haltCount() == 0) worker.countFailedPreparation();
+        jobsByName.values().forEach(job -> job.handlePrepareFailed(failed));
+      }
+      case Report.ProbePassed passed when worker != null -> {
+        JobController job = jobsByName.get(passed.jobName());
+        if (job != null) job.getCutOffDetector().recordPass(worker, passed.roundNumber());
+      }
       case Report.AttemptReport attemptReport when worker != null ->
           handleAttemptReport(worker, attemptReport);
       default -> handleClose(connection, "it broke the protocol");

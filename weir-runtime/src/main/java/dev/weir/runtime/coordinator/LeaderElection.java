@@ -5,10 +5,12 @@ import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.LeaderRecord;
 import dev.weir.runtime.protocol.Timeouts;
+import dev.weir.runtime.protocol.UnreachableLeader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,16 +19,32 @@ import org.slf4j.LoggerFactory;
  * Elects a leader through compare-and-swap on one record. The leader rewrites it twice a second; a
  * standby that reads the same version for 3 s replaces it. Two coordinators may briefly both
  * believe that they lead: the term in each job record, not this class, keeps that safe.
+ *
+ * <p>A leader that is cut off stops rewriting the record. Without a standby, its term continues.
  */
 final class LeaderElection {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderElection.class);
   private static final int TAKEOVER_READ_COUNT = Timeouts.SUSPICION_TICKS / Timeouts.PING_TICKS;
+
+  /** A coordinator that was cut off lets the others take over first, for about five minutes. */
+  private static final int DEFERRAL_POLL_COUNT = 600;
+
+  private static final int DEFERRAL_READ_COUNT = 3;
+
+  /** Whether a leader reaches what its jobs need. */
+  enum Connectivity {
+    SUFFICIENT,
+    /** The workers may be down, in which case no other coordinator would do better. */
+    LACKS_WORKERS,
+    LACKS_SNAPSHOT_STORE
+  }
 
   private final Platform platform;
   private final CoordinatorSettings settings;
   private final String instanceId;
   private final EventLoop loop;
   private final Consumer<LeaderRecord> leaderHandler;
+  private final Supplier<Connectivity> connectivity;
   private @Nullable String outage;
   private volatile long resignedTerm;
 
@@ -34,6 +52,7 @@ final class LeaderElection {
   private long lastVersion = MetadataStore.ABSENT;
   private int unchangedReadCount;
   private boolean hasLed;
+  private int deferralPollCount;
 
   /**
    * Creates an election that passes the current leader, possibly this process, to {@code
@@ -43,7 +62,9 @@ final class LeaderElection {
       Platform platform,
       CoordinatorSettings settings,
       EventLoop loop,
-      Consumer<LeaderRecord> leaderHandler) {
+      Consumer<LeaderRecord> leaderHandler,
+      Supplier<Connectivity> connectivity) {
+    this.connectivity = connectivity;
     this.platform = platform;
     this.settings = settings;
     this.loop = loop;
@@ -68,8 +89,9 @@ final class LeaderElection {
 
   void pollLeader() {
     Duration period = Timeouts.TICK.multipliedBy(Timeouts.PING_TICKS);
+    Connectivity current = connectivity.get();
     loop.runBlocking(
-        this::readOrClaim,
+        () -> readOrClaim(current),
         leader -> {
           outage = null;
           leader.ifPresent(leaderHandler);
@@ -83,20 +105,36 @@ final class LeaderElection {
   }
 
   /** Returns the leader, or nothing if another coordinator has just won a race. */
-  private Optional<LeaderRecord> readOrClaim() throws IOException {
+  private Optional<LeaderRecord> readOrClaim(Connectivity current) throws IOException {
+    deferralPollCount = Math.max(0, deferralPollCount - 1);
     int previousUnchangedCount = unchangedReadCount;
     unchangedReadCount = 0;
     Optional<MetadataStore.Entry> entry = platform.metadata().readEntry(LeaderRecord.KEY);
     if (entry.isEmpty()) return writeRecord(1, MetadataStore.ABSENT);
     LeaderRecord leader = LeaderRecord.FORMAT.decodeDocument(LeaderRecord.KEY, entry.get().value());
     long version = entry.get().version();
+    if (isSelf(leader) && leader.term() > resignedTerm && isCutOff(current, leader.term())) {
+      if (deferralPollCount < DEFERRAL_POLL_COUNT - 1)
+        LOG.warn("The leader is cut off ({}), and lets a standby take over", current);
+      deferralPollCount = DEFERRAL_POLL_COUNT;
+      return Optional.of(leader);
+    }
     if (isSelf(leader)) return writeRecord(Math.max(leader.term(), resignedTerm + 1), version);
     if (version == lastVersion) unchangedReadCount = previousUnchangedCount + 1;
     lastVersion = version;
     boolean isOwnPredecessor = !hasLed && leader.name().equals(settings.name());
-    return isOwnPredecessor || unchangedReadCount >= TAKEOVER_READ_COUNT
+    int neededReadCount = TAKEOVER_READ_COUNT + (deferralPollCount > 0 ? DEFERRAL_READ_COUNT : 0);
+    return isOwnPredecessor || unchangedReadCount >= neededReadCount
         ? writeRecord(leader.term() + 1, version)
         : Optional.of(leader);
+  }
+
+  private boolean isCutOff(Connectivity current, long term) throws IOException {
+    return switch (current) {
+      case SUFFICIENT -> false;
+      case LACKS_WORKERS -> UnreachableLeader.isReported(platform.metadata(), term);
+      case LACKS_SNAPSHOT_STORE -> true;
+    };
   }
 
   private Optional<LeaderRecord> writeRecord(long term, long expectedVersion) throws IOException {

@@ -4,6 +4,8 @@ import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.protocol.Command;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +77,10 @@ final class Preparation {
   void ensureSent(JobContext job) {
     List<WorkerSession> candidates = job.leader().workers().listUsable(1);
     if (worker != null || candidates.isEmpty()) return;
-    worker = candidates.getFirst();
+    // A worker that is cut off from a server must not get every request.
+    worker =
+        Collections.min(
+            candidates, Comparator.comparingInt(WorkerSession::getFailedPreparationCount));
     requestId = job.leader().platform().scheduler().createUniqueId();
     worker.sendCommand(
         new Command.Prepare(

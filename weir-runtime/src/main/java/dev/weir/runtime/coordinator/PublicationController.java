@@ -126,7 +126,10 @@ final class PublicationController {
         commitIfWritten();
       }
       case Report.Published _ -> recordPublished();
-      case Report.PublicationFailed failed -> scheduleRetry(failed.failure());
+      case Report.PublicationFailed failed -> {
+        listener.recordFailedWorker(workers.get(workerIndex));
+        scheduleRetry(failed.failure());
+      }
     }
   }
 

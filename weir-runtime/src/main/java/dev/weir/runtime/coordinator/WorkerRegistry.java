@@ -127,8 +127,11 @@ final class WorkerRegistry {
     boolean isPingDue = ++tickCount % Timeouts.PING_TICKS == 0;
     if (isPingDue) standbys.keySet().forEach(connection -> connection.sendFrame(PING));
     for (WorkerSession session : List.copyOf(sessionsByName.values())) {
-      if (isPingDue) session.getConnection().sendFrame(PING);
       int silentTickCount = session.countTick();
+      // A worker whose answers are lost must notice it. If it returns, it answers the earlier
+      // pings.
+      if (isPingDue && silentTickCount <= Timeouts.SUSPICION_TICKS)
+        session.getConnection().sendFrame(PING);
       if (silentTickCount > Timeouts.SUSPICION_TICKS) reportLoss(session, "it is silent");
       if (silentTickCount > REMOVAL_TICKS)
         removeConnection(session.getConnection(), "it is silent");

@@ -2,6 +2,7 @@ package dev.weir.runtime.coordinator;
 
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.platform.Connection;
+import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.protocol.Report;
@@ -20,6 +21,7 @@ final class WorkerSession {
   private int silentTickCount;
   private int responsiveTickCount;
   private int quarantineTickCount;
+  private int failedPreparationCount;
   private Report.Heartbeat heartbeat = new Report.Heartbeat(List.of(), Map.of());
 
   WorkerSession(Connection connection, Report.WorkerHello hello) {
@@ -72,6 +74,20 @@ final class WorkerSession {
     return heartbeat;
   }
 
+  /** Returns whether the worker's part of {@code attempt} waits for a server. */
+  boolean hasOutage(AttemptId attempt) {
+    return heartbeat.attempts().stream()
+        .anyMatch(metrics -> metrics.attempt().equals(attempt) && metrics.outage() != null);
+  }
+
+  int getFailedPreparationCount() {
+    return failedPreparationCount;
+  }
+
+  void countFailedPreparation() {
+    failedPreparationCount++;
+  }
+
   void sendCommand(Command command) {
     connection.sendFrame(MessageCodec.COMMANDS.encodeMessage(command));
   }
@@ -98,7 +114,7 @@ final class WorkerSession {
   }
 
   void startQuarantine(Duration duration) {
-    quarantineTickCount = Timeouts.countTicks(duration);
+    quarantineTickCount = Math.max(quarantineTickCount, Timeouts.countTicks(duration));
   }
 
   ClusterStatus.WorkerStatus describeStatus(int taskCount) {

@@ -53,6 +53,18 @@ public sealed interface Command {
       Map<String, Integer> shardCounts)
       implements Command {}
 
+  /**
+   * Checks that the worker reaches all servers of a job. Only a success is reported. {@code
+   * sources} is empty if the leader has not read the manifest.
+   */
+  record Probe(
+      String jobId,
+      String jobName,
+      String definitionObject,
+      List<SourceSnapshot> sources,
+      long roundNumber)
+      implements Command {}
+
   /** Ends an attempt. */
   record Cancel(AttemptId attempt, boolean deletesLocalFiles) implements Command {}
 

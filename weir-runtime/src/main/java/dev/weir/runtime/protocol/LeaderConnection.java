@@ -22,6 +22,9 @@ public final class LeaderConnection {
    */
   private static final int LOOKUP_TICKS = 8;
 
+  /** After this many ticks a standby has replaced a dead leader, so a silent one is cut off. */
+  private static final int UNREACHABLE_TICKS = 2 * Timeouts.SUSPICION_TICKS;
+
   /** The owner of the connection. */
   public interface Listener {
     /** Returns the first message for {@code leader}, or nothing to stay disconnected from it. */
@@ -39,6 +42,12 @@ public final class LeaderConnection {
   private @Nullable Connection connection;
   private long term;
   private int silentTickCount;
+
+  /** Unlike {@link #silentTickCount}, it continues across connections to one leader. */
+  private int unreachableTickCount;
+
+  private long reportedTerm;
+  private boolean isReporting;
   private int ticksSinceLookup;
   private boolean isLookingUp;
   private boolean hasHeardLeader;
@@ -57,6 +66,23 @@ public final class LeaderConnection {
   /** Sends {@code report}, or drops it if there is no leader. */
   public void sendReport(Report report) {
     if (connection != null) connection.sendFrame(MessageCodec.REPORTS.encodeMessage(report));
+  }
+
+  /** Records in the metadata store that the leader is unreachable, if it is. Call it each tick. */
+  public void reportIfUnreachable() {
+    if (++unreachableTickCount < UNREACHABLE_TICKS || term <= reportedTerm || isReporting) return;
+    isReporting = true;
+    long unreachableTerm = term;
+    loop.runBlocking(
+        () -> UnreachableLeader.reportTerm(platform.metadata(), unreachableTerm),
+        isReported -> {
+          isReporting = false;
+          if (isReported) reportedTerm = unreachableTerm;
+        },
+        failure -> {
+          isReporting = false;
+          LOG.debug("Cannot report the leader as unreachable", failure);
+        });
   }
 
   public void disconnect(String cause) {
@@ -94,6 +120,7 @@ public final class LeaderConnection {
   private void followLeader(LeaderRecord leader) {
     if (leader.term() > term) disconnect("term " + leader.term() + " has begun");
     if (connection != null) return;
+    if (leader.term() != term) unreachableTickCount = 0;
     term = leader.term();
     listener
         .createHello(leader)
@@ -117,6 +144,7 @@ public final class LeaderConnection {
             if (!hasHeardLeader) LOG.info("Connected to the leader of term {}", term);
             hasHeardLeader = true;
             silentTickCount = 0;
+            unreachableTickCount = 0;
             listener.handleCommand(command);
           });
     }

@@ -33,6 +33,9 @@ public sealed interface Report {
   /** Refuses a {@link Command.Prepare}. */
   record PrepareFailed(String requestId, Failure failure) implements Report {}
 
+  /** A {@link Command.Probe} has passed. */
+  record ProbePassed(String jobName, long roundNumber) implements Report {}
+
   /** A report that counts only while its epoch is the job's current one. */
   sealed interface AttemptReport extends Report {
     AttemptId attempt();

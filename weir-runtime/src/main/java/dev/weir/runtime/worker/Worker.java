@@ -81,6 +81,7 @@ public final class Worker implements AutoCloseable {
   }
 
   private void handleTick() {
+    leader.reportIfUnreachable();
     attemptsByJobId.values().forEach(WorkerAttempt::handleTick);
     context
         .links()
@@ -105,6 +106,13 @@ public final class Worker implements AutoCloseable {
           if (failure.haltCount() > 1) LOG.warn("{}", failure.message(), thrown);
           leader.sendReport(new Report.PrepareFailed(command.requestId(), failure));
         });
+  }
+
+  private void probeServers(Command.Probe probe) {
+    loop.runBlocking(
+        () -> ServerProbe.probeServers(platform, context.catalog(), probe),
+        leader::sendReport,
+        thrown -> LOG.debug("A probe of job {} failed", probe.jobName(), thrown));
   }
 
   private void deployAttempt(Command.Deploy command) {
@@ -165,6 +173,7 @@ public final class Worker implements AutoCloseable {
                     attemptsByJobId.values().stream().map(WorkerAttempt::measureTasks).toList(),
                     context.staleWrites().getCounts()));
         case Command.Prepare prepare -> prepareJob(prepare);
+        case Command.Probe probe -> probeServers(probe);
         case Command.Deploy deploy -> deployAttempt(deploy);
         case Command.Cancel cancel -> cancelAttempt(cancel);
         case Command.AttemptCommand attemptCommand ->

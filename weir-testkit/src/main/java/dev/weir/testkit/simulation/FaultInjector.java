@@ -76,6 +76,11 @@ public final class FaultInjector {
     faults.injectPermanentFault();
   }
 
+  /** Injects a fault that only another leader can cure. Needs two coordinators. */
+  public void cutOffCoordinator() {
+    faults.cutOffCoordinator();
+  }
+
   /** Returns 0, or with {@code enableProbability} a rate between the bounds. */
   private double drawRate(double enableProbability, double minRate, double maxRate) {
     return random.drawChance(enableProbability) ? random.drawLogUniform(minRate, maxRate) : 0;

@@ -86,18 +86,39 @@ final class Faults {
     loop.scheduleAction(random.drawNanos(1, 500), () -> crashNode(node, "shutdown"));
   }
 
-  /** Loses one worker, or the route from it to another worker, for the rest of the run. */
+  /** For the rest of the run, loses one worker, or its route to another worker or to a server. */
   void injectPermanentFault() {
     List<SimulatedNode> workers = new ArrayList<>(cluster.getNodes());
     workers.removeIf(node -> node.isCoordinator);
     Collections.shuffle(workers, random);
     SimulatedNode worker = workers.getFirst();
-    if (random.nextBoolean()) {
+    int kind = random.nextInt(3);
+    if (kind == 0) {
+      RemoteService service = random.drawElement(cluster.getServices());
+      loop.getTrace().countEvent("permanent cut from a server", worker + " to " + service);
+      service.startOutage(worker.name, PERMANENT_NANOS);
+    } else if (kind == 1) {
       loop.getTrace().countEvent("permanent loss", worker);
       cluster.crashNode(worker, PERMANENT_NANOS, PERMANENT_NANOS, LocalDisk.Condition.EMPTY);
     } else {
       loop.getTrace().countEvent("permanent one-way cut", workers.subList(0, 2));
       cluster.getNetwork().cutRoute(worker.name, workers.get(1).name, PERMANENT_NANOS);
+    }
+  }
+
+  /** For the rest of the run, cuts one coordinator from all workers or from the snapshot store. */
+  void cutOffCoordinator() {
+    SimulatedNode coordinator =
+        random.drawElement(cluster.getNodes().stream().filter(node -> node.isCoordinator).toList());
+    loop.getTrace().countEvent("permanent cut of a coordinator", coordinator);
+    int kind = random.nextInt(4);
+    if (kind == 0) {
+      cluster.getService("objects").startOutage(coordinator.name, PERMANENT_NANOS);
+      return;
+    }
+    for (SimulatedNode other : cluster.getNodes()) {
+      if (kind != 1) cluster.cutRoute(coordinator.name, other.name, PERMANENT_NANOS);
+      if (kind != 2) cluster.cutRoute(other.name, coordinator.name, PERMANENT_NANOS);
     }
   }
 

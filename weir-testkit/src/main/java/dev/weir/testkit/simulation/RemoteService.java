@@ -61,6 +61,11 @@ public final class RemoteService {
     slowdownEndNanos = loop.getNanos() + durationNanos;
   }
 
+  /** Ends the node's outage now. Calls that are in progress still time out. */
+  public void endOutage(String nodeName) {
+    outageEndNanosByNode.remove(nodeName);
+  }
+
   long getRemainingOutageNanos(SimulatedProcess process) {
     return Math.max(
         0, outageEndNanosByNode.getOrDefault(process.getNodeName(), 0L) - loop.getNanos());

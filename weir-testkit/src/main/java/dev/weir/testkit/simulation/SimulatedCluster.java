@@ -102,6 +102,26 @@ public final class SimulatedCluster implements AutoCloseable {
     return objects.content();
   }
 
+  /** Returns the server of that name: metadata, objects, or the first source or sink. */
+  public RemoteService getService(String name) {
+    return services.stream()
+        .filter(service -> service.toString().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Delays all that {@code fromNode} sends to {@code toNode} for {@code durationNanos}. */
+  public void cutRoute(String fromNode, String toNode, long durationNanos) {
+    network.cutRoute(fromNode, toNode, durationNanos);
+  }
+
+  /** Kills the node's process, and restarts it with an empty disk after {@code downtimeNanos}. */
+  public void crashNode(String nodeName, long downtimeNanos) {
+    nodes.stream()
+        .filter(node -> node.name.equals(nodeName))
+        .forEach(node -> crashNode(node, 0, downtimeNanos, LocalDisk.Condition.EMPTY));
+  }
+
   SimulatedNetwork getNetwork() {
     return network;
   }

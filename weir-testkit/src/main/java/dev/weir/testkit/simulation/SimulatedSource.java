@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -17,6 +18,8 @@ import java.util.TreeMap;
  * readable over time: as live appends if the source is unbounded, and as slow fetches otherwise.
  */
 public final class SimulatedSource<T> implements Source<T> {
+  private static final long RETRY_NANOS = 500_000_000;
+
   private final EventLoop loop;
   private final RemoteService service;
   private final boolean isBounded;
@@ -140,9 +143,12 @@ public final class SimulatedSource<T> implements Source<T> {
     }
 
     void startFetch() {
-      long delayNanos =
-          service.getRemainingOutageNanos(reader.process) + service.drawLatencyNanos();
-      loop.scheduleAction(reader.process, delayNanos, this::completeFetch);
+      if (reader.isClosed) return;
+      long outageNanos = Math.min(service.getRemainingOutageNanos(reader.process), RETRY_NANOS);
+      loop.scheduleAction(
+          reader.process,
+          outageNanos + service.drawLatencyNanos(),
+          outageNanos > 0 ? this::startFetch : this::completeFetch);
     }
 
     private void completeFetch() {
@@ -187,6 +193,13 @@ public final class SimulatedSource<T> implements Source<T> {
     public PartitionPosition getPosition(int partition) {
       Cursor cursor = getCursor(partition);
       return new PartitionPosition(partition, cursor.offset, cursor.isFinished, "");
+    }
+
+    @Override
+    public Optional<String> findOutage() {
+      return service.getRemainingOutageNanos(process) > 0
+          ? Optional.of("Cannot read the simulated input")
+          : Optional.empty();
     }
 
     private Cursor getCursor(int partition) {

@@ -96,9 +96,13 @@ final class Scenario {
   private void startFaults() {
     FaultInjector injector = new FaultInjector(cluster);
     injector.startFaults(settings.duration());
-    if (settings.cluster().workerCount() > settings.minWorkerCount() && random.drawChance(0.1)) {
+    if (settings.cluster().workerCount() > settings.minWorkerCount() && random.drawChance(0.15)) {
       loop.scheduleAction(
           random.nextLong(settings.duration().toNanos()), injector::injectPermanentFault);
+    }
+    if (settings.cluster().coordinatorCount() > 1 && random.drawChance(0.05)) {
+      loop.scheduleAction(
+          random.nextLong(settings.duration().toNanos()), injector::cutOffCoordinator);
     }
   }
 

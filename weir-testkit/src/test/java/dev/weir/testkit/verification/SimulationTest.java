@@ -38,6 +38,8 @@ final class SimulationTest {
             "halt at a clock jump",
             "permanent loss",
             "permanent one-way cut",
+            "permanent cut from a server",
+            "permanent cut of a coordinator",
             "split",
             "lag check");
   }

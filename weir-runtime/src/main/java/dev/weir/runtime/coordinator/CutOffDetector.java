@@ -1,0 +1,171 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Timeouts;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells a process that is cut off from one of a job's servers from a server that is down for all.
+ * While some workers, or the leader, report an outage, they and a few others probe all servers.
+ * Runs in the leader's event loop. See journal/partial-cuts.md.
+ *
+ * <p>Invariant: a process counts as cut off only if it has failed three consecutive rounds that one
+ * other worker has all passed. An outage for all cannot cause that: it would cover the middle
+ * round.
+ */
+final class CutOffDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(CutOffDetector.class);
+  private static final int ROUND_TICKS = Timeouts.countTicks(Duration.ofSeconds(4));
+  private static final int ROUND_COUNT = 3;
+  private static final int MAX_CONTROL_COUNT = 3;
+
+  /** Each failed probe renews it, so a worker returns only after it has passed one. */
+  private static final Duration QUARANTINE = Duration.ofSeconds(30);
+
+  private final JobContext job;
+
+  /** The workers that had an outage before the first round, and have failed each round. */
+  private final Set<WorkerSession> suspects = new LinkedHashSet<>();
+
+  /** The workers that had no outage before the first round, and have passed each round. */
+  private final Set<WorkerSession> controls = new LinkedHashSet<>();
+
+  private final Set<WorkerSession> excludedWorkers = new LinkedHashSet<>();
+  private final Set<WorkerSession> passedWorkers = new HashSet<>();
+  private @Nullable WorkerSession lastFailedWorker;
+  private boolean isLeaderSuspect;
+  private boolean isLeaderCutOff;
+  private long roundNumber;
+  private int completedRoundCount;
+  private int remainingTickCount;
+
+  CutOffDetector(JobContext job) {
+    this.job = job;
+  }
+
+  /** Returns whether this coordinator cannot reach the snapshot store although a worker can. */
+  boolean isLeaderCutOff() {
+    return isLeaderCutOff;
+  }
+
+  /**
+   * Counts a failed task or publication as an outage of {@code worker}, until the next progress.
+   */
+  void recordFailure(WorkerSession worker) {
+    lastFailedWorker = worker;
+  }
+
+  void recordProgress() {
+    lastFailedWorker = null;
+  }
+
+  void recordPass(WorkerSession worker, long passedRoundNumber) {
+    if (passedRoundNumber == roundNumber) passedWorkers.add(worker);
+  }
+
+  /** Returns why {@code attempt} must restart, if workers have just been excluded from it. */
+  Optional<String> handleTick(AttemptController attempt) {
+    if (remainingTickCount > 0) {
+      if (--remainingTickCount > 0) return Optional.empty();
+      Optional<String> cause = completeRound(attempt);
+      if (cause.isPresent()) return cause;
+    }
+    if (completedRoundCount == 0) selectParticipants(attempt);
+    if (!controls.isEmpty() || !excludedWorkers.isEmpty()) startRound(attempt);
+    return Optional.empty();
+  }
+
+  private void selectParticipants(AttemptController attempt) {
+    suspects.clear();
+    suspects.addAll(listAffectedWorkers(attempt));
+    isLeaderSuspect = attempt.hasStoreOutage();
+    isLeaderCutOff &= isLeaderSuspect;
+    controls.clear();
+    if (suspects.isEmpty() && !isLeaderSuspect) return;
+    List<WorkerSession> candidates = new ArrayList<>(job.leader().workers().listResponsive());
+    candidates.removeAll(suspects);
+    // A candidate may be cut off too, so the selection changes with each try.
+    Collections.rotate(candidates, (int) (roundNumber * MAX_CONTROL_COUNT));
+    candidates.stream().limit(MAX_CONTROL_COUNT).forEach(controls::add);
+    if (controls.isEmpty()) suspects.clear();
+  }
+
+  private List<WorkerSession> listAffectedWorkers(AttemptController attempt) {
+    return attempt.getWorkers().stream()
+        .filter(worker -> worker.equals(lastFailedWorker) || worker.hasOutage(attempt.getId()))
+        .toList();
+  }
+
+  private void startRound(AttemptController attempt) {
+    long number = ++roundNumber;
+    remainingTickCount = ROUND_TICKS;
+    passedWorkers.clear();
+    String definitionObject = job.getConfiguration().definitionObject();
+    Command probe =
+        new Command.Probe(
+            job.getRecord().id(),
+            job.getRecord().name(),
+            definitionObject,
+            attempt.listSavedSources(),
+            number);
+    Stream.of(suspects, controls, excludedWorkers)
+        .flatMap(Set::stream)
+        .distinct()
+        .forEach(worker -> worker.sendCommand(probe));
+    if (!isLeaderSuspect) return;
+    job.leader()
+        .loop()
+        .runBlocking(
+            () -> job.objects().getRange(definitionObject, 0, 1),
+            _ -> {
+              isLeaderSuspect = false;
+              isLeaderCutOff = false;
+            },
+            failure -> LOG.debug("A probe of job {} failed", job.getRecord().name(), failure));
+  }
+
+  private Optional<String> completeRound(AttemptController attempt) {
+    excludedWorkers.removeIf(worker -> passedWorkers.contains(worker) || !worker.isResponsive());
+    excludedWorkers.forEach(worker -> worker.startQuarantine(QUARANTINE));
+    suspects.removeAll(passedWorkers);
+    controls.retainAll(passedWorkers);
+    boolean isConsistent = !controls.isEmpty() && (!suspects.isEmpty() || isLeaderSuspect);
+    if (isConsistent && ++completedRoundCount < ROUND_COUNT) return Optional.empty();
+    completedRoundCount = 0;
+    isLeaderCutOff = isConsistent && isLeaderSuspect;
+    suspects.retainAll(attempt.getWorkers());
+    return isConsistent && !suspects.isEmpty() && !listAffectedWorkers(attempt).isEmpty()
+        ? excludeSuspects()
+        : Optional.empty();
+  }
+
+  /** Excludes nobody if the next attempt would need a suspect to reach its minimum of workers. */
+  private Optional<String> excludeSuspects() {
+    long remainingCount =
+        job.leader().workers().listResponsive().stream()
+            .filter(worker -> worker.isPreferred() && !suspects.contains(worker))
+            .count();
+    if (remainingCount < job.getConfiguration().settings().minWorkerCount())
+      return Optional.empty();
+    suspects.forEach(worker -> worker.startQuarantine(QUARANTINE));
+    excludedWorkers.addAll(suspects);
+    lastFailedWorker = null;
+    return Optional.of(
+        "Worker %s cannot reach a store, input or output that worker %s reaches"
+            .formatted(
+                suspects.stream().map(WorkerSession::getName).collect(Collectors.joining(", ")),
+                controls.iterator().next().getName()));
+  }
+}

@@ -1,0 +1,34 @@
+package dev.weir.runtime.worker;
+
+import dev.weir.api.graph.JobGraph;
+import dev.weir.api.graph.SourceNode;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.task.ExecutionPlan;
+import java.io.IOException;
+import java.util.List;
+
+/** Asks every server of a job once. Each worker asks the same, whichever tasks it has. */
+final class ServerProbe {
+  private ServerProbe() {}
+
+  /** Blocks, and throws if a server does not answer. */
+  static Report.ProbePassed probeServers(Platform platform, JobCatalog catalog, Command.Probe probe)
+      throws IOException {
+    var _ =
+        platform
+            .objects()
+            .getRange(JobRecord.getPrefix(probe.jobId()) + probe.definitionObject(), 0, 1);
+    var _ = platform.metadata().readEntry(JobRecord.getKey(probe.jobName()));
+    ExecutionPlan plan = catalog.loadJob(probe.jobId(), probe.definitionObject()).plan();
+    List<SourceNode<?>> sources = plan.listSources();
+    for (int index = 0; index < probe.sources().size(); index++) {
+      sources.get(index).source().checkReachable(probe.sources().get(index).listPositions());
+    }
+    JobGraph graph = plan.getGraph();
+    graph.sink().checkReachable(graph.getOutputSchemas());
+    return new Report.ProbePassed(probe.jobName(), probe.roundNumber());
+  }
+}

@@ -1,0 +1,253 @@
+package dev.weir.testkit.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.testkit.simulation.ClusterClient;
+import dev.weir.testkit.simulation.ClusterSettings;
+import dev.weir.testkit.simulation.EventLoop;
+import dev.weir.testkit.simulation.SimulatedCluster;
+import dev.weir.testkit.simulation.SimulatedSink;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A process that is cut off is replaced, and a server that is down for all replaces nothing. */
+final class PartialCutTest {
+  private static final int SEED_COUNT = 10;
+  private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(90);
+  private static final long PERMANENT_NANOS = Duration.ofDays(1).toNanos();
+  private static final List<String> COORDINATORS =
+      List.of("coordinator0", "coordinator1", "coordinator2");
+  private static final List<String> WORKERS = List.of("worker0", "worker1", "worker2");
+
+  @ParameterizedTest
+  @CsvSource({
+    "objects,worker0",
+    "objects,worker2",
+    "source,worker1",
+    "sink,worker0",
+    "sink,worker1"
+  })
+  void movesTasksOffWorkerUntilItReachesServerAgain(String server, String worker) {
+    runSeeds(
+        1,
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          run.cluster.getService(server).startOutage(worker, PERMANENT_NANOS);
+
+          run.waitForOutputAfterEpoch(epoch);
+          assertThat(run.getJobStatus().recoveries())
+              .anyMatch(
+                  recovery -> recovery.cause().startsWith("Worker " + worker + " cannot reach"));
+          run.loop.sleepFor(OBSERVATION_TIME.toNanos());
+          assertThat(run.getJobStatus().epoch()).isEqualTo(epoch + 1);
+          assertThat(run.countTasks(worker)).isZero();
+
+          run.cluster.getService(server).endOutage(worker);
+          assertThat(run.loop.waitUntil(() -> run.countTasks(worker) > 0, OBSERVATION_TIME))
+              .isTrue();
+        });
+  }
+
+  /** Outages of all lengths start and end at any point of a round of probes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"objects", "source", "sink"})
+  void keepsEpochAndLeaderWhileServerIsDownForAll(String server) {
+    runSeeds(
+        1,
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          for (int seconds : List.of(3, 5, 9, 13, 17, 60)) {
+            for (List<String> nodes : List.of(COORDINATORS, WORKERS)) {
+              nodes.forEach(
+                  node ->
+                      run.cluster
+                          .getService(server)
+                          .startOutage(node, Duration.ofSeconds(seconds).toNanos()));
+            }
+            run.loop.sleepFor(
+                Duration.ofSeconds(seconds).toNanos() + run.loop.getRandom().drawNanos(4000, 8000));
+          }
+          run.waitForOutputAfterEpoch(epoch - 1);
+          assertThat(run.getJobStatus().epoch()).isEqualTo(epoch);
+        });
+  }
+
+  @Test
+  void keepsCutOffWorkerThatJobNeeds() {
+    runSeeds(
+        WORKERS.size(),
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          run.cluster.getService("objects").startOutage("worker1", OBSERVATION_TIME.toNanos());
+          run.loop.sleepFor(OBSERVATION_TIME.toNanos());
+          run.waitForOutputAfterEpoch(epoch - 1);
+          assertThat(run.getJobStatus().epoch()).isEqualTo(epoch);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true"})
+  void replacesLeaderThatReachesNoWorker(boolean isOutboundCut, boolean isInboundCut) {
+    runSeeds(
+        1,
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          String leader = run.getLeaderName();
+          for (String worker : WORKERS) {
+            if (isOutboundCut) run.cluster.cutRoute(leader, worker, PERMANENT_NANOS);
+            if (isInboundCut) run.cluster.cutRoute(worker, leader, PERMANENT_NANOS);
+          }
+          run.waitForOutputAfterEpoch(epoch);
+          assertThat(run.getLeaderName()).isNotEqualTo(leader);
+        });
+  }
+
+  @Test
+  void electsTheOnlyCoordinatorThatReachesWorkers() {
+    runSeeds(
+        1,
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          String leader = run.getLeaderName();
+          String connected =
+              COORDINATORS.get((COORDINATORS.indexOf(leader) + 1) % COORDINATORS.size());
+          for (String coordinator : COORDINATORS) {
+            if (coordinator.equals(connected)) continue;
+            WORKERS.forEach(worker -> run.cluster.cutRoute(coordinator, worker, PERMANENT_NANOS));
+          }
+          run.waitForOutputAfterEpoch(epoch);
+          assertThat(run.getLeaderName()).isEqualTo(connected);
+        });
+  }
+
+  @Test
+  void replacesLeaderThatIsCutOffFromSnapshotStore() {
+    runSeeds(
+        1,
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          run.cluster.getService("objects").startOutage(run.getLeaderName(), PERMANENT_NANOS);
+          run.waitForOutputAfterEpoch(epoch);
+        });
+  }
+
+  @Test
+  void keepsLeaderWhileAllWorkersAreDown() {
+    runSeeds(
+        1,
+        run -> {
+          String leader = run.getLeaderName();
+          WORKERS.forEach(worker -> run.cluster.crashNode(worker, PERMANENT_NANOS));
+          assertThat(
+                  run.loop.waitUntil(() -> !run.getLeaderName().equals(leader), OBSERVATION_TIME))
+              .isFalse();
+        });
+  }
+
+  private static void runSeeds(int minWorkerCount, Consumer<Run> script) {
+    ScenarioSettings settings =
+        new ScenarioSettings(
+            new ClusterSettings(COORDINATORS.size(), WORKERS.size(), 1, 16 << 20, 0, 64 << 20),
+            new LedgerJob.Options(0, 0, false, true, false, 600_000),
+            /* parallelism= */ 3,
+            minWorkerCount,
+            /* checkpointIntervalMillis= */ 2000,
+            Duration.ofMinutes(4),
+            /* isBounded= */ false,
+            /* sourceCount= */ 1,
+            /* partitionCount= */ 3,
+            /* addedPartitionCount= */ 0,
+            /* entryCount= */ 1000,
+            /* accountCount= */ 100,
+            new SimulatedSink.Settings(3, true, 1),
+            /* hasClockJumps= */ false,
+            /* hasSecondJob= */ false,
+            /* hasFaults= */ false,
+            /* hasOperations= */ false);
+    for (long seed = 0; seed < SEED_COUNT; seed++) {
+      EventLoop loop = new EventLoop(seed, false);
+      try (SimulatedCluster cluster = new SimulatedCluster(loop, settings.cluster())) {
+        Run run = new Run(cluster, settings);
+        loop.runScenario(
+            () -> {
+              run.startJob();
+              script.accept(run);
+            });
+      } catch (AssertionError failure) {
+        throw new AssertionError("seed=" + seed + ": " + failure.getMessage(), failure);
+      }
+    }
+  }
+
+  /** One cluster with one job, whose checkers verify all output. */
+  private static final class Run {
+    private final SimulatedCluster cluster;
+    private final EventLoop loop;
+    private final ClusterClient client;
+    private final MonitoredJob job;
+    private final Operator operator;
+
+    Run(SimulatedCluster cluster, ScenarioSettings settings) {
+      this.cluster = cluster;
+      loop = cluster.getLoop();
+      client = new ClusterClient(cluster);
+      job =
+          new MonitoredJob(
+              "ledger", cluster, settings, new PaymentInput(cluster, settings).getSources(), null);
+      operator = new Operator(cluster, settings, job);
+    }
+
+    /** Returns when every worker has tasks. */
+    void startJob() {
+      cluster.startNodes(
+          (_, arguments) -> {
+            arguments.getRequiredSetting(Scenario.JOB_FLAG);
+            return job.buildPipeline();
+          });
+      assertThat(
+              loop.waitUntil(
+                  () ->
+                      operator.superviseJob().isPresent()
+                          && WORKERS.stream().allMatch(worker -> countTasks(worker) > 0),
+                  OBSERVATION_TIME))
+          .isTrue();
+      waitForOutputAfterEpoch(getJobStatus().epoch() - 1);
+    }
+
+    void waitForOutputAfterEpoch(long epoch) {
+      int publicationCount = job.getSink().getPublications().size();
+      boolean isPublished =
+          loop.waitUntil(
+              () ->
+                  job.getSink().getPublications().size() > publicationCount
+                      && job.findLastCommit().orElseThrow().epoch() > epoch,
+              RESUME_TIMEOUT);
+      assertThat(isPublished)
+          .as("output after epoch %d: %s", epoch, client.findJobStatus(job.getName()))
+          .isTrue();
+    }
+
+    JobStatus getJobStatus() {
+      return client.findJobStatus(job.getName()).orElseThrow();
+    }
+
+    String getLeaderName() {
+      return client.findStatus().orElseThrow().coordinators().getFirst().name();
+    }
+
+    int countTasks(String workerName) {
+      return client.findStatus().orElseThrow().workers().stream()
+          .filter(worker -> worker.name().equals(workerName))
+          .mapToInt(ClusterStatus.WorkerStatus::taskCount)
+          .sum();
+    }
+  }
+}
