@@ -6,6 +6,7 @@ import dev.weir.api.JobArguments;
 import dev.weir.api.Pipeline;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobLoader;
+import dev.weir.runtime.storage.DurableFiles;
 import dev.weir.state.storage.CorruptObjectException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,7 +100,7 @@ public final class JarJobLoader implements JobLoader {
     if (!matchesName(content, objectName)) {
       throw new CorruptObjectException(objectName, "its SHA-256 differs from its name");
     }
-    Files.createDirectories(file.getParent());
+    DurableFiles.createPrivateDirectory(DurableFiles.getParent(file));
     Path temporaryFile = Files.write(cacheDirectory.resolve(objectName + ".tmp"), content);
     return Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }

@@ -1,5 +1,6 @@
 package dev.weir.cli.node;
 
+import dev.weir.runtime.storage.DurableFiles;
 import dev.weir.cli.console.ByteCount;
 import dev.weir.cli.console.Formats;
 import dev.weir.cli.console.Ranges;
@@ -60,7 +61,7 @@ public final class WorkerOptions {
   /** Starts a worker whose caches are in {@code localDirectory}. */
   public Worker startWorker(Platform platform, String name, Path localDirectory)
       throws IOException {
-    Path stateDirectory = Files.createDirectories(localDirectory.resolve("state"));
+    Path stateDirectory = localDirectory.resolve("state"); DurableFiles.createPrivateDirectory(stateDirectory);
     StateSettings stateSettings =
         new StateSettings(
             stateDirectory,

@@ -32,6 +32,21 @@ public record CheckpointLog(
     return unpublished.isEmpty() ? getPublishedNumber() : unpublished.getFirst().checkpoint();
   }
 
+  /**
+   * Returns the checkpoints whose state is kept. The output ends at the published or an unpublished
+   * one, so another cluster can continue it without a gap.
+   */
+  public List<CheckpointRef> listRestorable() {
+    return Stream.of(
+            Stream.ofNullable(saved),
+            Stream.ofNullable(published),
+            unpublished.stream(),
+            savepoints.stream())
+        .flatMap(refs -> refs)
+        .distinct()
+        .toList();
+  }
+
   public Optional<CheckpointRef> findSavepoint(long checkpoint) {
     return savepoints.stream()
         .filter(savepoint -> savepoint.checkpoint() == checkpoint)

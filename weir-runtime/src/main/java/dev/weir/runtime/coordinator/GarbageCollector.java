@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,8 +74,7 @@ final class GarbageCollector {
   private int deleteGarbage(CheckpointLog log) throws IOException {
     CheckpointRef saved = Objects.requireNonNull(log.saved());
     Set<String> referencedNames = new HashSet<>();
-    for (CheckpointRef ref :
-        Stream.concat(Stream.of(saved), log.savepoints().stream()).distinct().toList()) {
+    for (CheckpointRef ref : log.listRestorable()) {
       referencedNames.add(ref.manifestObject());
       for (StateHandle handle : readManifest(ref).streamHandles().toList())
         referencedNames.addAll(Snapshots.listReferencedObjects(job.objects(), handle));

@@ -53,7 +53,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   /** Starts a server on {@code port}. Fails if another server uses {@code directory}. */
   public static EmbeddedZooKeeper start(Path directory, ClusterCredentials credentials, int port)
       throws IOException {
-    DurableFiles.createDirectories(directory);
+    DurableFiles.createPrivateDirectory(directory);
     Path realDirectory = directory.toRealPath();
     if (!lockedDirectories.add(realDirectory)) {
       throw createInUseException(directory);

@@ -14,7 +14,8 @@ public final class MessageCodec<T> {
   public static final MessageCodec<Command> COMMANDS = new MessageCodec<>(Command.class);
   public static final MessageCodec<Report> REPORTS = new MessageCodec<>(Report.class);
 
-  private static final String VERSION_PREFIX = "1 ";
+  /** Starts every message. It changes whenever a message does. */
+  public static final String VERSION_PREFIX = "2 ";
 
   private final Map<String, Class<? extends T>> typesByHeader = new HashMap<>();
 

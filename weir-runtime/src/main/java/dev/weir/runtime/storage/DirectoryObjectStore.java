@@ -54,6 +54,7 @@ public final class DirectoryObjectStore implements ObjectStore {
     root = directory.toAbsolutePath().normalize();
     temporaryDirectory = root.resolve(TEMPORARY_DIRECTORY);
     try {
+      DurableFiles.createPrivateDirectory(root);
       DurableFiles.createDirectories(temporaryDirectory);
       deleteAbandonedFiles();
     } catch (IOException e) {

@@ -5,6 +5,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 
 /** File operations whose effect survives a power loss. */
@@ -30,6 +31,21 @@ public final class DurableFiles {
       Path parent = getParent(directory);
       createDirectories(parent);
       Files.createDirectories(directory);
+      syncPath(parent);
+    }
+  }
+
+  /**
+   * Creates {@code directory} for its owner alone, because it will hold job data or code. An
+   * existing one keeps its permissions.
+   */
+  public static void createPrivateDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Path parent = getParent(directory);
+      createDirectories(parent);
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       syncPath(parent);
     }
   }

@@ -52,7 +52,7 @@ record TaskRestorer(
     StoreSpec spec =
         new StoreSpec(
             deployment.attempt().jobId(),
-            objects,
+            new RetryingReadStore(objects, retrier),
             node.name() + "." + task,
             keyGroups,
             deployment.attempt().epoch(),

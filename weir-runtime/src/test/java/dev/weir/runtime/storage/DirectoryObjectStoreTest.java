@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,5 +51,14 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
     Path file = Files.createFile(directory.resolve("file"));
     assertThatThrownBy(() -> ObjectStores.open(file.toString()))
         .hasMessageContaining("as the snapshot directory");
+  }
+
+  @Test
+  void createsRootThatOnlyItsOwnerCanEnter(@TempDir Path parent) throws IOException {
+    new DirectoryObjectStore(parent.resolve("new/root")).close();
+    assertThat(
+            PosixFilePermissions.toString(
+                Files.getPosixFilePermissions(parent.resolve("new/root"))))
+        .isEqualTo("rwx------");
   }
 }

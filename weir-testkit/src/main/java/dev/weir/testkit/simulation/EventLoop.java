@@ -1,5 +1,6 @@
 package dev.weir.testkit.simulation;
 
+import dev.weir.api.JobHaltedException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,7 +32,8 @@ public final class EventLoop {
     private static final long serialVersionUID = 1;
 
     ShutdownError() {
-      super("The simulation has ended", null, false, false);
+      // With this cause, a task that is unwound does not log a failure of its operator.
+      super("The simulation has ended", new JobHaltedException("No failure"), false, false);
     }
   }
 

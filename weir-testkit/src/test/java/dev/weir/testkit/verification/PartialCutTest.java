@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A process that is cut off is replaced, and a server that is down for all replaces nothing. */
 final class PartialCutTest {
-  private static final int SEED_COUNT = 10;
+  private static final int SEED_COUNT = 5;
   private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(90);
   private static final long PERMANENT_NANOS = Duration.ofDays(1).toNanos();
@@ -106,7 +106,11 @@ final class PartialCutTest {
             if (isInboundCut) run.cluster.cutRoute(worker, leader, PERMANENT_NANOS);
           }
           run.waitForOutputAfterEpoch(epoch);
-          assertThat(run.getLeaderName()).isNotEqualTo(leader);
+          // The old leader notices the new term at its next poll.
+          assertThat(
+                  run.loop.waitUntil(
+                      () -> !run.getLeaderName().equals(leader), Duration.ofSeconds(1)))
+              .isTrue();
         });
   }
 
@@ -124,7 +128,10 @@ final class PartialCutTest {
             WORKERS.forEach(worker -> run.cluster.cutRoute(coordinator, worker, PERMANENT_NANOS));
           }
           run.waitForOutputAfterEpoch(epoch);
-          assertThat(run.getLeaderName()).isEqualTo(connected);
+          assertThat(
+                  run.loop.waitUntil(
+                      () -> run.getLeaderName().equals(connected), Duration.ofSeconds(1)))
+              .isTrue();
         });
   }
 

@@ -37,9 +37,12 @@ import java.util.TreeSet;
  */
 final class ProtocolChecker {
   private static final int MAX_UNPUBLISHED_COUNT = 2;
-  private static final byte[] DEPLOY = "1 Deploy\n".getBytes(StandardCharsets.UTF_8);
-  private static final byte[] TRIGGER = "1 Trigger\n".getBytes(StandardCharsets.UTF_8);
-  private static final byte[] ACKNOWLEDGED = "1 Acknowledged\n".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] DEPLOY =
+      (MessageCodec.VERSION_PREFIX + "Deploy\n").getBytes(StandardCharsets.UTF_8);
+  private static final byte[] TRIGGER =
+      (MessageCodec.VERSION_PREFIX + "Trigger\n").getBytes(StandardCharsets.UTF_8);
+  private static final byte[] ACKNOWLEDGED =
+      (MessageCodec.VERSION_PREFIX + "Acknowledged\n").getBytes(StandardCharsets.UTF_8);
 
   /** One epoch, from the metadata write that began it. */
   private static final class Attempt {

@@ -81,6 +81,8 @@ final class StorageChecker {
     CheckpointLog log = job.checkpoints();
     List<CheckpointRef> restorable = new ArrayList<>(log.savepoints());
     if (log.saved() != null) restorable.add(log.saved());
+    if (log.published() != null) restorable.add(log.published());
+    restorable.addAll(log.unpublished());
     for (CheckpointRef checkpoint : restorable) {
       names.add(checkpoint.manifestObject());
       readManifest(job, checkpoint)
