@@ -4,7 +4,6 @@ import dev.weir.api.Durations;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
-import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
@@ -17,16 +16,11 @@ import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
-import dev.weir.state.KeyGroupRange;
-import dev.weir.state.KeyGroups;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -117,58 +111,13 @@ final class AttemptController {
             manifest -> {
               savedManifest = manifest;
               for (int index = 0; index < workers.size(); index++)
-                workers.get(index).sendCommand(createDeployment(manifest, index));
+                workers
+                    .get(index)
+                    .sendCommand(
+                        DeploymentBuilder.buildDeployment(
+                            job, id, nextCheckpoint, placement, manifest, index));
             },
             listener::handleFailure);
-  }
-
-  private Command.Deploy createDeployment(CheckpointManifest manifest, int workerIndex) {
-    List<KeyGroupRange> ranges =
-        placement.listTasks(workerIndex).stream()
-            .map(task -> KeyGroups.getRange(task, placement.getParallelism()))
-            .toList();
-    List<OperatorSnapshot> operators =
-        manifest.operators().stream()
-            .map(
-                operator ->
-                    new OperatorSnapshot(
-                        operator.name(),
-                        operator.watermark(),
-                        ranges.stream()
-                            .flatMap(range -> operator.findHandles(range).stream())
-                            .distinct()
-                            .toList()))
-            .toList();
-    Map<String, Integer> partitionCounts = new TreeMap<>();
-    List<SourceSnapshot> sources = new ArrayList<>();
-    for (SourceSnapshot source : manifest.sources()) {
-      int partitionCount = source.partitions().size();
-      partitionCounts.put(source.name(), partitionCount);
-      sources.add(
-          new SourceSnapshot(
-              source.name(),
-              source.partitions().stream()
-                  .filter(
-                      partition ->
-                          placement
-                                  .taskOwners()
-                                  .get(
-                                      placement.findTask(
-                                          partition.position().partition(), partitionCount))
-                              == workerIndex)
-                  .toList()));
-    }
-    return new Command.Deploy(
-        id,
-        job.getRecord().name(),
-        job.getConfiguration(),
-        placement,
-        workerIndex,
-        nextCheckpoint,
-        sources,
-        partitionCounts,
-        operators,
-        manifest.shape().shardCounts());
   }
 
   /** Handles a report that carries this attempt's epoch. */
@@ -298,11 +247,6 @@ final class AttemptController {
         .flatMap(worker -> worker.getHeartbeat().attempts().stream())
         .filter(metrics -> metrics.attempt().equals(id))
         .toList();
-  }
-
-  /** Returns whether the leader's own reads or writes of manifests are failing. */
-  boolean hasStoreOutage() {
-    return retrier.findOutage().isPresent();
   }
 
   /** Returns the sources of the saved checkpoint, or none until its manifest is loaded. */

@@ -3,8 +3,6 @@ package dev.weir.runtime.coordinator;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,26 +11,22 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Tells a process that is cut off from one of a job's servers from a server that is down for all.
- * While some workers, or the leader, report an outage, they and a few others probe all servers.
- * Runs in the leader's event loop. See journal/partial-cuts.md.
+ * Tells a worker that is cut off from one of a job's servers from a server that is down for all.
+ * While some workers report an outage, they and a few others probe all servers. Runs in the
+ * leader's event loop. See journal/partial-cuts.md.
  *
- * <p>Invariant: a process counts as cut off only if it has failed three consecutive rounds that one
+ * <p>Invariant: a worker counts as cut off only if it has failed three consecutive rounds that one
  * other worker has all passed. An outage for all cannot cause that: it would cover the middle
  * round.
  */
 final class CutOffDetector {
-  private static final Logger LOG = LoggerFactory.getLogger(CutOffDetector.class);
-  private static final int ROUND_TICKS = Timeouts.countTicks(Duration.ofSeconds(4));
-  private static final int ROUND_COUNT = 3;
-  private static final int MAX_CONTROL_COUNT = 3;
+  static final int ROUND_TICKS = Timeouts.countTicks(Duration.ofSeconds(4));
+  static final int ROUND_COUNT = 3;
 
   /** Each failed probe renews it, so a worker returns only after it has passed one. */
-  private static final Duration QUARANTINE = Duration.ofSeconds(30);
+  private static final Duration EXCLUSION = Duration.ofSeconds(30);
 
   private final JobContext job;
 
@@ -45,19 +39,13 @@ final class CutOffDetector {
   private final Set<WorkerSession> excludedWorkers = new LinkedHashSet<>();
   private final Set<WorkerSession> passedWorkers = new HashSet<>();
   private @Nullable WorkerSession lastFailedWorker;
-  private boolean isLeaderSuspect;
-  private boolean isLeaderCutOff;
+
   private long roundNumber;
   private int completedRoundCount;
   private int remainingTickCount;
 
   CutOffDetector(JobContext job) {
     this.job = job;
-  }
-
-  /** Returns whether this coordinator cannot reach the snapshot store although a worker can. */
-  boolean isLeaderCutOff() {
-    return isLeaderCutOff;
   }
 
   /**
@@ -90,15 +78,9 @@ final class CutOffDetector {
   private void selectParticipants(AttemptController attempt) {
     suspects.clear();
     suspects.addAll(listAffectedWorkers(attempt));
-    isLeaderSuspect = attempt.hasStoreOutage();
-    isLeaderCutOff &= isLeaderSuspect;
     controls.clear();
-    if (suspects.isEmpty() && !isLeaderSuspect) return;
-    List<WorkerSession> candidates = new ArrayList<>(job.leader().workers().listResponsive());
-    candidates.removeAll(suspects);
-    // A candidate may be cut off too, so the selection changes with each try.
-    Collections.rotate(candidates, (int) (roundNumber * MAX_CONTROL_COUNT));
-    candidates.stream().limit(MAX_CONTROL_COUNT).forEach(controls::add);
+    if (!suspects.isEmpty())
+      controls.addAll(job.leader().workers().selectControls(suspects, roundNumber));
     if (controls.isEmpty()) suspects.clear();
   }
 
@@ -124,27 +106,17 @@ final class CutOffDetector {
         .flatMap(Set::stream)
         .distinct()
         .forEach(worker -> worker.sendCommand(probe));
-    if (!isLeaderSuspect) return;
-    job.leader()
-        .loop()
-        .runBlocking(
-            () -> job.objects().getRange(definitionObject, 0, 1),
-            _ -> {
-              isLeaderSuspect = false;
-              isLeaderCutOff = false;
-            },
-            failure -> LOG.debug("A probe of job {} failed", job.getRecord().name(), failure));
   }
 
   private Optional<String> completeRound(AttemptController attempt) {
     excludedWorkers.removeIf(worker -> passedWorkers.contains(worker) || !worker.isResponsive());
-    excludedWorkers.forEach(worker -> worker.startQuarantine(QUARANTINE));
+    excludedWorkers.forEach(worker -> worker.markCutOff(EXCLUSION));
     suspects.removeAll(passedWorkers);
     controls.retainAll(passedWorkers);
-    boolean isConsistent = !controls.isEmpty() && (!suspects.isEmpty() || isLeaderSuspect);
+    boolean isConsistent = !controls.isEmpty() && !suspects.isEmpty();
     if (isConsistent && ++completedRoundCount < ROUND_COUNT) return Optional.empty();
     completedRoundCount = 0;
-    isLeaderCutOff = isConsistent && isLeaderSuspect;
+
     suspects.retainAll(attempt.getWorkers());
     return isConsistent && !suspects.isEmpty() && !listAffectedWorkers(attempt).isEmpty()
         ? excludeSuspects()
@@ -155,11 +127,11 @@ final class CutOffDetector {
   private Optional<String> excludeSuspects() {
     long remainingCount =
         job.leader().workers().listResponsive().stream()
-            .filter(worker -> worker.isPreferred() && !suspects.contains(worker))
+            .filter(worker -> !worker.isCutOff() && !suspects.contains(worker))
             .count();
     if (remainingCount < job.getConfiguration().settings().minWorkerCount())
       return Optional.empty();
-    suspects.forEach(worker -> worker.startQuarantine(QUARANTINE));
+    suspects.forEach(worker -> worker.markCutOff(EXCLUSION));
     excludedWorkers.addAll(suspects);
     lastFailedWorker = null;
     return Optional.of(

@@ -41,6 +41,7 @@ final class Leader {
 
   private final LeaderContext context;
   private final Retrier retrier;
+  private final LeaderStoreCheck storeCheck;
   private final SortedMap<String, JobController> jobsByName = new TreeMap<>();
   private final Map<String, CompletableFuture<JobController>> claimsByName = new HashMap<>();
   private final CompletableFuture<Void> jobsLoaded = new CompletableFuture<>();
@@ -63,6 +64,7 @@ final class Leader {
         new LeaderContext(
             platform, settings, term, loop.createScope(), workers, staleWrites, fenceHandler);
     retrier = new Retrier(platform.scheduler());
+    storeCheck = new LeaderStoreCheck(context);
   }
 
   long getTerm() {
@@ -83,6 +85,7 @@ final class Leader {
             () -> {
               context.workers().handleTick();
               jobsByName.values().forEach(JobController::handleTick);
+              storeCheck.handleTick();
               countShortageTick();
             });
   }
@@ -102,10 +105,7 @@ final class Leader {
   LeaderElection.Connectivity getConnectivity() {
     if (shortageTickCount >= SHORTAGE_TICKS) return LeaderElection.Connectivity.LACKS_WORKERS;
 
-    // All jobs share the snapshot store, so one verdict is enough.
-    return jobsByName.values().stream()
-            .anyMatch(
-                job -> job.getAttempt().isPresent() && job.getCutOffDetector().isLeaderCutOff())
+    return storeCheck.isCutOff()
         ? LeaderElection.Connectivity.LACKS_SNAPSHOT_STORE
         : LeaderElection.Connectivity.SUFFICIENT;
   }
@@ -183,6 +183,8 @@ final class Leader {
         if (failed.failure().haltCount() == 0) worker.countFailedPreparation();
         jobsByName.values().forEach(job -> job.handlePrepareFailed(failed));
       }
+      case Report.StoreProbePassed passed when worker != null ->
+          storeCheck.recordPass(worker, passed.roundNumber());
       case Report.ProbePassed passed when worker != null -> {
         JobController job = jobsByName.get(passed.jobName());
         if (job != null) job.getCutOffDetector().recordPass(worker, passed.roundNumber());

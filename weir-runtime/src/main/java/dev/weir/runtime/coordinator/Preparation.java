@@ -75,12 +75,14 @@ final class Preparation {
 
   /** Sends the request, unless a responsive worker has it already. */
   void ensureSent(JobContext job) {
-    List<WorkerSession> candidates = job.leader().workers().listUsable(1);
+    List<WorkerSession> candidates = job.leader().workers().listResponsive();
     if (worker != null || candidates.isEmpty()) return;
     // A worker that is cut off from a server must not get every request.
     worker =
         Collections.min(
-            candidates, Comparator.comparingInt(WorkerSession::getFailedPreparationCount));
+            candidates,
+            Comparator.comparingInt(WorkerSession::getFailedPreparationCount)
+                .thenComparing(candidate -> !candidate.isPreferred()));
     requestId = job.leader().platform().scheduler().createUniqueId();
     worker.sendCommand(
         new Command.Prepare(

@@ -8,7 +8,9 @@ import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.StaleWriteCounter;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class WorkerRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerRegistry.class);
   private static final int REMOVAL_TICKS = Timeouts.countTicks(Duration.ofMinutes(1));
+  private static final int MAX_CONTROL_COUNT = 3;
   private static final byte[] PING = MessageCodec.COMMANDS.encodeMessage(new Command.Ping());
 
   private final StaleWriteCounter staleWrites;
@@ -60,13 +63,25 @@ final class WorkerRegistry {
     List<WorkerSession> preferred =
         sessionsByName.values().stream().filter(WorkerSession::isPreferred).toList();
     if (preferred.size() >= minWorkerCount) return preferred;
-    // A worker whose links failed most recently is the last resort.
+    // The last resort is a worker that is cut off, and before it one whose links failed lately.
     return listResponsive().stream()
         .sorted(
-            Comparator.comparingInt(WorkerSession::getQuarantineTickCount)
+            Comparator.comparing(WorkerSession::isCutOff)
+                .thenComparingInt(WorkerSession::getQuarantineTickCount)
                 .thenComparing(WorkerSession::isDraining))
         .limit(minWorkerCount)
         .toList();
+  }
+
+  /**
+   * Returns a few responsive workers, other than {@code suspects}, whose probes show whether a
+   * server is up. They may be cut off too, so the selection changes with {@code roundNumber}.
+   */
+  List<WorkerSession> selectControls(Collection<WorkerSession> suspects, long roundNumber) {
+    List<WorkerSession> candidates = new ArrayList<>(listResponsive());
+    candidates.removeAll(suspects);
+    Collections.rotate(candidates, (int) (roundNumber * MAX_CONTROL_COUNT));
+    return candidates.stream().limit(MAX_CONTROL_COUNT).toList();
   }
 
   Collection<ClusterStatus.CoordinatorStatus> getStandbys() {

@@ -21,6 +21,7 @@ final class WorkerSession {
   private int silentTickCount;
   private int responsiveTickCount;
   private int quarantineTickCount;
+  private int cutOffTickCount;
   private int failedPreparationCount;
   private Report.Heartbeat heartbeat = new Report.Heartbeat(List.of(), Map.of());
 
@@ -55,7 +56,7 @@ final class WorkerSession {
    * remain.
    */
   boolean isPreferred() {
-    return isResponsive && !isDraining && quarantineTickCount == 0;
+    return isResponsive && !isDraining && quarantineTickCount == 0 && !isCutOff();
   }
 
   boolean isDraining() {
@@ -102,6 +103,7 @@ final class WorkerSession {
   int countTick() {
     responsiveTickCount = isResponsive ? responsiveTickCount + 1 : 0;
     quarantineTickCount = Math.max(0, quarantineTickCount - 1);
+    cutOffTickCount = Math.max(0, cutOffTickCount - 1);
     return ++silentTickCount;
   }
 
@@ -114,7 +116,16 @@ final class WorkerSession {
   }
 
   void startQuarantine(Duration duration) {
-    quarantineTickCount = Math.max(quarantineTickCount, Timeouts.countTicks(duration));
+    quarantineTickCount = Timeouts.countTicks(duration);
+  }
+
+  /** Makes the worker the last resort for {@code duration}, because it cannot reach a server. */
+  void markCutOff(Duration duration) {
+    cutOffTickCount = Timeouts.countTicks(duration);
+  }
+
+  boolean isCutOff() {
+    return cutOffTickCount > 0;
   }
 
   ClusterStatus.WorkerStatus describeStatus(int taskCount) {

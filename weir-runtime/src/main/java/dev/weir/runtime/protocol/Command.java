@@ -65,6 +65,9 @@ public sealed interface Command {
       long roundNumber)
       implements Command {}
 
+  /** Checks that the worker reaches the snapshot store. Only a success is reported. */
+  record ProbeStore(long roundNumber) implements Command {}
+
   /** Ends an attempt. */
   record Cancel(AttemptId attempt, boolean deletesLocalFiles) implements Command {}
 

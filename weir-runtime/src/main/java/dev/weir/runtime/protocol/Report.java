@@ -36,6 +36,9 @@ public sealed interface Report {
   /** A {@link Command.Probe} has passed. */
   record ProbePassed(String jobName, long roundNumber) implements Report {}
 
+  /** A {@link Command.ProbeStore} has passed. */
+  record StoreProbePassed(long roundNumber) implements Report {}
+
   /** A report that counts only while its epoch is the job's current one. */
   sealed interface AttemptReport extends Report {
     AttemptId attempt();

@@ -12,6 +12,7 @@ import dev.weir.runtime.protocol.LeaderConnection;
 import dev.weir.runtime.protocol.LeaderRecord;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.StaleWriteCounter;
+import dev.weir.runtime.protocol.StoreProbe;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import dev.weir.state.StateBackend;
@@ -115,6 +116,13 @@ public final class Worker implements AutoCloseable {
         thrown -> LOG.debug("A probe of job {} failed", probe.jobName(), thrown));
   }
 
+  private void probeStore(Command.ProbeStore probe) {
+    loop.runBlocking(
+        () -> StoreProbe.probeStore(platform.objects()),
+        _ -> leader.sendReport(new Report.StoreProbePassed(probe.roundNumber())),
+        thrown -> LOG.debug("Cannot reach the snapshot store", thrown));
+  }
+
   private void deployAttempt(Command.Deploy command) {
     WorkerAttempt previous = attemptsByJobId.get(command.attempt().jobId());
     if (previous != null && previous.getId().epoch() >= command.attempt().epoch()) {
@@ -174,6 +182,7 @@ public final class Worker implements AutoCloseable {
                     context.staleWrites().getCounts()));
         case Command.Prepare prepare -> prepareJob(prepare);
         case Command.Probe probe -> probeServers(probe);
+        case Command.ProbeStore probe -> probeStore(probe);
         case Command.Deploy deploy -> deployAttempt(deploy);
         case Command.Cancel cancel -> cancelAttempt(cancel);
         case Command.AttemptCommand attemptCommand ->
