@@ -1,12 +1,12 @@
 package dev.weir.cli.node;
 
-import dev.weir.runtime.storage.DurableFiles;
 import dev.weir.cli.console.ByteCount;
 import dev.weir.cli.console.Formats;
 import dev.weir.cli.console.Ranges;
 import dev.weir.cli.job.JarJobLoader;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.platform.Scheduler;
+import dev.weir.runtime.storage.DurableFiles;
 import dev.weir.runtime.worker.Worker;
 import dev.weir.runtime.worker.WorkerSettings;
 import dev.weir.state.DownloadPacing;
@@ -15,7 +15,6 @@ import dev.weir.state.StateSettings;
 import dev.weir.state.TieredStateBackend;
 import dev.weir.state.storage.ContentObjects;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +60,8 @@ public final class WorkerOptions {
   /** Starts a worker whose caches are in {@code localDirectory}. */
   public Worker startWorker(Platform platform, String name, Path localDirectory)
       throws IOException {
-    Path stateDirectory = localDirectory.resolve("state"); DurableFiles.createPrivateDirectory(stateDirectory);
+    Path stateDirectory = localDirectory.resolve("state");
+    DurableFiles.createPrivateDirectory(stateDirectory);
     StateSettings stateSettings =
         new StateSettings(
             stateDirectory,

@@ -10,6 +10,7 @@ import java.io.InterruptedIOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
 
 /**
  * The snapshot store as a task's state sees it: a read waits through an outage until the attempt
@@ -29,6 +30,11 @@ record RetryingReadStore(ObjectStore store, Retrier retrier) implements ObjectSt
   @Override
   public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
     store.putObject(name, bytes, offset, length);
+  }
+
+  @Override
+  public String uploadObject(Supplier<String> names, byte[] bytes, int length) throws IOException {
+    return store.uploadObject(names, bytes, length);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.StoreProbe;
 import dev.weir.runtime.task.ExecutionPlan;
 import java.io.IOException;
 import java.util.List;
@@ -17,10 +18,7 @@ final class ServerProbe {
   /** Blocks, and throws if a server does not answer. */
   static Report.ProbePassed probeServers(Platform platform, JobCatalog catalog, Command.Probe probe)
       throws IOException {
-    var _ =
-        platform
-            .objects()
-            .getRange(JobRecord.getPrefix(probe.jobId()) + probe.definitionObject(), 0, 1);
+    var _ = StoreProbe.probeStore(platform.objects());
     var _ = platform.metadata().readEntry(JobRecord.getKey(probe.jobName()));
     ExecutionPlan plan = catalog.loadJob(probe.jobId(), probe.definitionObject()).plan();
     List<SourceNode<?>> sources = plan.listSources();
