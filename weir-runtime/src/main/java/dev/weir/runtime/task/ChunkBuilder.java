@@ -18,7 +18,16 @@ import org.jspecify.annotations.Nullable;
  * that the shuffle uses, so a task that is keyed by the same value writes to few shards.
  */
 final class ChunkBuilder<T> {
-  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int MIN_CHUNK_BYTES = 256 << 10;
+
+  /**
+   * A sink may need a round trip for each chunk (journal/scale.md). This size stays below Kafka's
+   * default limit of a batch, even if the rows do not compress.
+   */
+  private static final int MAX_CHUNK_BYTES = 960 << 10;
+
+  /** The encoders share this size, so a task that writes to many shards has smaller chunks. */
+  private static final int BUFFER_BYTES = 2 << 20;
 
   private final Sink sink;
   private final OutputSchema<T> schema;
@@ -29,6 +38,8 @@ final class ChunkBuilder<T> {
   private final int[] rowCounts;
   private final List<Chunk> chunks = new ArrayList<>();
   private final ByteArrayOutput key = new ByteArrayOutput(0);
+  private int encoderCount;
+  private int chunkBytes;
 
   /** Creates a builder that sends rows without a key column to {@code taskShard}. */
   @SuppressWarnings("unchecked")
@@ -53,10 +64,11 @@ final class ChunkBuilder<T> {
     if (encoder == null) {
       encoder = sink.createEncoder(schema, checkpoint);
       encoders[shard] = encoder;
+      chunkBytes = Math.clamp(BUFFER_BYTES / ++encoderCount, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     }
     encoder.appendRow(row);
     rowCounts[shard]++;
-    return encoder.getBufferedByteCount() >= CHUNK_BYTES ? finishChunk(shard) : 0;
+    return encoder.getBufferedByteCount() >= chunkBytes ? finishChunk(shard) : 0;
   }
 
   List<Chunk> finishChunks() {
