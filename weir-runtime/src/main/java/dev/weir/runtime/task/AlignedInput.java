@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * the latter back.
  */
 final class AlignedInput {
-  private static final long CONGESTION_NANOS = Duration.ofMillis(500).toNanos();
+  /** Below the shortest flush period, so that the batches of the next flush find the congestion. */
+  private static final long CONGESTION_NANOS = Duration.ofMillis(400).toNanos();
 
   private record Entry(ExchangeMessage message, long readyNanos, boolean wasHeld) {}
 

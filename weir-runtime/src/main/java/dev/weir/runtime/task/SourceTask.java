@@ -11,7 +11,6 @@ import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.CheckpointTimings;
 import dev.weir.runtime.protocol.Command;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,17 +23,14 @@ import org.jspecify.annotations.Nullable;
  * task is back-pressured.
  */
 public final class SourceTask<T> extends Task {
-  private static final int MAX_READ_COUNT = 2048;
-  private static final long MAX_READ_NANOS = Duration.ofMillis(10).toNanos();
-
   private final Source<T> source;
   private final DriftLimit driftLimit;
   private final List<PartitionCursor<T>> cursors = new ArrayList<>();
+  private final ReadLimit readLimit = new ReadLimit();
   private volatile @Nullable SourceReader<T> reader;
   private volatile boolean isCaughtUp;
   private volatile boolean isFinished;
   private int nextCursorIndex;
-  private int readCount = 64;
   private long sentPaceWatermark = Long.MAX_VALUE;
 
   public SourceTask(TaskEnvironment environment, int stage, int task, SourceNode<T> node) {
@@ -115,14 +111,10 @@ public final class SourceTask<T> extends Task {
       throws IOException {
     long previousPace = cursor.getPaceWatermark();
     long startNanos = getNanos();
-    int count = cursor.readRecords(openReader, readCount);
+    int count = cursor.readRecords(openReader, readLimit.getRecordCount());
     recordCount += count;
-    // A slow function, here or downstream, gets fewer records at a time and so delays no barrier.
-    if (getNanos() - startNanos > MAX_READ_NANOS || chain.isOverdrawn()) {
-      readCount = Math.max(1, readCount / 2);
-    } else if (count >= readCount) {
-      readCount = Math.min(MAX_READ_COUNT, readCount * 2);
-    }
+    readLimit.recordRead(
+        count, getNanos() - startNanos, chain.findBlockedChannel() != null, chain.isOverdrawn());
     if (cursor.getHaltMessage() != null) environment.gate().requestCheckpoint(checkpoint);
     if (!cursor.isReadable() || (!isCaughtUp && cursor.hasCaughtUp())) updateIntake();
     return count > 0 || cursor.isAvailable() || cursor.getPaceWatermark() > previousPace;

@@ -45,7 +45,9 @@ import org.slf4j.LoggerFactory;
  */
 final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerAttempt.class);
-  private static final int MIN_FLUSH_TICKS = 4;
+
+  /** A sparse channel buffers records for this long, and a slow task then gets them all at once. */
+  private static final int MIN_FLUSH_TICKS = 2;
 
   /** Each flush costs a frame for each peer, so a large cluster flushes less often. */
   private static final int PEERS_PER_FLUSH_TICK = 12;
