@@ -40,6 +40,7 @@ final class FailureBenchmark extends Scenario {
   static final String JOB_NAME = "meter";
   private static final String HISTORY_JOB_NAME = "history";
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration DOWNLOAD_IDLE_TIMEOUT = Duration.ofSeconds(30);
   private static final long WINDOW_MILLIS = 900_000;
 
   /**
@@ -205,7 +206,7 @@ final class FailureBenchmark extends Scenario {
           JOB_NAME, job -> job.state() == JobState.RUNNING && !job.checkpoints().isEmpty());
       if (agedWindowCount > 0 && imageDirectory == null) {
         testbed.deleteJobObjects(cluster.getClient().getJob(HISTORY_JOB_NAME).id());
-        awaitLocalCopies(cluster);
+        awaitLocalCopies(cluster, report);
       }
       if (savedImageDirectory != null) {
         report.addValue(
@@ -249,13 +250,26 @@ final class FailureBenchmark extends Scenario {
     return HISTORY_JOB_NAME + ":" + savepoint;
   }
 
-  /** Waits until the workers' disks stop growing, as they have in a job that has run for days. */
-  private static void awaitLocalCopies(EngineCluster cluster) throws InterruptedException {
-    long previousBytes = -1;
-    for (long bytes = 0; bytes != previousBytes; bytes = cluster.measureDiskBytes()) {
-      previousBytes = bytes;
+  /**
+   * Waits until the workers' disks hold the state, as in a job that has run for days, or have not
+   * grown for longer than a worker delays its background downloads.
+   */
+  private static void awaitLocalCopies(EngineCluster cluster, Report report)
+      throws IOException, InterruptedException {
+    long stateBytes = cluster.getClient().getJob(JOB_NAME).checkpoints().getLast().stateByteCount();
+    long startNanos = System.nanoTime();
+    long growthNanos = startNanos;
+    long diskBytes = 0;
+    while (diskBytes < stateBytes * 0.99
+        && System.nanoTime() - growthNanos < DOWNLOAD_IDLE_TIMEOUT.toNanos()) {
       Thread.sleep(Duration.ofSeconds(2));
+      long bytes = cluster.measureDiskBytes();
+      if (bytes > diskBytes) growthNanos = System.nanoTime();
+      diskBytes = Math.max(diskBytes, bytes);
     }
+    report
+        .addValue("download_seconds", (System.nanoTime() - startNanos) / 1e9)
+        .addValue("local_bytes", diskBytes);
   }
 
   /** Samples the lag until the whole load is written and published. */

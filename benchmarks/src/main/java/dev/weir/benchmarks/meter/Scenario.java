@@ -86,7 +86,7 @@ abstract class Scenario implements Callable<Integer> {
       if (!testbed.keepsData())
         testbed.addResource(() -> deleteTopics(kafka, testbed.getRunName()));
       runScenario(testbed, kafka, report);
-      report.addValue("verified", !testbed.keepsData());
+      if (!testbed.keepsData()) report.addValue("verified", true);
     }
     System.out.println(report.formatJson());
     return 0;
