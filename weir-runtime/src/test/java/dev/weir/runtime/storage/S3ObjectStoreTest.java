@@ -162,7 +162,9 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                 attemptCount.incrementAndGet() == 1
                     ? "<Error><Code>InternalError</Code></Error>"
                     : "<CopyObjectResult/>"),
-        mocked -> mocked.copyObjects(List.of(new ObjectCopy(new ObjectInfo("source", 1), new UploadNames("object/a")))));
+        mocked ->
+            mocked.copyObjects(
+                List.of(new ObjectCopy(new ObjectInfo("source", 1), new UploadNames("object/a")))));
     assertThat(attemptCount).hasValue(2);
   }
 
