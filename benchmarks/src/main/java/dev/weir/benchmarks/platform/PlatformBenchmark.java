@@ -60,7 +60,7 @@ final class PlatformBenchmark {
           public void handleClose(Connection connection, String cause) {}
         };
     try (Transport transport =
-        NettyTransport.start(
+        NettyTransport.startTransport(
             new TransportSettings("127.0.0.1", 0, null, encryption), credentials)) {
       transport.acceptConnections(listener);
       measureStep(
@@ -92,7 +92,7 @@ final class PlatformBenchmark {
     byte[] bytes = new byte[16 << 20];
     new Random(1).nextBytes(bytes);
     try (MinioServer minio = MinioServer.start(directory);
-        ObjectStore store = ObjectStores.open("s3://weir", minio.getClientEnvironment())) {
+        ObjectStore store = ObjectStores.openStore("s3://weir", minio.getClientEnvironment())) {
       for (int round = 0; round < 3; round++) {
         measureStep("put 32 x 16 MiB", repeatStep(32, () -> store.putObject("object", bytes)));
         measureStep("get 32 x 16 MiB", repeatStep(32, () -> store.getObject("object")));
@@ -105,7 +105,7 @@ final class PlatformBenchmark {
         "start, read, stop",
         () -> {
           try (EmbeddedZooKeeper server =
-                  EmbeddedZooKeeper.start(directory, ClusterCredentials.createInMemory());
+                  EmbeddedZooKeeper.startServer(directory, ClusterCredentials.createInMemory());
               MetadataStore store = server.openStore()) {
             store.readEntry("key");
           }
@@ -115,7 +115,7 @@ final class PlatformBenchmark {
   private static void measureFailover(Path directory) throws IOException {
     try (ZooKeeperEnsemble ensemble = ZooKeeperEnsemble.start(directory, 3);
         MetadataStore store =
-            ZooKeeperMetadataStore.connect(
+            ZooKeeperMetadataStore.openStore(
                 ensemble.getConnectString(), ClusterCredentials.createInMemory())) {
       Step read = () -> store.readEntry("key");
       measureStep("1000 reads", repeatStep(1000, read));

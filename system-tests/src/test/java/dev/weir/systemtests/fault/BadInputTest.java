@@ -69,11 +69,12 @@ class BadInputTest extends FaultTest {
     Random random = new Random(1);
     TransportSettings settings =
         new TransportSettings("127.0.0.1", 0, null, TransportSettings.Encryption.ALWAYS);
-    try (NettyTransport member = NettyTransport.start(settings, cluster.getCredentials());
+    try (NettyTransport member = NettyTransport.startTransport(settings, cluster.getCredentials());
         NettyTransport otherClusterMember =
-            NettyTransport.start(
+            NettyTransport.startTransport(
                 settings,
-                ClusterCredentials.create(cluster.getDirectory().resolve("other-credentials")))) {
+                ClusterCredentials.createCredentials(
+                    cluster.getDirectory().resolve("other-credentials")))) {
       for (Node node : cluster.listNodes()) {
         for (int length : List.of(1, 7, 64, 4096, 1 << 20)) {
           byte[] bytes = new byte[length];

@@ -53,7 +53,7 @@ class DamagedCheckpointTest extends FaultTest {
 
     try (MetadataStore metadata = cluster.connectMetadata();
         ObjectStore objects =
-            ObjectStores.open(
+            ObjectStores.openStore(
                 ChaosCluster.SNAPSHOTS, cluster.getServers().getMinio().getClientEnvironment())) {
       Map<String, byte[]> originals = new HashMap<>();
       Map<Damage, CheckpointRef> savedCheckpoints = new EnumMap<>(Damage.class);

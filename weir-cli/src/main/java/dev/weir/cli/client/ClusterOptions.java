@@ -51,7 +51,7 @@ public final class ClusterOptions {
   }
 
   ApiTokens loadTokens() throws IOException {
-    return new ApiTokens(ClusterCredentials.load(getCredentialsDirectory()));
+    return new ApiTokens(ClusterCredentials.loadCredentials(getCredentialsDirectory()));
   }
 
   private Path getCredentialsDirectory() {

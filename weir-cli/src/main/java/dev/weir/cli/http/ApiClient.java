@@ -34,7 +34,8 @@ public final class ApiClient implements AutoCloseable {
       Supplier<List<String>> urlSource, Path credentialsDirectory, Duration leaderTimeout)
       throws IOException {
     leader =
-        new LeaderClient(urlSource, ClusterCredentials.load(credentialsDirectory), leaderTimeout);
+        new LeaderClient(
+            urlSource, ClusterCredentials.loadCredentials(credentialsDirectory), leaderTimeout);
   }
 
   public ClusterStatus getStatus() {

@@ -33,7 +33,7 @@ public final class CredentialsCommand {
 
     @Override
     public Integer call() throws IOException {
-      ClusterCredentials.create(directory, hostNames);
+      ClusterCredentials.createCredentials(directory, hostNames);
       System.out.printf(
           "Created credentials in %s. Whoever can read them can run code on the cluster.%n",
           directory);
@@ -55,7 +55,7 @@ public final class CredentialsCommand {
 
     @Override
     public Integer call() throws IOException {
-      ApiTokens tokens = new ApiTokens(ClusterCredentials.load(directory));
+      ApiTokens tokens = new ApiTokens(ClusterCredentials.loadCredentials(directory));
       System.out.println(isOperator ? tokens.getOperatorToken() : tokens.getViewerToken());
       return 0;
     }

@@ -100,14 +100,14 @@ final class NodeOptions {
     String location = getSnapshotLocation();
     int checkedPort = Ranges.checkPort("--port", Objects.requireNonNullElse(port, defaultPort));
     Transport transport =
-        NettyTransport.start(
+        NettyTransport.startTransport(
             new TransportSettings(bindHost, checkedPort, advertisedHost, encryption), credentials);
     Map<String, String> properties =
         usesZookeeperTls(zookeeper, zookeeperEncryption)
             ? ZooKeeperMetadataStore.createTlsProperties(credentials)
             : Map.of();
     MetadataStore metadata =
-        openWithRetries(() -> ZooKeeperMetadataStore.connect(zookeeper, credentials, properties));
+        openWithRetries(() -> ZooKeeperMetadataStore.openStore(zookeeper, credentials, properties));
     ObjectStore objects = openWithRetries(() -> SnapshotLocation.openStore(metadata, location));
     return new Platform(
         new ThreadScheduler(taskThreadCount),

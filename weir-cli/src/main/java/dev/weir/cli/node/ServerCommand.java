@@ -35,7 +35,8 @@ abstract class ServerCommand implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     try (PidFile pidFile =
         pidFilePath == null ? null : PidFile.acquireFile(pidFilePath, pidFilePath)) {
-      Object server = startServer(ClusterCredentials.load(credentialsDirectory), pidFile);
+      Object server =
+          startServer(ClusterCredentials.loadCredentials(credentialsDirectory), pidFile);
       try {
         new CountDownLatch(1).await();
       } finally {

@@ -50,7 +50,7 @@ public final class SnapshotLocation {
   /** Opens the store at a normalized {@code location}, if it is the cluster's. */
   static ObjectStore openStore(MetadataStore metadata, String location) throws IOException {
     Optional<Entry> recorded = readEntry(metadata, location);
-    ObjectStore store = ObjectStores.open(location);
+    ObjectStore store = ObjectStores.openStore(location);
     try {
       while (recorded.isEmpty()) {
         String marker =

@@ -22,7 +22,7 @@ public final class ZooKeeperCommand extends ServerCommand {
   @Override
   Object startServer(ClusterCredentials credentials, @Nullable PidFile pidFile) throws IOException {
     EmbeddedZooKeeper server =
-        EmbeddedZooKeeper.start(directory, credentials, Ranges.checkPort("--port", port));
+        EmbeddedZooKeeper.startServer(directory, credentials, Ranges.checkPort("--port", port));
     LoggerFactory.getLogger(getClass()).info("ZooKeeper listens on {}", server.getConnectString());
     return server;
   }

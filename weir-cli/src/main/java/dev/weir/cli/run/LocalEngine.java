@@ -65,10 +65,10 @@ public final class LocalEngine implements AutoCloseable {
     pidFile =
         PidFile.acquireFile(directory.getPidFile(ClusterDirectory.RUN_PROCESS), directory.root());
     zooKeeper =
-        EmbeddedZooKeeper.start(
+        EmbeddedZooKeeper.startServer(
             directory.getZooKeeperDirectory(), ClusterCredentials.createInMemory());
     metadata = zooKeeper.openStore();
-    objects = ObjectStores.open(getSnapshotLocation());
+    objects = ObjectStores.openStore(getSnapshotLocation());
     scheduler = new ThreadScheduler(taskThreadCount);
 
     ApiRoutes routes = httpPort == null ? null : new ApiRoutes(objects, getSnapshotLocation());

@@ -77,7 +77,7 @@ abstract class CheckpointCommand implements Callable<Integer> {
   private Result readFromCluster() throws IOException {
     try (ApiClient client = cluster.connectClient();
         ObjectStore objects =
-            ObjectStores.open(client.locateLatestCheckpoint(jobName).snapshots())) {
+            ObjectStores.openStore(client.locateLatestCheckpoint(jobName).snapshots())) {
       for (int attempt = 1; ; attempt++) {
         JobDefinition definition = client.getSubmission(jobName).definition();
         LatestCheckpoint latest = client.locateLatestCheckpoint(jobName);

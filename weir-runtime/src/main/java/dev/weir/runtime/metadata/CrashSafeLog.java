@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.SyncRequestProcessor;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -27,12 +28,16 @@ final class CrashSafeLog extends FileTxnSnapLog {
   private static final int RETAINED_SNAPSHOT_COUNT = 3;
   private static final long PREALLOCATION_BYTES = 1 << 20;
 
+  /** Logs are purged only at a snapshot, which by default follows 100,000 writes. */
+  private static final int WRITES_PER_SNAPSHOT = 1000;
+
   private CrashSafeLog(Path directory) throws IOException {
     super(directory.toFile(), directory.toFile());
   }
 
-  static CrashSafeLog open(Path directory) throws IOException {
+  static CrashSafeLog openLog(Path directory) throws IOException {
     FileTxnLog.setPreallocSize(PREALLOCATION_BYTES);
+    SyncRequestProcessor.setSnapCount(WRITES_PER_SNAPSHOT);
     Path files = directory.resolve(version + VERSION);
     DurableFiles.createDirectories(files);
     try (DirectoryStream<Path> incompleteSnapshots = Files.newDirectoryStream(files, "*.tmp")) {

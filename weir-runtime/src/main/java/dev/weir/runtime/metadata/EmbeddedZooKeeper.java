@@ -27,8 +27,8 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
  * A durable single ZooKeeper server on loopback, inside this JVM, for local modes.
  *
  * <p>Invariant: before the port serves a request, every node is private to the credentials given to
- * {@link #start}. Whoever can write the directory owns the data, so the credentials may differ from
- * one start to the next.
+ * {@link #startServer}. Whoever can write the directory owns the data, so the credentials may
+ * differ from one start to the next.
  */
 public final class EmbeddedZooKeeper implements AutoCloseable {
   private static final int TICK_MILLIS = 2000;
@@ -45,14 +45,14 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   private final int port;
 
   /** Starts a server on a free port, resuming the data in {@code directory}. */
-  public static EmbeddedZooKeeper start(Path directory, ClusterCredentials credentials)
+  public static EmbeddedZooKeeper startServer(Path directory, ClusterCredentials credentials)
       throws IOException {
-    return start(directory, credentials, 0);
+    return startServer(directory, credentials, 0);
   }
 
   /** Starts a server on {@code port}. Fails if another server uses {@code directory}. */
-  public static EmbeddedZooKeeper start(Path directory, ClusterCredentials credentials, int port)
-      throws IOException {
+  public static EmbeddedZooKeeper startServer(
+      Path directory, ClusterCredentials credentials, int port) throws IOException {
     DurableFiles.createPrivateDirectory(directory);
     Path realDirectory = directory.toRealPath();
     if (!lockedDirectories.add(realDirectory)) {
@@ -83,7 +83,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     // The server reads these only from system properties. Its defaults start 2 threads per core.
     System.setProperty(NIOServerCnxnFactory.ZOOKEEPER_NIO_NUM_SELECTOR_THREADS, "1");
     System.setProperty(NIOServerCnxnFactory.ZOOKEEPER_NIO_NUM_WORKER_THREADS, "1");
-    log = CrashSafeLog.open(directory);
+    log = CrashSafeLog.openLog(directory);
     // The two overrides keep the platform MBean server from starting, which would delay every run.
     connections =
         new NIOServerCnxnFactory() {
@@ -114,14 +114,14 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     this.port = connections.getLocalPort();
   }
 
-  /** Returns the address for {@link ZooKeeperMetadataStore#connect} in other local processes. */
+  /** Returns the address for {@link ZooKeeperMetadataStore#openStore} in other local processes. */
   public String getConnectString() {
     return "127.0.0.1:" + port;
   }
 
   /** Opens a client, which the caller closes before this server. */
   public ZooKeeperMetadataStore openStore() throws IOException {
-    return ZooKeeperMetadataStore.connect(getConnectString(), credentials);
+    return ZooKeeperMetadataStore.openStore(getConnectString(), credentials);
   }
 
   @Override

@@ -66,16 +66,16 @@ public final class ZooKeeperMetadataStore implements MetadataStore {
    *
    * @param connectString {@code host:port[,host:port...][/root]}; the default root is /weir
    */
-  public static ZooKeeperMetadataStore connect(String connectString, ClusterCredentials credentials)
-      throws IOException {
-    return connect(connectString, credentials, Map.of());
+  public static ZooKeeperMetadataStore openStore(
+      String connectString, ClusterCredentials credentials) throws IOException {
+    return openStore(connectString, credentials, Map.of());
   }
 
   /**
    * Connects with additional ZooKeeper client properties, such as {@code zookeeper.ssl.*} or those
    * of {@link #createTlsProperties}.
    */
-  public static ZooKeeperMetadataStore connect(
+  public static ZooKeeperMetadataStore openStore(
       String connectString, ClusterCredentials credentials, Map<String, String> clientProperties)
       throws IOException {
     Matcher matcher = CONNECT_PATTERN.matcher(connectString);

@@ -64,8 +64,8 @@ public final class NettyTransport implements Transport {
   private boolean isClosed;
 
   /** Binds the port. Incoming connections are closed until {@link #acceptConnections} is called. */
-  public static NettyTransport start(TransportSettings settings, ClusterCredentials credentials)
-      throws IOException {
+  public static NettyTransport startTransport(
+      TransportSettings settings, ClusterCredentials credentials) throws IOException {
     return new NettyTransport(settings, credentials, AUTHENTICATION_TIMEOUT);
   }
 

@@ -48,15 +48,15 @@ public final class ClusterCredentials {
   }
 
   /** Atomically writes new credentials to {@code directory}, which must be missing or empty. */
-  public static ClusterCredentials create(Path directory) throws IOException {
-    return create(directory, List.of());
+  public static ClusterCredentials createCredentials(Path directory) throws IOException {
+    return createCredentials(directory, List.of());
   }
 
   /**
-   * Like {@link #create(Path)}. The certificate also names {@code hostNames} (names or addresses),
-   * which only browsers and other outside clients check.
+   * Like {@link #createCredentials(Path)}. The certificate also names {@code hostNames} (names or
+   * addresses), which only browsers and other outside clients check.
    */
-  public static ClusterCredentials create(Path directory, List<String> hostNames)
+  public static ClusterCredentials createCredentials(Path directory, List<String> hostNames)
       throws IOException {
     Path target = directory.toAbsolutePath().normalize();
     Path parent = DurableFiles.getParent(target);
@@ -85,11 +85,11 @@ public final class ClusterCredentials {
       }
       Files.deleteIfExists(staging);
     }
-    return load(target);
+    return loadCredentials(target);
   }
 
-  /** Reads the credentials that {@link #create} wrote. */
-  public static ClusterCredentials load(Path directory) throws IOException {
+  /** Reads the credentials that {@link #createCredentials} wrote. */
+  public static ClusterCredentials loadCredentials(Path directory) throws IOException {
     Path file = directory.resolve(SECRET_FILE);
     if (!Files.exists(file)) {
       throw new IOException("The directory " + directory + " holds no cluster credentials");
@@ -109,12 +109,12 @@ public final class ClusterCredentials {
   /** Loads credentials, creating them first if there are none. Concurrent callers get the same. */
   public static ClusterCredentials loadOrCreate(Path directory) throws IOException {
     if (Files.exists(directory.resolve(SECRET_FILE))) {
-      return load(directory);
+      return loadCredentials(directory);
     }
     try {
-      return create(directory);
+      return createCredentials(directory);
     } catch (FileAlreadyExistsException e) {
-      return load(directory);
+      return loadCredentials(directory);
     }
   }
 
@@ -137,7 +137,7 @@ public final class ClusterCredentials {
   public synchronized TlsIdentity getTlsIdentity() throws IOException {
     if (tlsIdentity == null) {
       Path source = getDirectory();
-      tlsIdentity = TlsIdentity.read(source.resolve(NODE_FILE), source.resolve(CA_FILE));
+      tlsIdentity = TlsIdentity.readIdentity(source.resolve(NODE_FILE), source.resolve(CA_FILE));
     }
     return tlsIdentity;
   }

@@ -31,7 +31,7 @@ public final class TlsIdentity {
     this.caCertificate = caCertificate;
   }
 
-  static TlsIdentity read(Path nodeFile, Path caFile) throws IOException {
+  static TlsIdentity readIdentity(Path nodeFile, Path caFile) throws IOException {
     try {
       PKCS8EncodedKeySpec key = new PKCS8EncodedKeySpec(readPem(nodeFile, "PRIVATE KEY"));
       X509Certificate certificate = readCertificate(nodeFile);

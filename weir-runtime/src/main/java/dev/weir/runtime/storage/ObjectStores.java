@@ -16,12 +16,12 @@ public final class ObjectStores {
    *
    * @throws IOException with a one-line message, if the location is malformed or unusable
    */
-  public static ObjectStore open(String location) throws IOException {
-    return open(location, System.getenv());
+  public static ObjectStore openStore(String location) throws IOException {
+    return openStore(location, System.getenv());
   }
 
-  /** Like {@link #open(String)}, with the AWS variables taken from {@code environment}. */
-  public static ObjectStore open(String location, Map<String, String> environment)
+  /** Like {@link #openStore(String)}, with the AWS variables taken from {@code environment}. */
+  public static ObjectStore openStore(String location, Map<String, String> environment)
       throws IOException {
     if (location.isBlank() || (location.contains("://") && !location.startsWith(S3_SCHEME))) {
       throw new IOException("The snapshot store must be a directory path or s3://bucket/prefix");
@@ -37,6 +37,6 @@ public final class ObjectStores {
           "An S3 location must have the form s3://bucket/prefix, without credentials or a port");
     }
     String prefix = bucketAndPrefix.length == 2 ? bucketAndPrefix[1] + "/" : "";
-    return S3ObjectStore.open(bucketAndPrefix[0], prefix, environment);
+    return S3ObjectStore.openStore(bucketAndPrefix[0], prefix, environment);
   }
 }

@@ -33,7 +33,7 @@ record S3Clients(SdkHttpClient httpClient, List<Endpoint> endpoints) implements 
   /** A server of the store; {@code name} is for error messages. */
   record Endpoint(String name, S3Client client) {}
 
-  static S3Clients create(Map<String, String> environment) throws IOException {
+  static S3Clients createClients(Map<String, String> environment) throws IOException {
     List<URI> uris = parseEndpoints(environment);
     Region region = findRegion(environment, !uris.isEmpty());
     AwsCredentialsProvider credentials = findCredentials(environment);

@@ -68,10 +68,10 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   /** Opens the store and checks with one request that the server, bucket and credentials work. */
-  static ObjectStore open(String bucket, String keyPrefix, Map<String, String> environment)
+  static ObjectStore openStore(String bucket, String keyPrefix, Map<String, String> environment)
       throws IOException {
     S3ObjectStore store =
-        new S3ObjectStore(new S3Requester(S3Clients.create(environment)), bucket, keyPrefix);
+        new S3ObjectStore(new S3Requester(S3Clients.createClients(environment)), bucket, keyPrefix);
     try {
       store.listPage("", null, 1);
       return store;

@@ -55,7 +55,7 @@ class EmbeddedZooKeeperTest {
     try (EmbeddedZooKeeper server = startServer(directory)) {
       assertThatThrownBy(
               () ->
-                  ZooKeeperMetadataStore.connect(
+                  ZooKeeperMetadataStore.openStore(
                       server.getConnectString(), ClusterCredentials.createInMemory()))
           .hasMessageContaining("other cluster credentials");
       assertThatThrownBy(() -> startServer(directory)).hasMessageContaining("in use");
@@ -141,6 +141,6 @@ class EmbeddedZooKeeperTest {
   }
 
   private static EmbeddedZooKeeper startServer(Path directory) throws IOException {
-    return EmbeddedZooKeeper.start(directory, ClusterCredentials.createInMemory());
+    return EmbeddedZooKeeper.startServer(directory, ClusterCredentials.createInMemory());
   }
 }

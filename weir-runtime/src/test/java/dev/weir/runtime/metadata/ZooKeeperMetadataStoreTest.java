@@ -110,7 +110,7 @@ class ZooKeeperMetadataStoreTest {
   @Test
   void separatesClustersByRootAndSpeaksTls() throws IOException {
     Path files = directory.resolve("credentials");
-    ClusterCredentials tlsCredentials = ClusterCredentials.create(files);
+    ClusterCredentials tlsCredentials = ClusterCredentials.createCredentials(files);
     int securePort = Ports.findFreePort();
     Map<String, String> serverProperties =
         Map.of(
@@ -128,7 +128,7 @@ class ZooKeeperMetadataStoreTest {
             "false");
     try (ZooKeeperEnsemble ensemble = ZooKeeperEnsemble.start(directory, 1, serverProperties);
         MetadataStore first =
-            ZooKeeperMetadataStore.connect(
+            ZooKeeperMetadataStore.openStore(
                 "127.0.0.1:" + securePort + "/clusters/first",
                 tlsCredentials,
                 ZooKeeperMetadataStore.createTlsProperties(tlsCredentials));
@@ -181,6 +181,6 @@ class ZooKeeperMetadataStoreTest {
   }
 
   private MetadataStore connect(String connectString) throws IOException {
-    return ZooKeeperMetadataStore.connect(connectString, credentials);
+    return ZooKeeperMetadataStore.openStore(connectString, credentials);
   }
 }

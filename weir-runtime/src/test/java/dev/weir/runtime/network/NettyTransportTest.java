@@ -71,7 +71,7 @@ class NettyTransportTest {
 
   @BeforeAll
   static void createCredentials(@TempDir Path directory) throws IOException {
-    credentials = ClusterCredentials.create(directory.resolve("credentials"));
+    credentials = ClusterCredentials.createCredentials(directory.resolve("credentials"));
   }
 
   @AfterEach
@@ -131,20 +131,21 @@ class NettyTransportTest {
   @EnumSource(names = {"AUTOMATIC", "ALWAYS"})
   void refusesOtherCluster(Encryption encryption, @TempDir Path directory) throws Exception {
     assertRefused(
-        startTransport(ClusterCredentials.create(directory), encryption),
+        startTransport(ClusterCredentials.createCredentials(directory), encryption),
         startTransport(credentials, encryption));
   }
 
   @Test
   void refusesForeignCertificateEvenWithTheSecret(@TempDir Path directory) throws Exception {
-    ClusterCredentials.create(directory);
+    ClusterCredentials.createCredentials(directory);
     for (String name : List.of("secret", "ca.pem")) {
       Files.copy(
           credentials.getDirectory().resolve(name),
           directory.resolve(name),
           StandardCopyOption.REPLACE_EXISTING);
     }
-    Transport foreign = startTransport(ClusterCredentials.load(directory), Encryption.ALWAYS);
+    Transport foreign =
+        startTransport(ClusterCredentials.loadCredentials(directory), Encryption.ALWAYS);
     Transport member = startTransport(credentials, Encryption.ALWAYS);
     assertRefused(foreign, member);
     assertRefused(member, foreign);
@@ -211,7 +212,7 @@ class NettyTransportTest {
     assertThat(clientEvents.closeCauses.take()).contains("refused");
     client.openConnection("no port", clientEvents);
     assertThat(clientEvents.closeCauses.take()).contains("host:port");
-    try (Transport idle = NettyTransport.start(TransportSettings.LOOPBACK, credentials)) {
+    try (Transport idle = NettyTransport.startTransport(TransportSettings.LOOPBACK, credentials)) {
       assertRefused(client, idle);
     }
     client.close();
@@ -223,8 +224,8 @@ class NettyTransportTest {
   void bindsNamedHostAndReleasesItsPort() throws Exception {
     TransportSettings settings = new TransportSettings("localhost", Ports.findFreePort());
     for (int round = 0; round < 2; round++) {
-      try (Transport server = NettyTransport.start(settings, credentials)) {
-        assertThatThrownBy(() -> NettyTransport.start(settings, credentials))
+      try (Transport server = NettyTransport.startTransport(settings, credentials)) {
+        assertThatThrownBy(() -> NettyTransport.startTransport(settings, credentials))
             .hasMessageContaining("Cannot listen on");
         server.acceptConnections(serverEvents);
         server.openConnection(server.getAddress(), clientEvents).sendFrame(new byte[] {1});
@@ -243,7 +244,7 @@ class NettyTransportTest {
   private Transport startTransport(ClusterCredentials ownCredentials, Encryption encryption)
       throws IOException {
     Transport transport =
-        NettyTransport.start(
+        NettyTransport.startTransport(
             new TransportSettings("127.0.0.1", 0, null, encryption), ownCredentials);
     transports.add(transport);
     transport.acceptConnections(serverEvents);

@@ -31,8 +31,8 @@ class ClusterCredentialsTest {
 
   @Test
   void writesPrivateFilesAndDerivesDistinctSecrets() throws IOException {
-    ClusterCredentials created = ClusterCredentials.create(directory);
-    ClusterCredentials loaded = ClusterCredentials.load(directory);
+    ClusterCredentials created = ClusterCredentials.createCredentials(directory);
+    ClusterCredentials loaded = ClusterCredentials.loadCredentials(directory);
     assertThat(loaded.getApiToken()).isEqualTo(created.getApiToken());
     assertThat(
             List.of(
@@ -48,10 +48,10 @@ class ClusterCredentialsTest {
 
   @Test
   void neverOverwritesCredentials() throws IOException {
-    String token = ClusterCredentials.create(directory).getApiToken();
-    assertThatThrownBy(() -> ClusterCredentials.create(directory))
+    String token = ClusterCredentials.createCredentials(directory).getApiToken();
+    assertThatThrownBy(() -> ClusterCredentials.createCredentials(directory))
         .hasMessageContaining("missing or empty directory");
-    assertThat(ClusterCredentials.load(directory).getApiToken()).isEqualTo(token);
+    assertThat(ClusterCredentials.loadCredentials(directory).getApiToken()).isEqualTo(token);
   }
 
   @Test
@@ -70,21 +70,22 @@ class ClusterCredentialsTest {
 
   @Test
   void refusesMissingDamagedAndPublicSecret() throws IOException {
-    assertThatThrownBy(() -> ClusterCredentials.load(directory))
+    assertThatThrownBy(() -> ClusterCredentials.loadCredentials(directory))
         .hasMessageContaining("no cluster credentials");
-    ClusterCredentials.create(directory);
+    ClusterCredentials.createCredentials(directory);
     Path secret = Files.writeString(directory.resolve("secret"), "weir-secret-1:abcdef");
-    assertThatThrownBy(() -> ClusterCredentials.load(directory))
+    assertThatThrownBy(() -> ClusterCredentials.loadCredentials(directory))
         .hasMessageContaining("format version 1")
         .hasMessageNotContaining("abcdef");
     Files.setPosixFilePermissions(secret, PosixFilePermissions.fromString("rw-r--r--"));
-    assertThatThrownBy(() -> ClusterCredentials.load(directory)).hasMessageContaining("chmod");
+    assertThatThrownBy(() -> ClusterCredentials.loadCredentials(directory))
+        .hasMessageContaining("chmod");
   }
 
   @Test
   void httpsClientTrustsOnlyItsOwnCluster() throws Exception {
-    ClusterCredentials credentials = ClusterCredentials.create(directory.resolve("own"));
-    ClusterCredentials other = ClusterCredentials.create(directory.resolve("other"));
+    ClusterCredentials credentials = ClusterCredentials.createCredentials(directory.resolve("own"));
+    ClusterCredentials other = ClusterCredentials.createCredentials(directory.resolve("other"));
     HttpsServer server =
         HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setHttpsConfigurator(

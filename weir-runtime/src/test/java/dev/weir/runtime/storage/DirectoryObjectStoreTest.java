@@ -18,7 +18,7 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
 
   @Override
   ObjectStore openEmptyStore() throws IOException {
-    return ObjectStores.open(directory.resolve("store").toString());
+    return ObjectStores.openStore(directory.resolve("store").toString());
   }
 
   @Test
@@ -47,9 +47,10 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
 
   @Test
   void refusesUnknownSchemeAndRegularFile() throws IOException {
-    assertThatThrownBy(() -> ObjectStores.open("gs://bucket")).hasMessageContaining("s3://bucket");
+    assertThatThrownBy(() -> ObjectStores.openStore("gs://bucket"))
+        .hasMessageContaining("s3://bucket");
     Path file = Files.createFile(directory.resolve("file"));
-    assertThatThrownBy(() -> ObjectStores.open(file.toString()))
+    assertThatThrownBy(() -> ObjectStores.openStore(file.toString()))
         .hasMessageContaining("as the snapshot directory");
   }
 

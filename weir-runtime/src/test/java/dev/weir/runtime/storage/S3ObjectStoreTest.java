@@ -43,7 +43,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
 
   @Override
   ObjectStore openEmptyStore() throws IOException {
-    return ObjectStores.open("s3://weir/" + UUID.randomUUID() + "/", minio.getClientEnvironment());
+    return ObjectStores.openStore(
+        "s3://weir/" + UUID.randomUUID() + "/", minio.getClientEnvironment());
   }
 
   @Test
@@ -74,7 +75,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
       hungServer.getProcess().pause();
       String endpoints = hungServer.getEndpoint() + "," + minio.getEndpoint();
       try (ObjectStore spread =
-          ObjectStores.open(
+          ObjectStores.openStore(
               "s3://weir/spread", createEnvironment("WEIR_S3_ENDPOINTS", endpoints))) {
         for (int index = 0; index < 4; index++) {
           spread.uploadObject(new UploadNames("object-" + index), new byte[1]);
@@ -229,7 +230,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     server.start();
     String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
     try (ObjectStore mocked =
-        ObjectStores.open("s3://weir", createEnvironment("AWS_ENDPOINT_URL", endpoint))) {
+        ObjectStores.openStore("s3://weir", createEnvironment("AWS_ENDPOINT_URL", endpoint))) {
       action.useStore(mocked);
     } finally {
       server.stop(0);
@@ -244,7 +245,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
 
   private static void assertOpenFails(
       String location, Map<String, String> environment, String expectedText) {
-    assertThatThrownBy(() -> ObjectStores.open(location, environment))
+    assertThatThrownBy(() -> ObjectStores.openStore(location, environment))
         .isInstanceOf(IOException.class)
         .hasMessageContaining(expectedText)
         .hasMessageNotContainingAny("\n", "hunter2");

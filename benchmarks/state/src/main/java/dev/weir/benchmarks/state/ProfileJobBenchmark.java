@@ -69,7 +69,7 @@ final class ProfileJobBenchmark implements Callable<Integer> {
   private void runEngine(Path directory) throws IOException, InterruptedException {
     ClusterCredentials credentials = ClusterCredentials.createInMemory();
     try (EmbeddedZooKeeper zooKeeper =
-            EmbeddedZooKeeper.start(directory.resolve("zookeeper"), credentials);
+            EmbeddedZooKeeper.startServer(directory.resolve("zookeeper"), credentials);
         MetadataStore metadata = zooKeeper.openStore();
         ThreadScheduler scheduler = new ThreadScheduler(parallelism);
         Coordinator coordinator =
@@ -98,7 +98,7 @@ final class ProfileJobBenchmark implements Callable<Integer> {
       throws IOException {
     return new Platform(
         scheduler,
-        NettyTransport.start(TransportSettings.LOOPBACK, credentials),
+        NettyTransport.startTransport(TransportSettings.LOOPBACK, credentials),
         metadata,
         new DirectoryObjectStore(directory.resolve("objects")),
         ProtocolObserver.NONE);

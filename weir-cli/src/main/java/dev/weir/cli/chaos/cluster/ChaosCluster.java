@@ -64,7 +64,7 @@ public final class ChaosCluster implements AutoCloseable {
   /** Starts the servers, with {@code replicaCount} processes each of Kafka and ZooKeeper. */
   public ChaosCluster(Path directory, int replicaCount, boolean hasPostgres) throws IOException {
     this.directory = directory.toAbsolutePath();
-    credentials = ClusterCredentials.create(this.directory.resolve("credentials"));
+    credentials = ClusterCredentials.createCredentials(this.directory.resolve("credentials"));
     servers = new Servers(this.directory, replicaCount, hasPostgres);
     Files.createDirectories(this.directory.resolve("logs"));
   }
@@ -149,7 +149,7 @@ public final class ChaosCluster implements AutoCloseable {
   }
 
   public MetadataStore connectMetadata() throws IOException {
-    return ZooKeeperMetadataStore.connect(servers.getZooKeeper().getConnectString(), credentials);
+    return ZooKeeperMetadataStore.openStore(servers.getZooKeeper().getConnectString(), credentials);
   }
 
   /** Starts a weir command, with its output in {@code logs/COMMAND.log}. */
