@@ -8,6 +8,7 @@ import dev.weir.api.graph.LongKeySelector;
 import dev.weir.api.graph.OutputNode;
 import dev.weir.api.graph.Partitioning;
 import dev.weir.api.graph.Port;
+import dev.weir.api.graph.SummationNode;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.window.Windows;
@@ -69,6 +70,13 @@ public sealed class DataStream<T> permits FunctionStream, SourceStream, WindowRe
     return new FunctionStream<>(
         pipeline,
         pipeline.addNode(new CombinerNode<>(pipeline.createName("combine"), ports, combiner)));
+  }
+
+  /** Adds up records inside each task; use it just before {@link #partitionByKey}. */
+  public DataStream<T> sumRecords(Summation<T> summation) {
+    return new FunctionStream<>(
+        pipeline,
+        pipeline.addNode(new SummationNode<>(pipeline.createName("sum"), ports, summation)));
   }
 
   /** Returns the records of both streams. The order between the two is unspecified. */

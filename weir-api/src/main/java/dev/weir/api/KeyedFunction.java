@@ -25,4 +25,13 @@ public interface KeyedFunction<K, T, R> {
    * each checkpoint instead of once for each record.
    */
   default void processCheckpoint(KeyedContext<K, R> context) {}
+
+  /**
+   * Returns whether {@link #processCheckpoint} only reads state and emits rows for output streams.
+   * The task then takes input between the callbacks instead of pausing for all of them; each still
+   * sees its key as of the checkpoint. A callback that breaks this promise fails the job.
+   */
+  default boolean isCheckpointCallbackReadOnly() {
+    return false;
+  }
 }

@@ -2,7 +2,12 @@ package dev.weir.api;
 
 /**
  * Describes the current record and receives a function's results. Valid only during the call that
- * it is passed to. An emitted record must not be changed afterwards.
+ * it is passed to.
+ *
+ * <p>An emitted record must not be changed afterwards, unless no consumer keeps it. A shuffle, a
+ * {@link Summation} and an append stream are done with a record when {@code emitRecord} returns; an
+ * upsert stream, a window and a {@link Combiner} may keep it. The same holds for a record that a
+ * codec or an input format overwrites with the next one.
  */
 public interface RecordContext<R> {
   /** Returns the input partition that the record derives from, or -1 in a timer or callback. */

@@ -60,6 +60,11 @@ sealed interface TaggedRecord<A, B> {
       public void processCheckpoint(KeyedContext<K, R> context) {
         function.processCheckpoint(context);
       }
+
+      @Override
+      public boolean isCheckpointCallbackReadOnly() {
+        return function.isCheckpointCallbackReadOnly();
+      }
     };
   }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface KeyedStore extends StateRegistry, AutoCloseable {
   /** The most keys that {@link #prefetchKeys} takes. */
-  int MAX_PREFETCH_COUNT = 256;
+  int MAX_PREFETCH_COUNT = 128;
 
   /** The longest encoded key. */
   int MAX_KEY_BYTES = 4096;
@@ -63,10 +63,21 @@ public interface KeyedStore extends StateRegistry, AutoCloseable {
   boolean markSelectedKey();
 
   /**
-   * Unmarks and selects one marked key. Returns false if there is none, as it must before {@link
-   * #freezeSnapshot}.
+   * Unmarks and selects one marked key, or returns false if there is none. While a snapshot is
+   * copied, only the due marks count.
    */
   boolean selectMarkedKey();
+
+  /**
+   * Removes the selected key's due mark, and returns whether it had one. While a snapshot is
+   * copied, this must be the first call after each other selection.
+   */
+  boolean takeDueMark();
+
+  /**
+   * Makes changes of state and timers throw {@link IllegalStateException}, or allows them again.
+   */
+  void setReadOnly(boolean isReadOnly);
 
   /** Lets retention drop entries. All timers up to {@code watermark} have fired. */
   void advanceWatermark(long watermark);
@@ -77,8 +88,26 @@ public interface KeyedStore extends StateRegistry, AutoCloseable {
    */
   boolean needsCheckpoint();
 
-  /** Freezes the state, in milliseconds and without remote I/O. */
-  PendingSnapshot freezeSnapshot(long checkpoint);
+  /**
+   * Freezes the state without copying it, and makes the marks due. The store stays usable: a frozen
+   * row is copied when it is first used, or by {@link #continueSnapshot}.
+   */
+  void beginSnapshot(long checkpoint);
+
+  /**
+   * Copies some frozen rows, without remote I/O. Returns the snapshot once all are copied and no
+   * mark is due, and otherwise null.
+   */
+  @Nullable PendingSnapshot continueSnapshot();
+
+  /** Freezes and copies the state at once, and drops the marks. */
+  default PendingSnapshot freezeSnapshot(long checkpoint) {
+    while (selectMarkedKey()) {}
+    beginSnapshot(checkpoint);
+    PendingSnapshot snapshot;
+    while ((snapshot = continueSnapshot()) == null) {}
+    return snapshot;
+  }
 
   /** Releases the store. Safe while an upload or load is running, which may then fail. */
   @Override

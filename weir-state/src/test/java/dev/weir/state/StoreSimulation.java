@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.state.EncodedValue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -32,6 +35,7 @@ final class StoreSimulation {
   private final int timerSpan;
   private final double crashRate;
   private final List<TestTask> tasks = new ArrayList<>();
+  private final Set<String> dueKeys = new HashSet<>();
   private TieredStateBackend backend;
   private Map<String, StateModel> models = new TreeMap<>();
   private Map<String, StateModel> savedModels = Map.of();
@@ -107,6 +111,7 @@ final class StoreSimulation {
     }
     oldTasks.forEach(task -> task.store().close());
     models = copyModels(savedModels);
+    dueKeys.clear();
     watermark = savedWatermark;
   }
 
@@ -136,12 +141,22 @@ final class StoreSimulation {
   /** Returns false if the job crashed before the checkpoint was saved. */
   private boolean takeCheckpoint() throws IOException {
     fireTimers(watermark + random.nextInt(6));
-    visitMarkedKeys();
+    if (random.nextBoolean()) visitMarkedKeys();
     checkpoint++;
-    List<PendingSnapshot> snapshots =
-        tasks.stream().map(task -> task.store().freezeSnapshot(checkpoint)).toList();
+    tasks.forEach(task -> task.store().beginSnapshot(checkpoint));
+    models.forEach(
+        (key, model) -> {
+          if (model.isMarked) dueKeys.add(key);
+          model.isMarked = false;
+        });
     Map<String, StateModel> frozenModels = copyModels(models);
     long frozenWatermark = watermark;
+    List<PendingSnapshot> snapshots = new ArrayList<>();
+    for (TestTask task : tasks) {
+      snapshots.add(copySnapshot(task));
+      if (random.nextDouble() < crashRate / 4) return false;
+    }
+    assertThat(dueKeys).isEmpty();
     List<StateHandle> handles = new ArrayList<>();
     for (PendingSnapshot snapshot : snapshots) {
       if (random.nextBoolean()) runOperations();
@@ -154,6 +169,33 @@ final class StoreSimulation {
     if (random.nextBoolean()) runBackgroundJobs();
     objects.collectGarbage(checkpoint, handles);
     return true;
+  }
+
+  /** Lets all tasks run, and their timers fire, between the steps of one task's copy. */
+  private PendingSnapshot copySnapshot(TestTask task) {
+    for (int step = 0; ; step++) {
+      if (step < 3 && random.nextBoolean()) runOperations();
+      if (step < 3 && random.nextInt(4) == 0) fireTimers(watermark + 1);
+      for (int i = random.nextInt(8 << step % 8); i > 0 && task.store().selectMarkedKey(); i--) {
+        checkDueKey(task, task.store().decodeSelectedKey(Codecs.STRING));
+      }
+      PendingSnapshot snapshot = task.store().continueSnapshot();
+      if (snapshot != null) return snapshot;
+    }
+  }
+
+  /** Takes the due mark of {@code key}, which was just selected. */
+  private void takeDueMark(String key) {
+    boolean isDue = findTask(key).store().takeDueMark();
+    assertThat(isDue).as("the due mark of %s", key).isEqualTo(dueKeys.contains(key));
+    if (isDue) checkDueKey(findTask(key), key);
+  }
+
+  private void checkDueKey(TestTask task, String key) {
+    assertThat(dueKeys.remove(key)).as("the due mark of %s", key).isTrue();
+    task.store().setReadOnly(true);
+    assertThat(task.values().getFirst().getValue()).isEqualTo(getModel(key).values[0]);
+    task.store().setReadOnly(false);
   }
 
   private static StateHandle uploadWithRetries(PendingSnapshot snapshot) {
@@ -203,6 +245,7 @@ final class StoreSimulation {
   private String selectKey(String key) {
     byte[] bytes = encodeKey(key);
     findTask(key).store().selectKey(bytes, 0, bytes.length);
+    takeDueMark(key);
     return key;
   }
 
@@ -238,6 +281,7 @@ final class StoreSimulation {
     task.store().prefetchKeys(bytes.getArray(), offsets, lengths, batch.size());
     for (int i = 0; i < batch.size(); i++) {
       task.store().selectPrefetchedKey(i);
+      takeDueMark(batch.get(i));
       task.map().prefetchValue((long) random.nextInt(200));
       task.history().prefetchValue(drawTime());
       CompletableFuture<?> load = task.store().takePendingLoad();
@@ -267,6 +311,22 @@ final class StoreSimulation {
     getModel(key).values[index] = value;
   }
 
+  /** Overwrites the last four characters in place. */
+  private void editValue(String key, int index) {
+    String value = getModel(key).values[index];
+    EncodedValue bytes = findTask(key).values().get(index).editInPlace();
+    assertThat(bytes == null).isEqualTo(value == null);
+    if (value == null || value.length() < Integer.BYTES) {
+      setValue(key, index);
+      return;
+    }
+    char letter = (char) ('a' + random.nextInt(26));
+    bytes.putInt(bytes.getLength() - Integer.BYTES, letter * 0x0101_0101);
+    getModel(key).values[index] =
+        value.substring(0, value.length() - Integer.BYTES)
+            + String.valueOf(letter).repeat(Integer.BYTES);
+  }
+
   private void putHistory(String key, long time) {
     String value = drawValue();
     findTask(key).history().putValue(time, value);
@@ -284,7 +344,8 @@ final class StoreSimulation {
       long time = drawTime();
       long timer = watermark + 1 + random.nextInt(timerSpan);
       switch (random.nextInt(16)) {
-        case 0, 1 -> setValue(key, index);
+        case 0 -> setValue(key, index);
+        case 1 -> editValue(key, index);
         case 2 -> assertThat(task.values().get(index).getValue()).isEqualTo(model.values[index]);
         case 3 -> {
           task.values().get(index).clearValue();
@@ -332,6 +393,7 @@ final class StoreSimulation {
       long previousTimer = Long.MIN_VALUE;
       while (task.store().selectDueTimer(dueWatermark)) {
         String key = task.store().decodeSelectedKey(Codecs.STRING);
+        takeDueMark(key);
         long timer = task.store().getSelectedTimer();
         assertThat(timer).isBetween(previousTimer, dueWatermark);
         assertThat(getModel(key).timers.remove(timer)).as("timer %d of %s", timer, key).isTrue();

@@ -1,6 +1,6 @@
 package dev.weir.meter;
 
-import dev.weir.api.Combiner;
+import dev.weir.api.Summation;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 
@@ -14,36 +14,42 @@ final class FeederEnergy {
             output.writeLong(energy.minuteEnd);
             output.writeLong(energy.energyMilliwh);
           },
-          input -> new FeederEnergy(input.readLong(), input.readLong(), input.readLong()));
+          input ->
+              new FeederEnergy().setFields(input.readLong(), input.readLong(), input.readLong()));
 
   /** Sums a feeder's minute before the shuffle, so that a large feeder is no hot key. */
-  static final Combiner<FeederEnergy> COMBINER =
-      new Combiner<>() {
+  static final Summation<FeederEnergy> SUMMATION =
+      new Summation<>() {
         @Override
-        public long hashGroup(FeederEnergy energy) {
-          return energy.feederId * 0x9E37_79B9_7F4A_7C15L + energy.minuteEnd;
+        public long getKey(FeederEnergy energy) {
+          return energy.feederId;
         }
 
         @Override
-        public boolean isSameGroup(FeederEnergy first, FeederEnergy second) {
-          return first.feederId == second.feederId && first.minuteEnd == second.minuteEnd;
+        public long getTime(FeederEnergy energy) {
+          return energy.minuteEnd;
         }
 
         @Override
-        public FeederEnergy mergeRecords(FeederEnergy accumulated, FeederEnergy energy) {
-          accumulated.energyMilliwh += energy.energyMilliwh;
-          return accumulated;
+        public long getValue(FeederEnergy energy) {
+          return energy.energyMilliwh;
+        }
+
+        @Override
+        public FeederEnergy createRecord(long feederId, long minuteEnd, long sumMilliwh) {
+          return new FeederEnergy().setFields(feederId, minuteEnd, sumMilliwh);
         }
       };
 
-  private final long feederId;
-  private final long minuteEnd;
+  private long feederId;
+  private long minuteEnd;
   private long energyMilliwh;
 
-  FeederEnergy(long feederId, long minuteEnd, long energyMilliwh) {
+  FeederEnergy setFields(long feederId, long minuteEnd, long energyMilliwh) {
     this.feederId = feederId;
     this.minuteEnd = minuteEnd;
     this.energyMilliwh = energyMilliwh;
+    return this;
   }
 
   long getFeederId() {

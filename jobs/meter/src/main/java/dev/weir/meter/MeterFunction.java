@@ -2,6 +2,7 @@ package dev.weir.meter;
 
 import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
+import dev.weir.api.state.EncodedValue;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
@@ -23,6 +24,9 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   private final TimeMapState<BillingTotals> archivedPeriods;
   private final TariffCalendar calendar;
 
+  /** Emitted for every reading; a summation keeps no record. */
+  private final FeederEnergy feederEnergy = new FeederEnergy();
+
   MeterFunction(StateRegistry registry, MeterParameters parameters) {
     meterState = registry.declareValueState("meter", MeterState.createReusingCodec());
     archivedWindows =
@@ -37,19 +41,41 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     long windowEnd = reading.computeWindowEnd();
     if (windowEnd <= context.getRecordWatermark()) {
       archivedWindows.prefetchValue(windowEnd);
-      archivedPeriods.prefetchValue(calendar.getTariff(reading.timestamp()).period().archiveTime());
+      archivedPeriods.prefetchValue(
+          calendar.getTariff(reading.getTimestamp()).period().archiveTime());
     }
   }
 
   @Override
   public void processRecord(Reading reading, KeyedContext<Long, FeederEnergy> context) {
-    MeterState state = meterState.getValue();
-    if (state == null) state = new MeterState();
-    Window window = findWindow(state, reading.computeWindowEnd());
-    if (window != null && window.hasReading(reading)) {
+    if (!tryAddInPlace(reading, context) && !tryAddDecoded(reading, context)) {
       RejectedRow.rejectReading(reading, RejectedRow.Reason.DUPLICATE, context);
       return;
     }
+    long minuteEnd = Intervals.computeMinuteEnd(reading.getTimestamp());
+    if (minuteEnd > context.getRecordWatermark()) {
+      context.emitRecord(
+          feederEnergy.setFields(reading.getFeederId(), minuteEnd, reading.getEnergyMilliwh()));
+    }
+  }
+
+  /** Adds the usual reading: new, on time, and in the meter's latest window and billing period. */
+  private boolean tryAddInPlace(Reading reading, KeyedContext<Long, ?> context) {
+    if (reading.computeWindowEnd() <= context.getRecordWatermark()) return false;
+    EncodedValue state = meterState.editInPlace();
+    if (state == null
+        || !MeterState.tryAddInPlace(state, reading, calendar.getTariff(reading.getTimestamp())))
+      return false;
+    context.requestCheckpointCallback();
+    return true;
+  }
+
+  /** Adds any reading, and returns false if it is a duplicate. */
+  private boolean tryAddDecoded(Reading reading, KeyedContext<Long, ?> context) {
+    MeterState state = meterState.getValue();
+    if (state == null) state = new MeterState();
+    Window window = findWindow(state, reading.computeWindowEnd());
+    if (window != null && window.hasReading(reading)) return false;
     // A window is closed before its end only if the meter moved from a partition that is ahead.
     if (reading.computeWindowEnd() <= context.getRecordWatermark()
         || (window != null && !window.isOpen())) {
@@ -59,11 +85,7 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     }
     addBilling(state, reading, context);
     meterState.setValue(state);
-
-    long minuteEnd = Intervals.computeMinuteEnd(reading.timestamp());
-    if (minuteEnd > context.getRecordWatermark()) {
-      context.emitRecord(new FeederEnergy(reading.feederId(), minuteEnd, reading.energyMilliwh()));
-    }
+    return true;
   }
 
   @Override
@@ -79,6 +101,11 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   public void processCheckpoint(KeyedContext<Long, FeederEnergy> context) {
     MeterState state = Objects.requireNonNull(meterState.getValue());
     context.emitRecord(BillingRow.TAG, state.getBilling().createRow(context.getKey()));
+  }
+
+  @Override
+  public boolean isCheckpointCallbackReadOnly() {
+    return true;
   }
 
   private @Nullable Window findWindow(MeterState state, long windowEnd) {
@@ -105,10 +132,10 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
       window = Window.createClosedWindow(reading.computeWindowEnd());
     } else if (window.isOpen()) {
       context.deleteTimer(window.getEnd());
-      context.emitRecord(UsageRow.TAG, window.createNextRevision(reading.meterId()));
+      context.emitRecord(UsageRow.TAG, window.createNextRevision(reading.getMeterId()));
     }
     window.addReading(reading);
-    context.emitRecord(UsageRow.TAG, window.createNextRevision(reading.meterId()));
+    context.emitRecord(UsageRow.TAG, window.createNextRevision(reading.getMeterId()));
     archiveWindow(state, window);
   }
 
@@ -118,20 +145,20 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   }
 
   private void addBilling(MeterState state, Reading reading, KeyedContext<Long, ?> context) {
-    TariffCalendar.Tariff tariff = calendar.getTariff(reading.timestamp());
+    TariffCalendar.Tariff tariff = calendar.getTariff(reading.getTimestamp());
     BillingTotals current = state.getBilling();
     if (tariff.period().index() < current.getPeriodIndex()) {
       BillingTotals earlier = archivedPeriods.getValue(tariff.period().archiveTime());
       if (earlier == null) earlier = new BillingTotals(tariff.period().index());
       earlier.addReading(reading, tariff.isPeak());
       archivePeriod(earlier);
-      context.emitRecord(BillingRow.TAG, earlier.createRow(reading.meterId()));
+      context.emitRecord(BillingRow.TAG, earlier.createRow(reading.getMeterId()));
       return;
     }
     boolean hasUnreportedChange = !context.requestCheckpointCallback();
     if (tariff.period().index() > current.getPeriodIndex()) {
       if (hasUnreportedChange)
-        context.emitRecord(BillingRow.TAG, current.createRow(reading.meterId()));
+        context.emitRecord(BillingRow.TAG, current.createRow(reading.getMeterId()));
       if (!current.isEmpty()) archivePeriod(current);
       current = new BillingTotals(tariff.period().index());
       state.setBilling(current);

@@ -13,7 +13,7 @@ import dev.weir.api.source.EventTime;
  * The job of docs/meter-job.md.
  *
  * <pre>
- * readings -> screen =by meter=> meters -> combine =by feeder=> feeders -> alarms
+ * readings -> screen =by meter=> meters -> sum =by feeder=> feeders -> alarms
  *    |          |                  |-> billing, usage
  *    +----------+------------------+-> rejected
  * </pre>
@@ -36,7 +36,7 @@ public final class MeterJob implements Job {
         pipeline.readSource(
             "readings",
             Connectors.createSource(arguments, "input", new ReadingFormat()),
-            EventTime.fromClock(Reading::receivedAt, parameters.allowedDelay())
+            EventTime.fromClock(Reading::getReceivedAt, parameters.allowedDelay())
                 .withClockLimits(parameters.maxClockJump(), parameters.retention())
                 .withMaxDrift(arguments.getSetting("max-drift", "10m", Durations::parseDuration)));
 
@@ -45,11 +45,11 @@ public final class MeterJob implements Job {
 
     FunctionStream<FeederEnergy> meters =
         screened
-            .partitionByLongKey(Reading::meterId, Reading.CODEC)
+            .partitionByLongKey(Reading::getMeterId, Reading.CODEC)
             .applyFunction("meters", registry -> new MeterFunction(registry, parameters));
 
     meters
-        .combineRecords(FeederEnergy.COMBINER)
+        .sumRecords(FeederEnergy.SUMMATION)
         .partitionByLongKey(FeederEnergy::getFeederId, FeederEnergy.CODEC)
         .<AlarmRow>applyFunction(
             "feeders", registry -> new FeederFunction(registry, parameters.feederLimits()))

@@ -3,6 +3,7 @@ package dev.weir.meter;
 import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.BinaryOutput;
 import dev.weir.api.codec.Codec;
+import dev.weir.api.state.EncodedValue;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class MeterState {
   /** Bounds the cost of a reading while a stalled job watermark keeps every window open. */
   private static final int MAX_WINDOW_COUNT = 8;
+
+  private static final int WINDOWS_OFFSET = BillingTotals.ENCODED_BYTES + Integer.BYTES + 1;
 
   private BillingTotals billing = new BillingTotals(0);
   private long maxArchivedWindowEnd;
@@ -45,6 +48,21 @@ final class MeterState {
         return "meter.MeterState/1";
       }
     };
+  }
+
+  /**
+   * Adds a reading to an encoded state and returns true, if the last open window and the billing
+   * period are the reading's, and the reading is no duplicate. Otherwise it changes nothing.
+   */
+  static boolean tryAddInPlace(EncodedValue state, Reading reading, TariffCalendar.Tariff tariff) {
+    int windowOffset = state.getLength() - Window.OPEN_WINDOW_BYTES;
+    if (windowOffset < WINDOWS_OFFSET
+        || !BillingTotals.hasPeriod(state, tariff.period())
+        || !Window.tryAddInPlace(state, windowOffset, reading)) {
+      return false;
+    }
+    BillingTotals.addInPlace(state, reading, tariff.isPeak());
+    return true;
   }
 
   BillingTotals getBilling() {

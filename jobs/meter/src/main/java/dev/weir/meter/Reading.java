@@ -6,9 +6,10 @@ import dev.weir.api.codec.Codec;
 
 /**
  * A valid input record: the energy that one meter measured in 15 seconds, or a heartbeat, in which
- * only {@code receivedAt} is not zero.
+ * only {@code receivedAt} is not zero. The engine decodes each record into the previous one, so
+ * nothing may keep a reading.
  */
-record Reading(long meterId, long feederId, long timestamp, long receivedAt, int energyMilliwh) {
+final class Reading {
   static final Codec<Reading> CODEC =
       new Codec<>() {
         @Override
@@ -22,7 +23,12 @@ record Reading(long meterId, long feederId, long timestamp, long receivedAt, int
 
         @Override
         public Reading readValue(BinaryInput input) {
-          return new Reading(
+          return readValue(input, new Reading());
+        }
+
+        @Override
+        public Reading readValue(BinaryInput input, Reading previous) {
+          return previous.setFields(
               input.readLong(),
               input.readLong(),
               input.readInt() * Intervals.READING_MILLIS,
@@ -35,6 +41,50 @@ record Reading(long meterId, long feederId, long timestamp, long receivedAt, int
           return "meter.Reading/1";
         }
       };
+
+  private long meterId;
+  private long feederId;
+  private long timestamp;
+  private long receivedAt;
+  private int energyMilliwh;
+
+  Reading setFields(
+      long meterId, long feederId, long timestamp, long receivedAt, int energyMilliwh) {
+    this.meterId = meterId;
+    this.feederId = feederId;
+    this.timestamp = timestamp;
+    this.receivedAt = receivedAt;
+    this.energyMilliwh = energyMilliwh;
+    return this;
+  }
+
+  long getMeterId() {
+    return meterId;
+  }
+
+  long getFeederId() {
+    return feederId;
+  }
+
+  long getTimestamp() {
+    return timestamp;
+  }
+
+  long getReceivedAt() {
+    return receivedAt;
+  }
+
+  int getEnergyMilliwh() {
+    return energyMilliwh;
+  }
+
+  int getImportMilliwh() {
+    return Math.max(energyMilliwh, 0);
+  }
+
+  int getExportMilliwh() {
+    return Math.max(-energyMilliwh, 0);
+  }
 
   boolean isHeartbeat() {
     return meterId == 0;

@@ -40,12 +40,13 @@ final class ReadingFields {
   Reading buildReading() throws InvalidRecordException {
     String violation = findViolation();
     if (violation != null) throw createException(violation);
-    return new Reading(
-        values[METER_ID],
-        values[FEEDER_ID],
-        values[TIMESTAMP],
-        values[RECEIVED_AT],
-        (int) values[ENERGY]);
+    return new Reading()
+        .setFields(
+            values[METER_ID],
+            values[FEEDER_ID],
+            values[TIMESTAMP],
+            values[RECEIVED_AT],
+            (int) values[ENERGY]);
   }
 
   /** Returns an exception that names {@code cause} and the fields that are present. */

@@ -35,8 +35,15 @@ final class ReadingFormat implements InputFormat<Reading> {
 
   @Override
   public Reading decodeBinary(byte[] bytes, int offset, int length) throws InvalidRecordException {
-    Reading reading = UsualMessageDecoder.decodeMessage(bytes, offset, length);
-    return reading != null ? reading : decodeAnyMessage(bytes, offset, length);
+    return decodeBinary(bytes, offset, length, new Reading());
+  }
+
+  @Override
+  public Reading decodeBinary(byte[] bytes, int offset, int length, Reading previous)
+      throws InvalidRecordException {
+    return UsualMessageDecoder.decodeMessage(bytes, offset, length, previous)
+        ? previous
+        : decodeAnyMessage(bytes, offset, length);
   }
 
   private static Reading decodeAnyMessage(byte[] bytes, int offset, int length)

@@ -17,7 +17,7 @@ final class ScreenFunction implements RecordFunction<Reading, Reading> {
   @Override
   public void processRecord(Reading reading, RecordContext<Reading> context) {
     if (reading.isHeartbeat()) return;
-    if (reading.timestamp() > reading.receivedAt() + MAX_FUTURE_MILLIS) {
+    if (reading.getTimestamp() > reading.getReceivedAt() + MAX_FUTURE_MILLIS) {
       RejectedRow.rejectReading(reading, RejectedRow.Reason.FUTURE, context);
     } else if (reading.computeWindowEnd() + retentionMillis <= context.getRecordWatermark()) {
       RejectedRow.rejectReading(reading, RejectedRow.Reason.EXPIRED, context);

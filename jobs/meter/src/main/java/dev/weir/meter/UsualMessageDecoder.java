@@ -1,7 +1,6 @@
 package dev.weir.meter;
 
 import dev.weir.api.codec.LittleEndian;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes the Protobuf message that serializers write for a valid reading: five varint fields in
@@ -17,9 +16,9 @@ final class UsualMessageDecoder {
 
   private UsualMessageDecoder() {}
 
-  /** Returns the reading, or null for any other message. */
-  static @Nullable Reading decodeMessage(byte[] bytes, int offset, int length) {
-    if (length > WINDOW_BYTES || bytes.length - offset < WINDOW_BYTES + Long.BYTES) return null;
+  /** Overwrites {@code target}, or returns false for any other message. */
+  static boolean decodeMessage(byte[] bytes, int offset, int length, Reading target) {
+    if (length > WINDOW_BYTES || bytes.length - offset < WINDOW_BYTES + Long.BYTES) return false;
     // One bit for each byte that ends a varint: a tag, its value, the next tag and so on.
     long ends = 0;
     for (int index = 0; index < WINDOW_BYTES; index += Long.BYTES) {
@@ -27,10 +26,10 @@ final class UsualMessageDecoder {
           Long.compress(~LittleEndian.getLong(bytes, offset + index), CONTINUATION_BITS) << index;
     }
     ends &= (1L << length) - 1;
-    if (Long.bitCount(ends) != 2 * FIELD_COUNT || (ends >>> (length - 1)) == 0) return null;
+    if (Long.bitCount(ends) != 2 * FIELD_COUNT || (ends >>> (length - 1)) == 0) return false;
     long tags = Long.expand(0b01_0101_0101, ends);
     // A tag that does not directly follow a value is the last byte of a longer tag.
-    if ((tags & ~((ends << 1) | 1)) != 0) return null;
+    if ((tags & ~((ends << 1) | 1)) != 0) return false;
     long meterId = readField(bytes, offset, 1);
     tags &= tags - 1;
     long feederId = readField(bytes, offset + Long.numberOfTrailingZeros(tags), 2);
@@ -44,9 +43,10 @@ final class UsualMessageDecoder {
     if (encodedEnergy < 0
         || ReadingFields.findRangeViolation(meterId, feederId, timestamp, receivedAt, energyMilliwh)
             != null) {
-      return null;
+      return false;
     }
-    return new Reading(meterId, feederId, timestamp, receivedAt, (int) energyMilliwh);
+    target.setFields(meterId, feederId, timestamp, receivedAt, (int) energyMilliwh);
+    return true;
   }
 
   /**

@@ -4,9 +4,15 @@ import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.BinaryOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.state.EncodedValue;
 
 /** One meter's usage in 15 minutes. It is open until its revision 0 is emitted or skipped. */
 final class Window {
+  private static final int MASK_OFFSET = Integer.BYTES;
+  private static final int IMPORT_OFFSET = MASK_OFFSET + Long.BYTES;
+  private static final int EXPORT_OFFSET = IMPORT_OFFSET + Long.BYTES;
+  static final int OPEN_WINDOW_BYTES = EXPORT_OFFSET + Long.BYTES;
+
   private long end;
   private long readingMask; // One bit for each of the 60 timestamps.
   private long importMilliwh;
@@ -63,8 +69,26 @@ final class Window {
 
   void addReading(Reading reading) {
     readingMask |= computeReadingBit(reading);
-    importMilliwh += Math.max(reading.energyMilliwh(), 0);
-    exportMilliwh += Math.max(-reading.energyMilliwh(), 0);
+    importMilliwh += reading.getImportMilliwh();
+    exportMilliwh += reading.getExportMilliwh();
+  }
+
+  /**
+   * Equals {@link #addReading} on the open window at {@code offset} of {@code value}. Returns false
+   * if that is not the reading's window, or has the reading already.
+   */
+  static boolean tryAddInPlace(EncodedValue value, int offset, Reading reading) {
+    long readingMask = value.getLong(offset + MASK_OFFSET);
+    long readingBit = computeReadingBit(reading);
+    if (value.getInt(offset) * Intervals.WINDOW_MILLIS != reading.computeWindowEnd()
+        || (readingMask & readingBit) != 0) {
+      return false;
+    }
+    value.putLong(offset + MASK_OFFSET, readingMask | readingBit);
+    int energyMilliwh = reading.getEnergyMilliwh();
+    value.addLong(
+        offset + (energyMilliwh < 0 ? EXPORT_OFFSET : IMPORT_OFFSET), Math.abs(energyMilliwh));
+    return true;
   }
 
   /** Returns the row of the next revision, and closes the window if it is open. */
@@ -99,8 +123,7 @@ final class Window {
     nextRevision = 0;
   }
 
-  private long computeReadingBit(Reading reading) {
-    return 1L
-        << ((reading.timestamp() - (end - Intervals.WINDOW_MILLIS)) / Intervals.READING_MILLIS);
+  private static long computeReadingBit(Reading reading) {
+    return 1L << (reading.getTimestamp() % Intervals.WINDOW_MILLIS / Intervals.READING_MILLIS);
   }
 }

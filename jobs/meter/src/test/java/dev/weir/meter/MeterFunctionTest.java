@@ -8,6 +8,8 @@ import dev.weir.api.OutputTag;
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.LittleEndian;
+import dev.weir.api.state.EncodedValue;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
@@ -87,6 +89,39 @@ class MeterFunctionTest {
     assertThat(randomTask.maxValueLength).isLessThan(300);
   }
 
+  private static final class ArrayValue implements EncodedValue {
+    private final byte[] bytes;
+
+    ArrayValue(byte[] bytes) {
+      this.bytes = bytes;
+    }
+
+    @Override
+    public int getLength() {
+      return bytes.length;
+    }
+
+    @Override
+    public int getInt(int offset) {
+      return LittleEndian.getInt(bytes, offset);
+    }
+
+    @Override
+    public long getLong(int offset) {
+      return LittleEndian.getLong(bytes, offset);
+    }
+
+    @Override
+    public void putInt(int offset, int value) {
+      LittleEndian.putInt(bytes, offset, value);
+    }
+
+    @Override
+    public void putLong(int offset, long value) {
+      LittleEndian.putLong(bytes, offset, value);
+    }
+  }
+
   /** Runs the function for meter 1, with state that passes through its codecs. */
   private static final class OneMeterTask
       implements StateRegistry, KeyedContext<Long, FeederEnergy> {
@@ -100,7 +135,7 @@ class MeterFunctionTest {
 
     void processReading(long timestamp, long recordWatermark) {
       watermark = recordWatermark;
-      function.processRecord(new Reading(1, 1, timestamp, timestamp, 1), this);
+      function.processRecord(new Reading().setFields(1, 1, timestamp, timestamp, 1), this);
     }
 
     void fireTimers() {
@@ -123,6 +158,12 @@ class MeterFunctionTest {
         @Override
         public void setValue(V value) {
           map.putValue(0, value);
+        }
+
+        @Override
+        public EncodedValue editInPlace() {
+          byte[] bytes = encodedValues.get(name + 0);
+          return bytes == null ? null : new ArrayValue(bytes);
         }
 
         @Override

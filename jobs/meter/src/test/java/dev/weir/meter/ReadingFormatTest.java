@@ -24,6 +24,7 @@ class ReadingFormatTest {
   private static final long TIME = 1_799_077_800_000L;
 
   private final ReadingFormat format = new ReadingFormat();
+  private final Reading previous = new Reading();
 
   @Property(tries = 50_000, seed = "1")
   void decodesLikeProtobufJava(@ForAll long seed) throws IOException {
@@ -47,7 +48,7 @@ class ReadingFormatTest {
     for (int level = 0; level < 2 * depth; level++)
       message.write(level < depth ? 6 << 3 | 3 : 6 << 3 | 4);
 
-    Optional<Reading> reading = decodeOrEmpty(message.toByteArray(), 0, message.size());
+    Optional<String> reading = decodeOrEmpty(message.toByteArray(), 0, message.size());
 
     assertThat(reading).isEqualTo(decodeWithProtobufJava(message.toByteArray()));
     assertThat(reading.isPresent()).isEqualTo(depth <= 100);
@@ -64,15 +65,15 @@ class ReadingFormatTest {
         .hasMessage("malformed Protobuf (the message ends inside a field): meter_id=1 feeder_id=2");
   }
 
-  private Optional<Reading> decodeOrEmpty(byte[] bytes, int offset, int length) {
+  private Optional<String> decodeOrEmpty(byte[] bytes, int offset, int length) {
     try {
-      return Optional.of(format.decodeBinary(bytes, offset, length));
+      return Optional.of(format.decodeBinary(bytes, offset, length, previous).describeFields());
     } catch (InvalidRecordException _) {
       return Optional.empty();
     }
   }
 
-  private static Optional<Reading> decodeWithProtobufJava(byte[] message) {
+  private static Optional<String> decodeWithProtobufJava(byte[] message) {
     try {
       UnknownFieldSet parsed = UnknownFieldSet.parseFrom(message);
       ReadingFields fields = new ReadingFields();
@@ -82,7 +83,7 @@ class ReadingFormatTest {
         if (index == 4) fields.setValue(index, CodedInputStream.decodeZigZag64(values.getLast()));
         else if (values.getLast() != 0) fields.setValue(index, values.getLast());
       }
-      return Optional.of(fields.buildReading());
+      return Optional.of(fields.buildReading().describeFields());
     } catch (IOException | InvalidRecordException _) {
       return Optional.empty();
     }

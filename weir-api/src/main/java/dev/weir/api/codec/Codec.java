@@ -9,6 +9,15 @@ public interface Codec<T> {
 
   T readValue(BinaryInput input);
 
+  /**
+   * Reads a record of a shuffle, and may overwrite and return {@code previous}, which an earlier
+   * read returned. That saves an allocation for each record; see {@link dev.weir.api.RecordContext}
+   * for what a function may then do with the record.
+   */
+  default T readValue(BinaryInput input, T previous) {
+    return readValue(input);
+  }
+
   /** Describes the encoding. It is saved with state and must change whenever the encoding does. */
   String getSchema();
 

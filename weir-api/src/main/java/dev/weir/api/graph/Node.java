@@ -3,7 +3,8 @@ package dev.weir.api.graph;
 import java.util.List;
 
 /** An operator. Its inputs are ports of nodes with a lower index, so the graph has no cycle. */
-public sealed interface Node permits SourceNode, FunctionNode, CombinerNode, KeyedNode, OutputNode {
+public sealed interface Node
+    permits SourceNode, FunctionNode, CombinerNode, SummationNode, KeyedNode, OutputNode {
   String name();
 
   List<Port> inputs();

@@ -38,4 +38,14 @@ public interface InputFormat<T> {
   default T decodeBinary(byte[] bytes, int offset, int length) throws InvalidRecordException {
     throw new UnsupportedOperationException("The input has no binary format");
   }
+
+  /**
+   * Decodes a binary message, and may overwrite and return {@code previous}, which an earlier call
+   * returned. That saves an allocation for each record; see {@link dev.weir.api.RecordContext} for
+   * what a function may then do with the record.
+   */
+  default T decodeBinary(byte[] bytes, int offset, int length, T previous)
+      throws InvalidRecordException {
+    return decodeBinary(bytes, offset, length);
+  }
 }

@@ -17,4 +17,12 @@ public interface ValueState<V> {
   void setValue(V value);
 
   void clearValue();
+
+  /**
+   * Returns the value's bytes, to change some fields in place without decoding and encoding the
+   * others. The value counts as changed. Returns null if the key has no value.
+   */
+  default @Nullable EncodedValue editInPlace() {
+    return null;
+  }
 }

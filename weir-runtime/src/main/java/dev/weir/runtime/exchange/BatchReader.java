@@ -5,10 +5,12 @@ import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.LittleEndian;
 import dev.weir.state.KeyedStore;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads batches in groups of records, so that the keys of a group can be prefetched together. */
 public final class BatchReader {
   private static final int GROUP_SIZE = KeyedStore.MAX_PREFETCH_COUNT;
+  private static final int CACHE_LINE_BYTES = 64;
   private static final byte[] NO_BYTES = {};
 
   private final int[] keyOffsets = new int[GROUP_SIZE];
@@ -23,6 +25,10 @@ public final class BatchReader {
   private int nextOffset;
   private int endOffset;
 
+  /** Consumes prefetch loads, which the compiler would otherwise remove. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSink;
+
   public void openBatch(ExchangeMessage.Batch batch) {
     bytes = batch.bytes();
     nextOffset = batch.offset();
@@ -36,6 +42,7 @@ public final class BatchReader {
 
   /** Reads the headers of the next group, prefetches its keys, and returns its record count. */
   public int readGroup(KeyedStore store) {
+    prefetchBytes();
     int count = 0;
     int cursor = nextOffset;
     int partition = previous.partition;
@@ -73,11 +80,26 @@ public final class BatchReader {
     return count;
   }
 
-  /** Decodes record {@code index} of the group, and moves {@code position} to it. */
-  public <T> T readRecord(int index, Codec<T> codec, RecordPosition position) {
+  /**
+   * Loads about one group's bytes. Each header locates the next, so their misses could not overlap.
+   */
+  private void prefetchBytes() {
+    int end = Math.min(endOffset, nextOffset + GROUP_SIZE * CACHE_LINE_BYTES);
+    int sink = 0;
+    for (int index = nextOffset; index < end; index += CACHE_LINE_BYTES) sink += bytes[index];
+    prefetchSink = sink;
+  }
+
+  /**
+   * Decodes record {@code index} of the group, and moves {@code position} to it. The codec may
+   * overwrite {@code previousRecord}.
+   */
+  public <T> T readRecord(
+      int index, Codec<T> codec, @Nullable T previousRecord, RecordPosition position) {
     position.moveTo(partitions[index], offsets[index], watermarks[index]);
     input.setPosition(keyOffsets[index] + keyLengths[index]);
-    T record = codec.readValue(input);
+    T record =
+        previousRecord == null ? codec.readValue(input) : codec.readValue(input, previousRecord);
     if (input.getPosition() != valueEnds[index]) {
       throw new IllegalStateException(
           "The codec " + codec.getSchema() + " did not read exactly the bytes that it wrote");

@@ -12,6 +12,16 @@ public final class RecordPosition {
   public long offset = NONE;
   public long watermark = Long.MIN_VALUE;
 
+  /** True in a read-only checkpoint callback, whose barrier was sent already. */
+  public boolean isBehindBarrier;
+
+  /** Throws if a record that is emitted now could not reach another task before its barrier. */
+  public void checkBeforeBarrier() {
+    if (isBehindBarrier)
+      throw new IllegalStateException(
+          "A read-only checkpoint callback must not emit to a shuffle, a combiner or a summation");
+  }
+
   public void moveTo(int newPartition, long newOffset, long newWatermark) {
     partition = newPartition;
     offset = newOffset;

@@ -65,21 +65,28 @@ public final class ShuffleWriter<K, T> {
   }
 
   public void writeRecord(T record) {
-    key.truncateTo(0);
+    position.checkBeforeBarrier();
+    long longKey = 0;
+    long keyHash;
     if (longKeySelector == null) {
+      key.truncateTo(0);
       keyCodec.writeValue(keySelector.apply(record), key);
+      keyHash = KeyGroups.hashKey(key.getArray(), 0, key.getLength());
     } else {
-      key.writeLong(longKeySelector.applyAsLong(record));
+      longKey = longKeySelector.applyAsLong(record);
+      keyHash = KeyGroups.hashLongKey(longKey);
     }
-    int receiverTask =
-        KeyGroups.getOwnerIndex(
-            KeyGroups.hashKey(key.getArray(), 0, key.getLength()), channels.length);
+    int receiverTask = KeyGroups.getOwnerIndex(keyHash, channels.length);
     OutputChannel channel = channels[receiverTask];
     if (channel == null) channel = openChannel(receiverTask);
     BatchWriter batch = channel.batch;
     if (batch == null) batch = startBatch(channel);
-    batch.appendRecord(position, key, record, recordCodec);
-    if (batch.getOutput().getLength() >= channel.batchBytes) sendBatch(channel);
+    if (longKeySelector == null) {
+      batch.appendRecord(position, key, record, recordCodec);
+    } else {
+      batch.appendRecord(position, longKey, record, recordCodec);
+    }
+    if (batch.getLength() >= channel.batchBytes) sendBatch(channel);
   }
 
   /**
@@ -147,7 +154,7 @@ public final class ShuffleWriter<K, T> {
 
   private void sendBatch(OutputChannel channel) {
     if (channel.batch == null) return;
-    ByteArrayOutput output = channel.batch.getOutput();
+    BatchWriter output = channel.batch;
     channel.batch = null;
     channel.previousLength = output.getLength();
     boolean requestsCredit = channel.window.recordBatch(output.getLength(), exchange.getNanos());

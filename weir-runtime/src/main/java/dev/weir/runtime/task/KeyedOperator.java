@@ -7,8 +7,10 @@ import dev.weir.api.graph.KeyedNode;
 import dev.weir.runtime.exchange.BatchReader;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.state.KeyedStore;
+import dev.weir.state.PendingSnapshot;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls a keyed function for records, timers and checkpoint callbacks, with the right key selected
@@ -23,7 +25,11 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
   private final Codec<T> recordCodec;
   private final RecordPosition position;
   private final DeferredRecords<T> deferred;
+  private final boolean hasReadOnlyCallback;
   private boolean isInCheckpointCallback;
+  private boolean hasDueCallbacks;
+  private int dueCallsPerStep;
+  private long barrierWatermark;
 
   KeyedOperator(
       OperatorChain chain,
@@ -35,6 +41,7 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
     this.store = store;
     this.deferred = deferred;
     function = node.factory().apply(store);
+    hasReadOnlyCallback = function.isCheckpointCallbackReadOnly();
     keyCodec = node.partitioning().keyCodec();
     recordCodec = node.partitioning().recordCodec();
     position = chain.getPosition();
@@ -43,15 +50,19 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
   /** Processes or defers the next group of records, and returns their count. */
   int processGroup(BatchReader reader) {
     int count = reader.readGroup(store);
+    T reusableRecord = null; // A record that waits is not reusable.
     for (int index = 0; index < count; index++) {
-      T record = reader.readRecord(index, recordCodec, position);
+      T record = reader.readRecord(index, recordCodec, reusableRecord, position);
+      reusableRecord = null;
       if (!deferred.isEmpty() && deferred.appendIfWaiting(reader.getKey(index), record, position))
         continue;
       store.selectPrefetchedKey(index);
+      runDueCallback();
       function.prefetchState(record, this);
       CompletableFuture<?> load = store.takePendingLoad();
       if (load == null) {
         function.processRecord(record, this);
+        reusableRecord = record;
       } else {
         deferred.deferRecord(reader.getKey(index), record, position, load);
       }
@@ -73,6 +84,7 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
         entry = deferred.peekRecord(key)) {
       position.moveTo(entry.partition(), entry.offset(), entry.watermark());
       store.selectKey(key.array(), key.arrayOffset(), key.limit());
+      runDueCallback();
       if (!isLoaded) {
         function.prefetchState(entry.record(), this);
         CompletableFuture<?> load = store.takePendingLoad();
@@ -95,6 +107,7 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
   boolean fireTimers(long previousWatermark, long watermark) {
     for (int count = 0; count < MAX_CALLS_PER_STEP; count++) {
       if (!store.selectDueTimer(watermark)) return true;
+      runDueCallback();
       long timestamp = store.getSelectedTimer();
       position.moveTo(
           RecordPosition.NONE,
@@ -105,18 +118,57 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
     return false;
   }
 
-  /** Runs some checkpoint callbacks, and returns whether all have run. */
+  /**
+   * Runs some of the callbacks that must precede the barrier, and returns whether all have run.
+   * Read-only ones are left to {@link #continueSnapshot}.
+   */
   boolean runCheckpointCallbacks(long watermark) {
-    position.moveTo(RecordPosition.NONE, RecordPosition.NONE, watermark);
-    isInCheckpointCallback = true;
-    for (int count = 0; count < MAX_CALLS_PER_STEP; count++) {
-      if (!store.selectMarkedKey()) {
-        isInCheckpointCallback = false;
-        return true;
-      }
-      function.processCheckpoint(this);
+    barrierWatermark = watermark;
+    return hasReadOnlyCallback || runMarkedCallbacks(MAX_CALLS_PER_STEP);
+  }
+
+  void beginSnapshot(long checkpoint) {
+    store.beginSnapshot(checkpoint);
+    hasDueCallbacks = hasReadOnlyCallback;
+    dueCallsPerStep = 0;
+  }
+
+  /** Runs some due callbacks or copies some rows, and returns the snapshot once it is complete. */
+  @Nullable PendingSnapshot continueSnapshot() {
+    // The first steps are short, so that the input that alignment held starts at once.
+    dueCallsPerStep = Math.min(dueCallsPerStep + 1, MAX_CALLS_PER_STEP);
+    hasDueCallbacks = hasDueCallbacks && !runMarkedCallbacks(dueCallsPerStep);
+    return hasDueCallbacks ? null : store.continueSnapshot();
+  }
+
+  private boolean runMarkedCallbacks(int maxCount) {
+    for (int count = 0; count < maxCount; count++) {
+      if (!store.selectMarkedKey()) return true;
+      runCallback();
     }
     return false;
+  }
+
+  /** Lets the selected key's callback see the state at the barrier, before anything changes it. */
+  private void runDueCallback() {
+    if (hasDueCallbacks && store.takeDueMark()) runCallback();
+  }
+
+  private void runCallback() {
+    int partition = position.partition;
+    long offset = position.offset;
+    long watermark = position.watermark;
+    position.moveTo(RecordPosition.NONE, RecordPosition.NONE, barrierWatermark);
+    setInCallback(true);
+    function.processCheckpoint(this);
+    setInCallback(false);
+    position.moveTo(partition, offset, watermark);
+  }
+
+  private void setInCallback(boolean isInCallback) {
+    isInCheckpointCallback = isInCallback;
+    position.isBehindBarrier = isInCallback && hasReadOnlyCallback;
+    store.setReadOnly(position.isBehindBarrier);
   }
 
   @Override

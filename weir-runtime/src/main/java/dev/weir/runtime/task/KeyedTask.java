@@ -27,6 +27,17 @@ public final class KeyedTask<K, T, R> extends Task {
     RUNNING_CALLBACKS
   }
 
+  /**
+   * A snapshot whose rows are copied, and whose read-only callbacks run, between steps of input.
+   */
+  private record FrozenSnapshot(
+      long checkpoint,
+      long watermark,
+      long alignmentMillis,
+      long alignedNanos,
+      long frozenNanos,
+      String slowestChannel) {}
+
   private final KeyedStore store;
   private final AlignedInput input;
   private final BatchReader reader = new BatchReader();
@@ -35,6 +46,7 @@ public final class KeyedTask<K, T, R> extends Task {
   private Phase phase = Phase.POLLING;
   private @Nullable Batch batch;
   private @Nullable Progress progress;
+  private @Nullable FrozenSnapshot frozen;
   private long watermark;
   private long alignedNanos;
 
@@ -63,6 +75,12 @@ public final class KeyedTask<K, T, R> extends Task {
 
   @Override
   boolean runStep() {
+    FrozenSnapshot current = frozen;
+    boolean hasProgress = processInput();
+    return (current != null && continueSnapshot(current)) || hasProgress;
+  }
+
+  private boolean processInput() {
     if (isBackPressured(store.needsCheckpoint())) return false;
     if (operator.processLoadedKey()) return true;
     return switch (phase) {
@@ -116,7 +134,7 @@ public final class KeyedTask<K, T, R> extends Task {
     }
     if (!operator.runCheckpointCallbacks(watermark)) return true;
     chain.sendProgress(checkpoint, watermark, Long.MAX_VALUE, true);
-    PendingSnapshot snapshot = store.freezeSnapshot(checkpoint);
+    operator.beginSnapshot(checkpoint);
     environment.platform().observer().observeStep(ProtocolStep.SNAPSHOT_FROZEN);
     String channel =
         "%s to %s[%d]"
@@ -124,14 +142,34 @@ public final class KeyedTask<K, T, R> extends Task {
                 environment.deployment().placement().workers().get(barrier.lastInputIndex()).name(),
                 environment.plan().getStageName(stage),
                 task);
-    long pauseMillis = TimeUnit.NANOSECONDS.toMillis(getNanos() - alignedNanos);
-    completeCheckpoint(
-        new TaskSnapshot.KeyedState(watermark, snapshot),
-        new CheckpointTimings(
-            0, environment.gate().getMillisSinceTrigger(alignedNanos), pauseMillis, 0, channel));
+    frozen =
+        new FrozenSnapshot(
+            checkpoint++,
+            watermark,
+            environment.gate().getMillisSinceTrigger(alignedNanos),
+            alignedNanos,
+            getNanos(),
+            channel);
     input.passBarrier(getNanos());
     phase = Phase.POLLING;
     return true;
+  }
+
+  /** Does one step of the copy, even under back pressure, and returns whether more remain. */
+  private boolean continueSnapshot(FrozenSnapshot current) {
+    PendingSnapshot snapshot = operator.continueSnapshot();
+    if (snapshot == null) return true;
+    frozen = null;
+    completeCheckpoint(
+        current.checkpoint(),
+        new TaskSnapshot.KeyedState(current.watermark(), snapshot),
+        new CheckpointTimings(
+            0,
+            current.alignmentMillis(),
+            TimeUnit.NANOSECONDS.toMillis(current.frozenNanos() - current.alignedNanos()),
+            TimeUnit.NANOSECONDS.toMillis(getNanos() - current.frozenNanos()),
+            current.slowestChannel()));
+    return false;
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.weir.api.graph.Node;
 import dev.weir.api.graph.OutputNode;
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.graph.SummationNode;
 import dev.weir.runtime.exchange.Channel;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.RecordPosition;
@@ -34,7 +35,7 @@ final class OperatorChain {
   private final int task;
   private final RecordPosition position = new RecordPosition();
   private final Map<Integer, Operator<Object>> operatorsByNode = new HashMap<>();
-  private final SortedMap<Integer, CombinerOperator<?>> combinersByNode = new TreeMap<>();
+  private final SortedMap<Integer, GroupingOperator<?>> groupingsByNode = new TreeMap<>();
   private final List<ShuffleWriter<?, ?>> writers = new ArrayList<>();
   private final List<OutputStager<?>> stagers = new ArrayList<>();
 
@@ -109,18 +110,19 @@ final class OperatorChain {
 
   /** Sends all that is buffered, and then the watermarks and an optional barrier. */
   void sendProgress(long barrier, long watermark, long paceWatermark, boolean isUrgent) {
-    combinersByNode.values().forEach(CombinerOperator::flushGroups);
+    groupingsByNode.values().forEach(GroupingOperator::flushGroups);
     for (ShuffleWriter<?, ?> writer : writers)
       writer.sendProgress(barrier, watermark, paceWatermark, isUrgent);
+    if (barrier != ExchangeMessage.Progress.NO_BARRIER) stagers.forEach(OutputStager::closeRows);
   }
 
-  /** Detaches the rows of the checkpoint whose barrier was just sent. */
+  /** Detaches the rows of the checkpoint whose barrier was sent last. */
   Supplier<List<Chunk>> detachOutput() {
     List<Supplier<List<Chunk>>> outputs = stagers.stream().map(OutputStager::detachRows).toList();
     return () -> outputs.stream().flatMap(output -> output.get().stream()).toList();
   }
 
-  /** Announces that only checkpoint callbacks precede the next {@link #detachOutput}. */
+  /** Announces that only checkpoint callbacks add rows to the next checkpoint from now on. */
   void beginBarrier() {
     stagers.forEach(OutputStager::beginBarrier);
   }
@@ -137,13 +139,20 @@ final class OperatorChain {
           (Operator<Object>)
               switch (getNodes().get(nodeIndex)) {
                 case FunctionNode<?, ?> node -> createFunctionOperator(node, nodeIndex);
-                case CombinerNode<?> node -> createCombinerOperator(node, nodeIndex);
+                case CombinerNode<?> node ->
+                    new CombinerOperator<>(
+                        node, position, connectConsumers(new Port(nodeIndex, null)));
+                case SummationNode<?> node ->
+                    new SummationOperator<>(
+                        node, position, connectConsumers(new Port(nodeIndex, null)));
                 case KeyedNode<?, ?, ?> node -> createShuffleOperator(node, nodeIndex);
                 case OutputNode<?> node -> createOutputOperator(node);
                 case SourceNode<?> node ->
                     throw new IllegalStateException("The source " + node.name() + " has an input");
               };
       operatorsByNode.put(nodeIndex, operator);
+      if (operator instanceof GroupingOperator<?> grouping)
+        groupingsByNode.put(nodeIndex, grouping);
     }
     return operator;
   }
@@ -158,13 +167,6 @@ final class OperatorChain {
         throw OperatorException.attributeTo(node.name(), exception);
       }
     };
-  }
-
-  private <T> Operator<T> createCombinerOperator(CombinerNode<T> node, int nodeIndex) {
-    CombinerOperator<T> operator =
-        new CombinerOperator<>(node, position, connectConsumers(new Port(nodeIndex, null)));
-    combinersByNode.put(nodeIndex, operator);
-    return operator;
   }
 
   private <K, T> Operator<T> createShuffleOperator(KeyedNode<K, T, ?> node, int nodeIndex) {
@@ -188,7 +190,7 @@ final class OperatorChain {
   }
 
   private <T> Operator<T> createOutputOperator(OutputNode<T> node) {
-    OutputStager<T> stager = new OutputStager<>(environment, node.schema(), task);
+    OutputStager<T> stager = new OutputStager<>(environment, node.schema(), task, position);
     stagers.add(stager);
     return stager;
   }

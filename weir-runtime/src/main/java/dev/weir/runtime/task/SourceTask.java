@@ -160,6 +160,7 @@ public final class SourceTask<T> extends Task {
             .orElse(null);
     sendProgress(checkpoint, true);
     completeCheckpoint(
+        checkpoint++,
         new TaskSnapshot.SourceState(partitions, haltMessage),
         new CheckpointTimings(startDelayMillis, 0, 0, 0, ""));
   }

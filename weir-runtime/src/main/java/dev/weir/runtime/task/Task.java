@@ -105,11 +105,12 @@ public abstract sealed class Task permits SourceTask, KeyedTask {
   }
 
   /** Hands the task's state and output to the worker, after the barrier was sent. */
-  final void completeCheckpoint(TaskSnapshot.State state, CheckpointTimings timings) {
+  final void completeCheckpoint(
+      long completed, TaskSnapshot.State state, CheckpointTimings timings) {
     environment
         .listener()
         .handleSnapshot(
-            new TaskSnapshot(stage, task, checkpoint++, state, chain.detachOutput(), timings));
+            new TaskSnapshot(stage, task, completed, state, chain.detachOutput(), timings));
   }
 
   private boolean runSlice() {

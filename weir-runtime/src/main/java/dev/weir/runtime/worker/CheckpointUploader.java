@@ -58,7 +58,7 @@ final class CheckpointUploader {
   private int encodedTaskCount;
   private OptionalInt outputObjectCount = OptionalInt.empty();
   private CheckpointTimings timings = CheckpointTimings.ZERO;
-  private long lastSnapshotNanos;
+  private long lastSnapshotNanos = Long.MIN_VALUE;
   private @Nullable String haltMessage;
 
   /** Creates an uploader that passes an acknowledgement or a failure to {@code resultHandler}. */
@@ -90,7 +90,12 @@ final class CheckpointUploader {
     long taskKey = ((long) snapshot.stage() << 32) | snapshot.task();
     String stageName = environment.plan().getStageName(snapshot.stage());
     timings = timings.mergeWith(snapshot.timings());
-    lastSnapshotNanos = environment.platform().scheduler().getNanos();
+    // A task's own upload time is its copy of the frozen rows.
+    lastSnapshotNanos =
+        Math.max(
+            lastSnapshotNanos,
+            environment.platform().scheduler().getNanos()
+                - TimeUnit.MILLISECONDS.toNanos(snapshot.timings().uploadMillis()));
     switch (snapshot.state()) {
       case TaskSnapshot.SourceState source -> {
         sourcesByTask.put(taskKey, new SourceSnapshot(stageName, source.partitions()));

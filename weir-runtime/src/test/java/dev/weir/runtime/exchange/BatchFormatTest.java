@@ -67,7 +67,7 @@ class BatchFormatTest {
     BatchReader reader = new BatchReader();
     reader.openBatch(writeBatch(List.of(new Entry(0, 0, 0, "key", "more than eight bytes"))));
     reader.readGroup(STORE);
-    assertThatThrownBy(() -> reader.readRecord(0, Codecs.LONG, new RecordPosition()))
+    assertThatThrownBy(() -> reader.readRecord(0, Codecs.LONG, null, new RecordPosition()))
         .hasMessageContaining("did not read exactly");
   }
 
@@ -81,9 +81,9 @@ class BatchFormatTest {
       for (byte character : entry.key().getBytes(UTF_8)) key.writeByte(character);
       writer.appendRecord(position, key, entry.value(), Codecs.STRING);
     }
-    int length = writer.getOutput().getLength();
+    int length = writer.getLength();
     byte[] frame = new byte[length + 10];
-    System.arraycopy(writer.getOutput().getArray(), 0, frame, 5, length);
+    System.arraycopy(writer.getArray(), 0, frame, 5, length);
     return new ExchangeMessage.Batch(new Channel(0, 0, 1, 0), 1, length, false, frame, 5, length);
   }
 
@@ -93,7 +93,7 @@ class BatchFormatTest {
     while (reader.hasRecords()) {
       int count = reader.readGroup(STORE);
       for (int index = 0; index < count; index++) {
-        String value = reader.readRecord(index, Codecs.STRING, position);
+        String value = reader.readRecord(index, Codecs.STRING, null, position);
         String key = UTF_8.decode(reader.getKey(index)).toString();
         entries.add(new Entry(position.partition, position.offset, position.watermark, key, value));
       }

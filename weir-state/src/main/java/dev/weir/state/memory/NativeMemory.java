@@ -20,7 +20,7 @@ import java.nio.ByteOrder;
 public final class NativeMemory {
   static final int HUGE_PAGE_BYTES = 2 << 20;
 
-  private static final int CACHE_LINE_BYTES = 64;
+  static final int CACHE_LINE_BYTES = 64;
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
@@ -73,6 +73,23 @@ public final class NativeMemory {
     } catch (Throwable e) {
       throw new IllegalStateException("free failed for byteCount=" + byteCount, e);
     }
+  }
+
+  /**
+   * Loads the first and the last word of ranges into the CPU cache, and skips the address 0. Java
+   * has no prefetch instruction, so the loop must be short for many misses to overlap. It calls no
+   * accessor of this class, which the compiler might not inline.
+   */
+  static void prefetchRanges(long[] addresses, int count, long byteCount) {
+    long sink = 0;
+    for (int i = 0; i < count; i++) {
+      long address = addresses[i];
+      if (address == 0) continue;
+      sink +=
+          ALL.get(JAVA_LONG_UNALIGNED, address)
+              + ALL.get(JAVA_LONG_UNALIGNED, address + byteCount - Long.BYTES);
+    }
+    if (sink == Long.MIN_VALUE) Thread.onSpinWait(); // The compiler would remove unused loads.
   }
 
   static byte getByte(long address) {

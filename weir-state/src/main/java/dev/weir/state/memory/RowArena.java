@@ -1,5 +1,7 @@
 package dev.weir.state.memory;
 
+import static dev.weir.state.memory.NativeMemory.CACHE_LINE_BYTES;
+
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,18 +26,18 @@ public final class RowArena {
   /** Unused bytes at the end of each page, so that a prefetch may read past a row's end. */
   static final int PADDING_BYTES = 128;
 
-  /** A page, with one bit for each possible row offset in each of its two sets. */
+  /** A page, with one bit for each possible row offset in each {@link RowSet}. */
   static final class Page {
     final int index;
     final int byteCount;
-    final BitSet dirtyRows = new BitSet(0);
-    final BitSet markedRows = new BitSet(0);
+    final BitSet[] rowSets = new BitSet[RowSet.COUNT];
     int usedBytes;
     int liveBytes;
 
     Page(int index, int byteCount) {
       this.index = index;
       this.byteCount = byteCount;
+      Arrays.setAll(rowSets, _ -> new BitSet(0));
     }
 
     int getRow(int bitIndex) {
@@ -64,6 +66,14 @@ public final class RowArena {
 
   public long getAddress(int row) {
     return pageAddresses[row >>> OFFSET_BITS] + ((row & OFFSET_MASK) << Rows.ALIGNMENT_BITS);
+  }
+
+  /**
+   * Stores the address of each row, which is 0 for row 0, and loads the rows into the CPU cache.
+   */
+  void prefetchRows(int[] rows, long[] addresses, int count) {
+    for (int i = 0; i < count; i++) addresses[i] = getAddress(rows[i]);
+    NativeMemory.prefetchRanges(addresses, count, Math.min(liveBytes / rowCount, PADDING_BYTES));
   }
 
   static int getBitIndex(int row) {
@@ -114,9 +124,20 @@ public final class RowArena {
   /** Appends a row of which only the size is initialized. */
   int allocateRow(int rowBytes) {
     Page page = tailPage;
-    if (page == null || rowBytes > page.byteCount - PADDING_BYTES - page.usedBytes) {
+    // A row of whole cache lines starts at one, so that it costs no further cache miss.
+    int gapBytes =
+        page == null || rowBytes % CACHE_LINE_BYTES != 0
+            ? 0
+            : -page.usedBytes & (CACHE_LINE_BYTES - 1);
+    if (page == null || gapBytes + rowBytes > page.byteCount - PADDING_BYTES - page.usedBytes) {
       page = addPage(rowBytes);
+    } else if (gapBytes > 0) {
+      freeRow(appendRow(page, gapBytes));
     }
+    return appendRow(page, rowBytes);
+  }
+
+  private int appendRow(Page page, int rowBytes) {
     int row = page.getRow(page.usedBytes >>> Rows.ALIGNMENT_BITS);
     page.usedBytes += rowBytes;
     page.liveBytes += rowBytes;
@@ -135,6 +156,16 @@ public final class RowArena {
         sourceAddress, address, Math.min(rowBytes, Rows.getRowBytes(sourceAddress)));
     Rows.setRowBytes(address, rowBytes);
     return row;
+  }
+
+  /**
+   * Appends the key of the row at {@code address} and {@code valueLength} bytes, as a dirty row.
+   */
+  void appendChange(long address, int valueLength) {
+    int rowBytes = Rows.computeRowBytes(Rows.getKeyLength(address), valueLength);
+    long copyAddress = getAddress(copyRow(address, rowBytes));
+    Rows.setValueLength(copyAddress, valueLength);
+    Rows.setFlags(copyAddress, Rows.DIRTY);
   }
 
   void freeRow(int row) {

@@ -7,6 +7,7 @@ package dev.weir.state.memory;
 final class RowIndex {
   private static final int MIN_CAPACITY = 8;
   private static final int MAX_CAPACITY = 1 << 30;
+  private static final int PREFETCHED_SLOT_COUNT = 3;
 
   private final MemoryBudget.Account account;
 
@@ -31,6 +32,26 @@ final class RowIndex {
   /** Returns the slot at {@code position}, modulo the capacity. The index must not be empty. */
   long getSlot(int position) {
     return NativeMemory.getLong(getSlotAddress(position));
+  }
+
+  /** Loads the first slots that each lookup probes, and overwrites {@code addresses}. */
+  void prefetchSlots(long[] hashes, long[] addresses, int count) {
+    int lastPosition = mask + 1 - PREFETCHED_SLOT_COUNT;
+    for (int i = 0; i < count; i++)
+      addresses[i] = getSlotAddress(Math.min((int) hashes[i] & mask, lastPosition));
+    NativeMemory.prefetchRanges(addresses, count, PREFETCHED_SLOT_COUNT * Long.BYTES);
+  }
+
+  /** Stores the first row that has the low 32 bits of each hash, or 0. */
+  void findProbableRows(long[] hashes, int[] rows, int count) {
+    for (int i = 0; i < count; i++) {
+      int hash = (int) hashes[i];
+      long slot = getSlot(hash);
+      for (int position = hash + 1; slot != 0 && getSlotHash(slot) != hash; position++) {
+        slot = getSlot(position);
+      }
+      rows[i] = (int) slot;
+    }
   }
 
   static int getSlotHash(long slot) {

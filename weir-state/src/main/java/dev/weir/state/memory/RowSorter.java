@@ -12,11 +12,8 @@ public final class RowSorter {
 
   private final RowArena arena;
   private final long[] items;
+  private final long[] addresses = new long[PREFETCH_COUNT];
   private int rowCount;
-
-  /** Consumes prefetch loads, which the compiler would otherwise remove. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchSink;
 
   public RowSorter(RowArena arena) {
     this.arena = arena;
@@ -46,12 +43,9 @@ public final class RowSorter {
   /** Returns {@link #getAddress} during a scan, and loads the following rows into the CPU cache. */
   public long scanAddress(int index) {
     if (index % PREFETCH_COUNT == 0) {
-      long sink = 0;
-      for (int i = index; i < Math.min(rowCount, index + PREFETCH_COUNT); i++) {
-        long address = getAddress(i);
-        sink += NativeMemory.getLong(address) + NativeMemory.getLong(address + 64);
-      }
-      prefetchSink = sink;
+      int count = Math.min(rowCount - index, PREFETCH_COUNT);
+      for (int i = 0; i < count; i++) addresses[i] = getAddress(index + i);
+      NativeMemory.prefetchRanges(addresses, count, NativeMemory.CACHE_LINE_BYTES + Long.BYTES);
     }
     return getAddress(index);
   }

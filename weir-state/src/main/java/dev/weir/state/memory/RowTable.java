@@ -8,15 +8,18 @@ import dev.weir.api.codec.LittleEndian;
 import dev.weir.state.memory.RowArena.Page;
 import dev.weir.state.table.EntryKey;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An off-heap hash table from entry keys to values that are updated in place. Single-threaded.
  *
- * <p>Invariant: a row has the flag {@code DIRTY} or {@code MARKED} exactly if its bit is set in the
- * corresponding set of its page. The flags make the test cheap, and the sets make the scan
- * sequential. A row keeps its identifier until it is resized or removed, or its page is reclaimed.
+ * <p>At a barrier the dirty rows become <em>frozen</em> and the marks become <em>due</em>, without
+ * a visit to any row. Invariant: {@link #findRow} copies a frozen row before it returns it, so no
+ * later change reaches the snapshot. A row keeps its identifier until it is resized or removed, or
+ * its page is reclaimed.
  */
 public final class RowTable {
   public static final int NO_ROW = 0;
@@ -25,25 +28,31 @@ public final class RowTable {
   public static final int MAX_VALUE_BYTES = 256 << 20;
 
   private static final int MIN_GARBAGE_BYTES = 2048;
+  private static final int COPY_STEP_BYTES = 32 << 10;
 
   private final MemoryBudget.Account account;
   private final RowArena arena;
   private final RowIndex index;
   private final EntryKey scratchKey = new EntryKey();
-  private long dirtyBytes;
-  private long markedBytes;
-  private long freedPageCount;
-  private int markScanPageIndex;
-  private int markScanBitIndex;
 
-  /** Consumes prefetch loads, which the compiler would otherwise remove. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchSink;
+  private RowSet dirtyRows;
+  private RowSet frozenRows;
+  private RowSet markedRows;
+  private RowSet dueRows;
+
+  /** The target of the frozen rows, until all are copied. */
+  private @Nullable RowCopy copy;
+
+  private long freedPageCount;
 
   public RowTable(MemoryBudget.Account account) {
     this.account = account;
     arena = new RowArena(account, 0);
     index = new RowIndex(account);
+    dirtyRows = new RowSet(arena, Rows.FIRST_DIRTY);
+    frozenRows = new RowSet(arena, Rows.SECOND_DIRTY);
+    markedRows = new RowSet(arena, Rows.FIRST_MARKED);
+    dueRows = new RowSet(arena, Rows.SECOND_MARKED);
   }
 
   public RowArena getArena() {
@@ -67,11 +76,11 @@ public final class RowTable {
   }
 
   public long getDirtyBytes() {
-    return dirtyBytes;
+    return dirtyRows.getByteCount();
   }
 
   public long getMarkedBytes() {
-    return markedBytes;
+    return markedRows.getByteCount();
   }
 
   /** Returns whether the table allocated a page since {@link #collectGarbage}. */
@@ -86,40 +95,25 @@ public final class RowTable {
 
   /**
    * Loads the index slots and rows of {@code hashes} into the CPU cache, and stores each probable
-   * row in {@code rows}. The passes that miss the cache have no unpredictable branch, so that their
-   * misses overlap.
+   * row in {@code rows} and its address, or 0, in {@code addresses}. The passes that miss the cache
+   * have no unpredictable branch, so that their misses overlap.
    */
-  public void prefetchRows(long[] hashes, int[] rows, int count) {
+  public void prefetchRows(long[] hashes, int[] rows, long[] addresses, int count) {
     if (index.getRowCount() == 0) {
       Arrays.fill(rows, 0, count, NO_ROW);
+      Arrays.fill(addresses, 0, count, 0);
       return;
     }
-    prefetchSlots(hashes, count);
-    long sink = 0;
-    for (int i = 0; i < count; i++) {
-      int hash = (int) hashes[i];
-      long slot = index.getSlot(hash);
-      for (int position = hash + 1; slot != 0 && RowIndex.getSlotHash(slot) != hash; position++) {
-        slot = index.getSlot(position);
-      }
-      rows[i] = (int) slot;
-    }
-    long lastOffset = Math.min(getLiveBytes() / getRowCount(), RowArena.PADDING_BYTES) - Long.BYTES;
-    for (int i = 0; i < count; i++) {
-      if (rows[i] == NO_ROW) continue;
-      long address = arena.getAddress(rows[i]);
-      sink += NativeMemory.getLong(address) + NativeMemory.getLong(address + lastOffset / 2);
-      sink += NativeMemory.getLong(address + lastOffset);
-    }
-    prefetchSink += sink;
+    index.prefetchSlots(hashes, addresses, count);
+    index.findProbableRows(hashes, rows, count);
+    arena.prefetchRows(rows, addresses, count);
   }
 
-  /** Loads the index slots of {@code hashes} into the CPU cache. */
-  public void prefetchSlots(long[] hashes, int count) {
-    if (index.getRowCount() == 0) return;
-    long sink = 0;
-    for (int i = 0; i < count; i++) sink += index.getSlot((int) hashes[i]);
-    prefetchSink = sink;
+  /**
+   * Loads the index slots of {@code hashes} into the CPU cache, and overwrites {@code addresses}.
+   */
+  public void prefetchSlots(long[] hashes, long[] addresses, int count) {
+    if (index.getRowCount() > 0) index.prefetchSlots(hashes, addresses, count);
   }
 
   /** Returns a number that changes when a page is freed, which invalidates prefetched rows. */
@@ -133,7 +127,7 @@ public final class RowTable {
     long slot;
     for (int position = hash; (slot = index.getSlot(position)) != 0; position++) {
       if (RowIndex.getSlotHash(slot) == hash && hasKey(arena.getAddress((int) slot), key)) {
-        return (int) slot;
+        return copy == null ? (int) slot : copyIfFrozen((int) slot);
       }
     }
     return NO_ROW;
@@ -154,7 +148,7 @@ public final class RowTable {
   /** Adds a clean row with an uninitialized value. The table must have no row for {@code key}. */
   public int insertRow(EntryKey key, int valueLength) {
     checkValueLength(valueLength);
-    int row = arena.allocateRow(Rows.computeRowBytes(key.getLength(), valueLength));
+    int row = arena.allocateRow(Rows.computeCapacity(key.getLength(), valueLength));
     long address = arena.getAddress(row);
     Rows.setValueLength(address, valueLength);
     Rows.setSequence(address, 0);
@@ -184,7 +178,7 @@ public final class RowTable {
     if (requiredBytes > rowBytes || requiredBytes < rowBytes / 2 - 64) {
       // Spare bytes bound the number of moves of a growing value.
       int capacity = valueLength + valueLength / 16;
-      newRow = moveRow(row, Rows.computeRowBytes(Rows.getKeyLength(address), capacity));
+      newRow = moveRow(row, Rows.computeCapacity(Rows.getKeyLength(address), capacity));
     }
     Rows.setValueLength(arena.getAddress(newRow), valueLength);
     return newRow;
@@ -200,20 +194,22 @@ public final class RowTable {
 
   private int moveRow(int row, int rowBytes) {
     long address = arena.getAddress(row);
-    int flags = Rows.getFlags(address);
-    clearDirtyAndMarked(row, address);
     int newRow = arena.copyRow(address, rowBytes);
+    if (Rows.hasAnyFlag(address, DIRTY | MARKED)) {
+      dirtyRows.replaceRow(row, newRow);
+      frozenRows.replaceRow(row, newRow);
+      markedRows.replaceRow(row, newRow);
+      dueRows.replaceRow(row, newRow);
+    }
     index.replaceRow(hashRow(address), row, newRow);
     arena.freeRow(row);
-    if ((flags & DIRTY) != 0) setDirty(newRow);
-    if ((flags & MARKED) != 0) setMarked(newRow);
     return newRow;
   }
 
+  /** Removes a row that is neither frozen nor marked. */
   public void removeRow(int row) {
-    long address = arena.getAddress(row);
-    clearDirtyAndMarked(row, address);
-    index.removeRow(hashRow(address), row);
+    dirtyRows.removeRow(row);
+    index.removeRow(hashRow(arena.getAddress(row)), row);
     arena.freeRow(row);
   }
 
@@ -238,57 +234,25 @@ public final class RowTable {
   }
 
   public void setDirty(int row) {
-    long address = arena.getAddress(row);
-    if (Rows.hasAnyFlag(address, DIRTY)) return;
-    Rows.addFlag(address, DIRTY);
-    arena.getPage(row).dirtyRows.set(RowArena.getBitIndex(row));
-    dirtyBytes += Rows.getRowBytes(address);
+    dirtyRows.addRow(row);
   }
 
   /** Marks {@code row}, and returns false if it was marked already. */
   public boolean setMarked(int row) {
-    long address = arena.getAddress(row);
-    if (Rows.hasAnyFlag(address, MARKED)) return false;
-    Rows.addFlag(address, MARKED);
-    arena.getPage(row).markedRows.set(RowArena.getBitIndex(row));
-    markedBytes += Rows.getRowBytes(address);
-    return true;
+    return markedRows.addRow(row);
   }
 
-  private void clearDirtyAndMarked(int row, long address) {
-    if (Rows.hasAnyFlag(address, DIRTY)) clearDirty(row, address);
-    if (Rows.hasAnyFlag(address, MARKED)) clearMarked(row, address);
-  }
-
-  private void clearDirty(int row, long address) {
-    Rows.removeFlag(address, DIRTY);
-    arena.getPage(row).dirtyRows.clear(RowArena.getBitIndex(row));
-    dirtyBytes -= Rows.getRowBytes(address);
-  }
-
-  private void clearMarked(int row, long address) {
-    Rows.removeFlag(address, MARKED);
-    arena.getPage(row).markedRows.clear(RowArena.getBitIndex(row));
-    markedBytes -= Rows.getRowBytes(address);
-  }
-
-  /** Unmarks and returns the next marked row in address order, or returns {@link #NO_ROW}. */
+  /**
+   * Unmarks and returns the next row in address order, or returns {@link #NO_ROW}. During a copy it
+   * takes only due marks, and the row may be frozen.
+   */
   public int takeMarkedRow() {
-    while (markedBytes > 0) {
-      Page page = arena.findPage(markScanPageIndex);
-      int bitIndex = page == null ? -1 : page.markedRows.nextSetBit(markScanBitIndex);
-      if (page != null && bitIndex >= 0) {
-        markScanBitIndex = bitIndex + 1;
-        int row = page.getRow(bitIndex);
-        clearMarked(row, arena.getAddress(row));
-        return row;
-      }
-      markScanPageIndex = (markScanPageIndex + 1) % arena.getPageIndexLimit();
-      markScanBitIndex = 0;
-    }
-    markScanPageIndex = 0;
-    markScanBitIndex = 0;
-    return NO_ROW;
+    return (copy == null ? markedRows : dueRows).takeNextRow();
+  }
+
+  /** Removes the due mark of {@code row}, and returns whether it had one. */
+  public boolean takeDueMark(int row) {
+    return dueRows.removeRow(row);
   }
 
   /** Returns an empty arena for a snapshot's rows. */
@@ -298,46 +262,45 @@ public final class RowTable {
 
   /** Removes {@code row}, and appends a dirty tombstone for its key to {@code target}. */
   public void moveTombstone(int row, RowArena target) {
-    long address = arena.getAddress(row);
-    int rowBytes = Rows.computeRowBytes(Rows.getKeyLength(address), TOMBSTONE);
-    long copyAddress = target.getAddress(target.copyRow(address, rowBytes));
-    Rows.setValueLength(copyAddress, TOMBSTONE);
-    Rows.setFlags(copyAddress, DIRTY);
+    target.appendChange(arena.getAddress(row), TOMBSTONE);
     removeRow(row);
   }
 
-  /**
-   * Appends the dirty rows to {@code copy}, and makes them clean rows of {@code sequence}.
-   *
-   * @param copiesTombstones false if no run is left in which a tombstone could hide a value
-   * @param removesTombstones whether a missing row means that the entry does not exist
-   */
-  public void freezeDirtyRows(
-      RowArena copy, int sequence, boolean copiesTombstones, boolean removesTombstones) {
-    copy.setExpectedBytes(dirtyBytes);
-    for (Page page : arena.getPagesByAge()) {
-      for (int bit = page.dirtyRows.nextSetBit(0);
-          bit >= 0;
-          bit = page.dirtyRows.nextSetBit(bit + 1)) {
-        freezeRow(page.getRow(bit), copy, sequence, copiesTombstones, removesTombstones);
-      }
-      page.dirtyRows.clear();
-    }
-    dirtyBytes = 0;
+  /** Freezes the dirty rows for {@code newCopy}, and makes the marks due. */
+  public void beginCopy(RowCopy newCopy) {
+    copy = newCopy;
+    newCopy.rows().setExpectedBytes(getDirtyBytes());
+    RowSet emptyRows = frozenRows;
+    frozenRows = dirtyRows;
+    dirtyRows = emptyRows;
+    emptyRows = dueRows;
+    dueRows = markedRows;
+    markedRows = emptyRows;
   }
 
-  private void freezeRow(
-      int row, RowArena copy, int sequence, boolean copiesTombstones, boolean removesTombstones) {
-    long address = arena.getAddress(row);
-    int flags = Rows.getFlags(address);
-    int valueLength = Rows.getValueLength(address);
-    boolean exists = valueLength != TOMBSTONE;
-    if (exists || (copiesTombstones && (flags & Rows.STORED) != 0)) {
-      copy.copyRow(address, Rows.computeRowBytes(Rows.getKeyLength(address), valueLength));
-    }
-    Rows.setSequence(address, sequence);
-    Rows.setFlags(address, (flags & ~(DIRTY | Rows.STORED)) | (exists ? Rows.STORED : 0));
-    if (!exists && removesTombstones) removeRow(row);
+  public boolean isCopying() {
+    return copy != null;
+  }
+
+  /** Returns {@code row}, or {@link #NO_ROW} if it was a frozen tombstone that is now removed. */
+  public int copyIfFrozen(int row) {
+    return frozenRows.removeRow(row) ? copyRow(row) : row;
+  }
+
+  private int copyRow(int row) {
+    if (Objects.requireNonNull(copy).copyRow(arena.getAddress(row))) return row;
+    removeRow(row);
+    return NO_ROW;
+  }
+
+  /**
+   * Copies some frozen rows. Returns whether the copy has ended, which needs all due marks taken.
+   */
+  public boolean continueCopy() {
+    long endBytes = Math.max(0, frozenRows.getByteCount() - COPY_STEP_BYTES);
+    while (frozenRows.getByteCount() > endBytes) copyRow(frozenRows.takeNextRow());
+    if (frozenRows.isEmpty() && dueRows.isEmpty()) copy = null;
+    return copy == null;
   }
 
   /** Frees a few of the pages with the most dead rows, if a third of the arena is dead. */
@@ -381,6 +344,5 @@ public final class RowTable {
   public void closeTable() {
     index.freeSlots();
     arena.releaseReference();
-    markedBytes = 0;
   }
 }

@@ -7,19 +7,26 @@ public final class Rows {
   /** The value length of a row whose entry does not exist. */
   public static final int TOMBSTONE = -1;
 
-  /** The row changed since the last snapshot. */
-  public static final int DIRTY = 1;
+  /** The flags of a table's four {@link RowSet}s. Those of a pair swap their roles at a barrier. */
+  static final int FIRST_DIRTY = 1;
 
-  public static final int MARKED = 2;
+  static final int SECOND_DIRTY = 2;
+  static final int FIRST_MARKED = 4;
+  static final int SECOND_MARKED = 8;
+
+  /** The row has a change that no snapshot has copied. */
+  public static final int DIRTY = FIRST_DIRTY | SECOND_DIRTY;
+
+  public static final int MARKED = FIRST_MARKED | SECOND_MARKED;
 
   /** A run may hold a value for this key, so deleting the row needs a stored tombstone. */
-  public static final int STORED = 4;
+  public static final int STORED = 16;
 
   /** The row was read since eviction last visited it. */
-  public static final int REFERENCED = 8;
+  public static final int REFERENCED = 32;
 
   /** The row was moved or removed. */
-  static final int DEAD = 16;
+  static final int DEAD = 64;
 
   static final int HEADER_BYTES = 16;
   static final int ALIGNMENT_BITS = 4;
@@ -34,6 +41,15 @@ public final class Rows {
   static int computeRowBytes(int keyLength, int valueLength) {
     int alignment = 1 << ALIGNMENT_BITS;
     return (HEADER_BYTES + keyLength + Math.max(0, valueLength) + alignment - 1) & -alignment;
+  }
+
+  /** Returns the size to allocate: whole cache lines, if at most a quarter of them is spare. */
+  static int computeCapacity(int keyLength, int valueLength) {
+    int rowBytes = computeRowBytes(keyLength, valueLength);
+    int lineBytes = (rowBytes + NativeMemory.CACHE_LINE_BYTES - 1) & -NativeMemory.CACHE_LINE_BYTES;
+    return rowBytes > NativeMemory.CACHE_LINE_BYTES && lineBytes - rowBytes <= lineBytes / 4
+        ? lineBytes
+        : rowBytes;
   }
 
   public static int getRowBytes(long address) {
@@ -81,7 +97,7 @@ public final class Rows {
     return (getFlags(address) & flags) != 0;
   }
 
-  /** Sets {@link #STORED} or {@link #REFERENCED}; {@link RowTable} sets the other flags. */
+  /** Sets {@link #STORED} or {@link #REFERENCED}; a {@link RowSet} sets its own flag. */
   public static void addFlag(long address, int flag) {
     setFlags(address, getFlags(address) | flag);
   }

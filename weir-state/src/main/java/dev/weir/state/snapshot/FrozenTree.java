@@ -19,9 +19,11 @@ import java.util.stream.Stream;
  * The changes of one tree at a barrier.
  *
  * @param rows its dirty rows are the changes; the snapshot owns one reference
+ * @param retiredBytes the part of {@code changedBytes} that is written only to retire runs
  * @param retiredSequence the tree's runs up to this sequence number are no longer needed
  */
-public record FrozenTree(int treeId, RowArena rows, long changedBytes, int retiredSequence) {
+public record FrozenTree(
+    int treeId, RowArena rows, long changedBytes, long retiredBytes, int retiredSequence) {
   /** Writes the changes: one run, and for a time map a second one with its dense times. */
   List<Run> writeRuns(
       int sequence,

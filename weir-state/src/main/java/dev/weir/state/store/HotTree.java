@@ -4,6 +4,7 @@ import static dev.weir.state.memory.RowTable.NO_ROW;
 
 import dev.weir.state.memory.MemoryBudget;
 import dev.weir.state.memory.RowArena;
+import dev.weir.state.memory.RowCopy;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.memory.Rows;
 import dev.weir.state.snapshot.FrozenTree;
@@ -12,6 +13,8 @@ import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.RunLookup;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tree whose rows stay in memory across snapshots: the key tree or the timers.
@@ -34,6 +37,9 @@ final class HotTree {
   private boolean isResident = true;
   private int frozenSequence;
   private long frozenBytes;
+  private long retiredBytes;
+  private int retiredSequence;
+  private @Nullable RowArena copiedRows;
 
   HotTree(int treeId, MemoryBudget.Account account, ColdReader coldReader) {
     this.treeId = treeId;
@@ -157,24 +163,37 @@ final class HotTree {
     return !isInUse && Rows.getSequence(address) <= durableSequence;
   }
 
-  FrozenTree freezeChanges(int sequence) {
+  /** Freezes the changes, which {@link RowTable#continueCopy} then copies. */
+  void beginCopy(int sequence) {
     List<Run> runs = coldReader.getRuns(treeId);
-    int retiredSequence = isResident ? retireRuns(runs) : 0;
+    long ownBytes = table.getDirtyBytes();
+    retiredSequence = isResident ? retireRuns(runs) : 0;
     boolean keepsRuns = !runs.isEmpty() && runs.getFirst().getMaxSequence() > retiredSequence;
     frozenSequence = sequence;
     frozenBytes = table.getDirtyBytes();
-    RowArena rows = takeLoggedTombstones();
+    retiredBytes = frozenBytes - ownBytes;
+    copiedRows = takeLoggedTombstones();
     if (!keepsRuns) {
-      rows.releaseReference();
-      rows = table.createArena();
+      copiedRows.releaseReference();
+      copiedRows = table.createArena();
     }
-    table.freezeDirtyRows(rows, sequence, keepsRuns, isResident);
-    return new FrozenTree(treeId, rows, rows.getLiveBytes(), retiredSequence);
+    table.beginCopy(new RowCopy(copiedRows, sequence, keepsRuns, isResident));
+  }
+
+  /** Returns the finished copy. The caller releases its rows. */
+  FrozenTree takeCopy() {
+    RowArena rows = Objects.requireNonNull(copiedRows);
+    copiedRows = null;
+    // Spare bytes of rows are not copied.
+    long copiedRetiredBytes =
+        frozenBytes == 0 ? 0 : (long) ((double) rows.getLiveBytes() * retiredBytes / frozenBytes);
+    return new FrozenTree(treeId, rows, rows.getLiveBytes(), copiedRetiredBytes, retiredSequence);
   }
 
   void closeTree() {
     table.closeTable();
     deletedRows.releaseReference();
+    if (copiedRows != null) copiedRows.releaseReference();
   }
 
   /**

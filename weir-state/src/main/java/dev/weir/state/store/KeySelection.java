@@ -6,9 +6,11 @@ import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.LittleEndian;
+import dev.weir.api.state.EncodedValue;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.memory.NativeInput;
 import dev.weir.state.memory.NativeMemory;
+import dev.weir.state.memory.NativeValue;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.memory.Rows;
 import dev.weir.state.table.EntryKey;
@@ -30,12 +32,15 @@ final class KeySelection {
   private final byte[] longKeyBuffer = new byte[Long.BYTES];
   private final ByteArrayInput input = new ByteArrayInput(NO_BYTES);
   private final NativeInput slotInput = new NativeInput();
+  private final NativeValue slotValue = new NativeValue();
 
   /** The selected key's row, or {@code NO_ROW} if it has none or must be looked up again. */
   private int row;
 
   /** The address of {@link #row}, or 0. */
   private long rowAddress;
+
+  private boolean isReadOnly;
 
   /** The slot that {@link #findSlot} found last, or 0, which no slot has. */
   private int foundSlotId;
@@ -48,6 +53,7 @@ final class KeySelection {
   private int[] batchLengths = {};
   private long[] batchHashes = {};
   private int[] batchRows = {};
+  private long[] batchAddresses = {};
   private long batchFreedPageCount;
 
   KeySelection(HotTree tree) {
@@ -66,6 +72,7 @@ final class KeySelection {
     if (batchHashes.length < count) {
       batchHashes = new long[count];
       batchRows = new int[count];
+      batchAddresses = new long[count];
     }
     long[] hashes = batchHashes;
     for (int i = 0; i < count; i++) {
@@ -76,8 +83,9 @@ final class KeySelection {
         hashes[i] = scratchKey.computeHash();
       }
     }
-    table.prefetchRows(hashes, batchRows, count);
-    batchFreedPageCount = table.getFreedPageCount();
+    table.prefetchRows(hashes, batchRows, batchAddresses, count);
+    // A lookup copies a frozen row, so none is selected without one.
+    batchFreedPageCount = table.isCopying() || !tree.isResident() ? -1 : table.getFreedPageCount();
   }
 
   void selectPrefetchedKey(int index) {
@@ -85,9 +93,13 @@ final class KeySelection {
       long keyHash = batchHashes[index];
       key.setLongKeyHash(keyHash);
       // The row may have moved since the prefetch, or belong to a key with a similar hash.
-      boolean isPrefetched = batchFreedPageCount == table.getFreedPageCount() && tree.isResident();
-      setRow(isPrefetched ? batchRows[index] : NO_ROW);
-      if (rowAddress != 0 && !Rows.hasLongKey(rowAddress, keyHash)) forgetRow();
+      boolean isPrefetched = batchFreedPageCount == table.getFreedPageCount();
+      long address = batchAddresses[index];
+      if (isPrefetched && address != 0 && Rows.hasLongKey(address, keyHash)) {
+        setRow(batchRows[index], address);
+      } else {
+        forgetRow();
+      }
     } else {
       selectKey(batchBytes, batchOffsets[index], batchLengths[index]);
     }
@@ -104,22 +116,53 @@ final class KeySelection {
   }
 
   private void setRow(int newRow) {
+    setRow(newRow, newRow == NO_ROW ? 0 : table.getAddress(newRow));
+  }
+
+  private void setRow(int newRow, long address) {
     row = newRow;
-    rowAddress = newRow == NO_ROW ? 0 : table.getAddress(newRow);
+    rowAddress = address;
     foundSlotId = 0;
+    slotValue.invalidateRange();
   }
 
   boolean selectMarkedKey() {
-    setRow(table.takeMarkedRow());
-    if (row == NO_ROW) return false;
-    RowTable.readKey(rowAddress, key);
-    if (tree.isResident() && !tree.hasValue(row)) setRow(tree.deleteEntry(row));
+    int markedRow = table.takeMarkedRow();
+    if (markedRow == NO_ROW) {
+      forgetRow();
+      return false;
+    }
+    RowTable.readKey(table.getAddress(markedRow), key);
+    selectUnmarkedRow(table.copyIfFrozen(markedRow));
     return true;
+  }
+
+  boolean takeDueMark() {
+    int dueRow = row == NO_ROW ? table.findRow(key) : row;
+    if (dueRow == NO_ROW || !table.takeDueMark(dueRow)) return false;
+    selectUnmarkedRow(dueRow);
+    return true;
+  }
+
+  /** Removes the row if only its mark kept it. */
+  private void selectUnmarkedRow(int newRow) {
+    boolean isUnused = newRow != NO_ROW && tree.isResident() && !tree.hasValue(newRow);
+    setRow(isUnused ? tree.deleteEntry(newRow) : newRow);
   }
 
   boolean markSelectedKey() {
     if (getRow() == NO_ROW) setRow(table.insertRow(key, Rows.TOMBSTONE));
     return !Rows.hasAnyFlag(rowAddress, Rows.MARKED) && table.setMarked(row);
+  }
+
+  void setReadOnly(boolean readOnly) {
+    isReadOnly = readOnly;
+  }
+
+  void checkWritable() {
+    if (isReadOnly)
+      throw new IllegalStateException(
+          "A read-only checkpoint callback must not change state or timers");
   }
 
   <K> K decodeKey(Codec<K> codec) {
@@ -167,6 +210,16 @@ final class KeySelection {
     return slotInput;
   }
 
+  /** Returns a writable view of a slot's content, valid until the row changes, or null. */
+  @Nullable EncodedValue editSlot(int slotId) {
+    checkWritable();
+    long slot = findSlot(slotId);
+    if (slot == 0) return null;
+    if (!Rows.hasAnyFlag(rowAddress, Rows.DIRTY)) table.setDirty(row);
+    slotValue.resetTo(slot + SLOT_HEADER_BYTES, foundLength);
+    return slotValue;
+  }
+
   /** Returns a copy of a slot's content, which is empty if the slot does not exist. */
   byte[] copySlot(int slotId) {
     long slot = findSlot(slotId);
@@ -180,6 +233,7 @@ final class KeySelection {
   }
 
   void writeSlot(int slotId, byte[] bytes, int length) {
+    checkWritable();
     long slot = findSlot(slotId);
     if (slot == 0 || foundLength != length) {
       slot = resizeSlot(slot, SLOT_HEADER_BYTES + length);
@@ -191,6 +245,7 @@ final class KeySelection {
   }
 
   void removeSlot(int slotId) {
+    checkWritable();
     long slot = findSlot(slotId);
     if (slot == 0) return;
     if (SLOT_HEADER_BYTES + foundLength == Rows.getValueLength(rowAddress)) {
@@ -246,6 +301,7 @@ final class KeySelection {
 
   /** Replaces a bucket, or deletes it if {@code length} is 0. */
   void writeBucket(int stateId, int bucketIndex, byte[] bytes, int length) {
+    checkWritable();
     int bucketRow = loadBucketRow(stateId, bucketIndex, true);
     if (length > 0) {
       table.setDirty(table.writeRow(bucketRow, scratchKey, bytes, 0, length));

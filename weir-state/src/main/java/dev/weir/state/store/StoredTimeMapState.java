@@ -69,6 +69,7 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
 
   @Override
   public void putValue(long time, V value) {
+    selection.checkWritable();
     codec.writeValue(value, writes.startValue());
     writes.addWrite(activeTable, time, selection.getKey());
   }
@@ -121,7 +122,7 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
     frozenSequence = sequence;
     expiredTime = newExpiredTime;
     table.getArena().tryAddReference();
-    return new FrozenTree(treeId, table.getArena(), table.getDirtyBytes(), 0);
+    return new FrozenTree(treeId, table.getArena(), table.getDirtyBytes(), 0, 0);
   }
 
   void closeTables() {

@@ -3,6 +3,7 @@ package dev.weir.state.store;
 import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
+import dev.weir.api.state.EncodedValue;
 import dev.weir.api.state.ValueState;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,11 @@ final class StoredValueState<V> implements ValueState<V> {
     encodedValue.truncateTo(0);
     codec.writeValue(value, encodedValue);
     selection.writeSlot(stateId, encodedValue.getArray(), encodedValue.getLength());
+  }
+
+  @Override
+  public @Nullable EncodedValue editInPlace() {
+    return selection.editSlot(stateId);
   }
 
   @Override

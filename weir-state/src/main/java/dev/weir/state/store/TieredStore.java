@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,10 @@ public final class TieredStore implements KeyedStore {
   private final TimerTree timerSet;
   private final TimerQueue timers;
   private final List<StoredTimeMapState<?>> timeMaps = new ArrayList<>();
+
+  /** The snapshot that is being copied, still without the key tree and the timers. */
+  private @Nullable FrozenState frozenState;
+
   private int sequence;
   private long watermark = Long.MIN_VALUE;
   private long reportedChangedBytes;
@@ -187,11 +192,13 @@ public final class TieredStore implements KeyedStore {
 
   @Override
   public void registerTimer(long timestamp) {
+    selection.checkWritable();
     timers.registerTimer(timestamp, selection.getKey());
   }
 
   @Override
   public void deleteTimer(long timestamp) {
+    selection.checkWritable();
     timers.deleteTimer(timestamp, selection.getKey());
   }
 
@@ -231,32 +238,26 @@ public final class TieredStore implements KeyedStore {
   }
 
   @Override
-  public PendingSnapshot freezeSnapshot(long checkpoint) {
-    if (isClosed || keyTable.getMarkedBytes() > 0 || coldReader.getDurableSequence() != sequence) {
+  public void beginSnapshot(long checkpoint) {
+    if (isClosed || coldReader.getDurableSequence() != sequence) {
       throw new IllegalStateException(
-          "Cannot freeze checkpoint=%d: isClosed=%b, markedBytes=%d, sequence=%d, uploaded=%d"
-              .formatted(
-                  checkpoint,
-                  isClosed,
-                  keyTable.getMarkedBytes(),
-                  sequence,
-                  coldReader.getDurableSequence()));
+          "Cannot freeze checkpoint=%d: isClosed=%b, sequence=%d, uploaded=%d"
+              .formatted(checkpoint, isClosed, sequence, coldReader.getDurableSequence()));
     }
     reclaimMemory();
     timers.applyRegistrations();
     sequence = Math.incrementExact(sequence);
     List<StateDescriptor> states = catalog.applyWatermark(watermark);
+    keyTree.beginCopy(sequence);
+    timerTree.beginCopy(sequence);
     List<FrozenTree> trees = new ArrayList<>();
-    trees.add(keyTree.freezeChanges(sequence));
-    trees.add(timerTree.freezeChanges(sequence));
-    timerTree.getTable().collectGarbage();
     for (StoredTimeMapState<?> timeMap : timeMaps) {
       trees.add(timeMap.freezeChanges(sequence, catalog.getExpiredTime(timeMap.getName())));
     }
     reportedChangedBytes = 0;
     account.setChangedBytes(0);
     boolean isResident = keyTree.isResident();
-    return writer.createUpload(
+    frozenState =
         new FrozenState(
             checkpoint,
             sequence,
@@ -264,7 +265,28 @@ public final class TieredStore implements KeyedStore {
             states,
             isResident,
             isResident ? keyTable.getRowCount() : 0,
-            isResident ? keyTable.getLiveBytes() : 0));
+            isResident ? keyTable.getLiveBytes() : 0);
+  }
+
+  @Override
+  public @Nullable PendingSnapshot continueSnapshot() {
+    FrozenState state = Objects.requireNonNull(frozenState, "No snapshot has begun");
+    selection.forgetRow();
+    if (!timerTree.getTable().continueCopy() || !keyTable.continueCopy()) return null;
+    frozenState = null;
+    state.trees().addAll(0, List.of(keyTree.takeCopy(), timerTree.takeCopy()));
+    timerTree.getTable().collectGarbage();
+    return writer.createUpload(state);
+  }
+
+  @Override
+  public boolean takeDueMark() {
+    return selection.takeDueMark();
+  }
+
+  @Override
+  public void setReadOnly(boolean isReadOnly) {
+    selection.setReadOnly(isReadOnly);
   }
 
   @Override
@@ -276,6 +298,7 @@ public final class TieredStore implements KeyedStore {
     keyTree.closeTree();
     timerTree.closeTree();
     timeMaps.forEach(StoredTimeMapState::closeTables);
+    if (frozenState != null) frozenState.trees().forEach(tree -> tree.rows().releaseReference());
     account.closeAccount();
   }
 }

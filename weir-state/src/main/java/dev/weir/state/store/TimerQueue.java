@@ -39,6 +39,7 @@ final class TimerQueue {
   private long[] keyHashes = {};
   private long[] timerHashes = {};
   private int[] prefetchedRows = {};
+  private long[] prefetchedAddresses = {};
   private long listedCount;
   private long removedTimestamp;
 
@@ -168,6 +169,7 @@ final class TimerQueue {
       keyHashes = new long[PREFETCH_COUNT];
       timerHashes = new long[PREFETCH_COUNT];
       prefetchedRows = new int[PREFETCH_COUNT];
+      prefetchedAddresses = new long[PREFETCH_COUNT];
     }
     int count = 0;
     for (; count < PREFETCH_COUNT && group.prefetchOffset < group.keys.getLength(); count++) {
@@ -176,7 +178,7 @@ final class TimerQueue {
       keyHashes[count] = scratchKey.computeHash();
       timerHashes[count] = timerKey.computeHash();
     }
-    table.prefetchRows(timerHashes, prefetchedRows, count);
-    keyTable.prefetchRows(keyHashes, prefetchedRows, count);
+    table.prefetchRows(timerHashes, prefetchedRows, prefetchedAddresses, count);
+    keyTable.prefetchRows(keyHashes, prefetchedRows, prefetchedAddresses, count);
   }
 }

@@ -21,6 +21,7 @@ final class WriteBatch {
   private final Writer writer;
   private final EntryKey[] keys = new EntryKey[MAX_WRITE_COUNT];
   private final long[] hashes = new long[MAX_WRITE_COUNT];
+  private final long[] addresses = new long[MAX_WRITE_COUNT];
   private final int[] valueEnds = new int[MAX_WRITE_COUNT];
   private final ByteArrayOutput values = new ByteArrayOutput(0);
   private int count;
@@ -47,7 +48,7 @@ final class WriteBatch {
     if (writeCount == 0) return;
     count = 0;
     for (int i = 0; i < writeCount; i++) hashes[i] = keys[i].computeHash();
-    table.prefetchSlots(hashes, writeCount);
+    table.prefetchSlots(hashes, addresses, writeCount);
     for (int i = 0; i < writeCount; i++) {
       int start = i == 0 ? 0 : valueEnds[i - 1];
       writer.writeEntry(

@@ -49,7 +49,8 @@ final class LedgerJob {
       boolean hasBypass,
       boolean hasCombiner,
       boolean prefetchesHistory,
-      long maxDriftMillis) {}
+      long maxDriftMillis,
+      boolean hasReadOnlyCallback) {}
 
   /** An amount for a branch, in the window that ends at {@code windowEnd} or in none. */
   private record Transfer(long branch, long windowEnd, long amount) {}
@@ -274,7 +275,13 @@ final class LedgerJob {
       };
       hashesByLog.forEachEntry((_, hash) -> row[2] += hash);
       context.emitRecord(TOTALS, row);
-      context.emitRecord(new Transfer(getBranch(context.getKey()), NO_WINDOW, 1));
+      if (!options.hasReadOnlyCallback())
+        context.emitRecord(new Transfer(getBranch(context.getKey()), NO_WINDOW, 1));
+    }
+
+    @Override
+    public boolean isCheckpointCallbackReadOnly() {
+      return options.hasReadOnlyCallback();
     }
   }
 

@@ -40,7 +40,7 @@ final class LedgerModel {
   }
 
   private final List<SimulatedSource<Payment>> sources;
-  private final boolean hasBypass;
+  private final LedgerJob.Options options;
   private final long[] sourceWatermarks;
   private final Map<String, Log> logs = new TreeMap<>();
   private final Map<Long, Account> accounts = new HashMap<>();
@@ -51,9 +51,9 @@ final class LedgerModel {
   private final Set<Long> changedBranches = new TreeSet<>();
   private Map<String, List<List<Object>>> rowsByStream = new TreeMap<>();
 
-  LedgerModel(List<SimulatedSource<Payment>> sources, boolean hasBypass) {
+  LedgerModel(List<SimulatedSource<Payment>> sources, LedgerJob.Options options) {
     this.sources = sources;
-    this.hasBypass = hasBypass;
+    this.options = options;
     sourceWatermarks = new long[sources.size()];
     Arrays.fill(sourceWatermarks, Long.MIN_VALUE);
   }
@@ -148,7 +148,7 @@ final class LedgerModel {
         hash,
         log.watermark,
         historySum);
-    if (hasBypass) addTransfer(payment.account(), NO_WINDOW, payment.amount());
+    if (options.hasBypass()) addTransfer(payment.account(), NO_WINDOW, payment.amount());
     if (windowEnd <= log.watermark) return;
     Map<Long, Long> sums = accountSumsByWindowEnd.computeIfAbsent(windowEnd, _ -> new TreeMap<>());
     if (!sums.containsKey(payment.account())) account.openWindowCount++;
@@ -189,7 +189,7 @@ final class LedgerModel {
       Account account = accounts.get(key);
       long hashSum = account.hashesByLog.values().stream().mapToLong(Long::longValue).sum();
       addRow("accounts", key, account.paymentCount, hashSum, account.openWindowCount);
-      addTransfer(key, NO_WINDOW, 1);
+      if (!options.hasReadOnlyCallback()) addTransfer(key, NO_WINDOW, 1);
     }
     changedBranches.forEach(branch -> addRow("branches", branch, branchTotals.get(branch)));
     changedAccounts.clear();

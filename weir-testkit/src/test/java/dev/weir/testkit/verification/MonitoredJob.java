@@ -73,7 +73,7 @@ final class MonitoredJob {
 
   /** Returns a model that has the state of the savepoint from which the job started, if any. */
   private LedgerModel createModel() {
-    LedgerModel model = new LedgerModel(sources, settings.job().hasBypass());
+    LedgerModel model = new LedgerModel(sources, settings.job());
     if (parent != null) {
       parent.protocolChecker.getSavedCommits().stream()
           .filter(commit -> commit.checkpoint() <= protocolChecker.getOriginCheckpoint())

@@ -163,7 +163,7 @@ final class PartialCutTest {
     ScenarioSettings settings =
         new ScenarioSettings(
             new ClusterSettings(COORDINATORS.size(), WORKERS.size(), 1, 16 << 20, 0, 64 << 20),
-            new LedgerJob.Options(0, 0, false, true, false, 600_000),
+            new LedgerJob.Options(0, 0, false, true, false, 600_000, true),
             /* parallelism= */ 3,
             minWorkerCount,
             /* checkpointIntervalMillis= */ 2000,

@@ -74,7 +74,8 @@ record ScenarioSettings(
             random.nextBoolean(),
             random.drawChance(0.7),
             random.nextBoolean(),
-            random.drawChance(0.3) ? random.nextLong(100, 3000) : DEFAULT_MAX_DRIFT_MILLIS);
+            random.drawChance(0.3) ? random.nextLong(100, 3000) : DEFAULT_MAX_DRIFT_MILLIS,
+            random.nextBoolean());
     return new ScenarioSettings(
         cluster,
         job,

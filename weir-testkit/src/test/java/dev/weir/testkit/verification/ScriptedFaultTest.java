@@ -25,7 +25,7 @@ final class ScriptedFaultTest {
   private static final ScenarioSettings SETTINGS =
       new ScenarioSettings(
           new ClusterSettings(1, 2, 1, 16 << 20, 0, /* stagedOutputLimitBytes= */ 16 << 10),
-          new LedgerJob.Options(0, 0, false, true, false, 600_000),
+          new LedgerJob.Options(0, 0, false, true, false, 600_000, true),
           /* parallelism= */ 2,
           /* minWorkerCount= */ 2,
           /* checkpointIntervalMillis= */ 1000,

@@ -94,5 +94,10 @@ public final class CounterJob implements Job {
     public void processCheckpoint(KeyedContext<Long, Total> context) {
       context.emitRecord(Objects.requireNonNull(totalState.getValue()));
     }
+
+    @Override
+    public boolean isCheckpointCallbackReadOnly() {
+      return true;
+    }
   }
 }

@@ -44,6 +44,7 @@ final class RocksDbStore implements KeyedStore {
   private byte[] batchBytes = {};
   private int[] batchOffsets = {};
   private int[] batchLengths = {};
+  private @Nullable PendingSnapshot pendingSnapshot;
   private long selectedTimer;
   private int stateCount;
 
@@ -151,14 +152,27 @@ final class RocksDbStore implements KeyedStore {
   }
 
   @Override
-  public PendingSnapshot freezeSnapshot(long checkpoint) {
+  public boolean takeDueMark() {
+    return false;
+  }
+
+  @Override
+  public void setReadOnly(boolean isReadOnly) {}
+
+  @Override
+  public void beginSnapshot(long checkpoint) {
     Path snapshotDirectory = directory.resolve("snapshot-" + checkpoint);
     try (Checkpoint snapshot = Checkpoint.create(database)) {
       snapshot.createCheckpoint(snapshotDirectory.toString());
     } catch (RocksDBException e) {
       throw new IllegalStateException(e);
     }
-    return () -> uploadNewFiles(checkpoint, snapshotDirectory);
+    pendingSnapshot = () -> uploadNewFiles(checkpoint, snapshotDirectory);
+  }
+
+  @Override
+  public @Nullable PendingSnapshot continueSnapshot() {
+    return pendingSnapshot;
   }
 
   private StateHandle uploadNewFiles(long checkpoint, Path snapshotDirectory) throws IOException {

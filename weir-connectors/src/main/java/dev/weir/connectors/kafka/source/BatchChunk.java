@@ -2,7 +2,6 @@ package dev.weir.connectors.kafka.source;
 
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.RecordConsumer;
-import dev.weir.connectors.text.RecordDecoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -52,17 +51,17 @@ final class BatchChunk implements RecordChunk {
 
   @Override
   public <T> int readRecords(
-      ReadPosition position,
-      int maxRecordCount,
-      RecordDecoder<T> decoder,
-      RecordConsumer<T> consumer) {
+      ReadPosition position, int maxRecordCount, RecordGroup<T> group, RecordConsumer<T> consumer) {
     int recordCount = 0;
     while (recordCount < maxRecordCount && !isExhausted()) {
       if (unreadRecordCount == 0) {
         openBatch(position);
       }
-      int readCount = Math.min(unreadRecordCount, maxRecordCount - recordCount);
-      if (!emitRecords(position, readCount, decoder, consumer)) {
+      int readCount =
+          Math.min(
+              Math.min(unreadRecordCount, maxRecordCount - recordCount),
+              RecordGroup.MAX_RECORD_COUNT);
+      if (!emitRecords(position, readCount, group, consumer)) {
         return REFUSED;
       }
       recordCount += readCount;
@@ -90,42 +89,71 @@ final class BatchChunk implements RecordChunk {
 
   /** Reads {@code readCount} records of the open batch. Returns false if one is refused. */
   private <T> boolean emitRecords(
-      ReadPosition position, int readCount, RecordDecoder<T> decoder, RecordConsumer<T> consumer) {
+      ReadPosition position, int readCount, RecordGroup<T> group, RecordConsumer<T> consumer) {
+    int groupStartIndex = recordIndex;
+    int groupCount = locateRecords(position, readCount, group);
+    int consumedCount = group.emitRecords(records, groupCount, consumer);
+    if (consumedCount > 0)
+      position.advanceOffset(group.getOffset(consumedCount - 1) + 1, leaderEpoch);
+    if (consumedCount < groupCount) {
+      recordIndex = groupStartIndex; // The next read skips the consumed records by their offsets.
+      return false;
+    }
+    unreadRecordCount -= readCount;
+    return true;
+  }
+
+  /** Passes over {@code readCount} records, and returns how many of them it put into the group. */
+  private int locateRecords(ReadPosition position, int readCount, RecordGroup<?> group) {
+    int startIndex = recordIndex;
+    long firstOffset = position.getOffset();
+    if (firstOffset + readCount <= position.getEndOffset()) {
+      int endIndex =
+          UsualRecords.locateRecords(
+              records,
+              startIndex,
+              recordLimit,
+              readCount,
+              firstOffset,
+              firstOffset - baseOffset,
+              group);
+      if (endIndex >= 0) {
+        recordIndex = endIndex;
+        return readCount;
+      }
+    }
+    return locateAnyRecords(position, readCount, group);
+  }
+
+  private int locateAnyRecords(ReadPosition position, int readCount, RecordGroup<?> group) {
     byte[] bytes = records;
     int index = recordIndex;
-    int remainingCount = readCount;
+    int groupCount = 0;
     long nextOffset = position.getOffset();
     long endOffset = position.getEndOffset();
-    try {
-      for (; remainingCount > 0; remainingCount--) {
-        // A record: length, attributes, timestamp delta, offset delta, key, value and headers.
-        long length = Varints.readInt(bytes, index);
-        int recordEnd = Varints.getNextIndex(length) + Varints.getValue(length);
-        int timestampEnd = Varints.skipLong(bytes, Varints.getNextIndex(length) + 1);
-        long offsetDelta = Varints.readInt(bytes, timestampEnd);
-        long keyLength = Varints.readInt(bytes, Varints.getNextIndex(offsetDelta));
-        int keyEnd = Varints.getNextIndex(keyLength) + Math.max(0, Varints.getValue(keyLength));
-        long valueField = Varints.readInt(bytes, keyEnd);
-        int valueIndex = Varints.getNextIndex(valueField);
-        int valueLength = Math.max(NULL_LENGTH, Varints.getValue(valueField));
-        if (recordEnd > recordLimit || (long) valueIndex + Math.max(0, valueLength) >= recordEnd) {
-          throw createCorrupt(position, "a record exceeds its length or its batch");
-        }
-        long offset = baseOffset + Varints.getValue(offsetDelta);
-        if (offset >= nextOffset && offset < endOffset) {
-          if (!RecordChunk.emitRecord(offset, bytes, valueIndex, valueLength, decoder, consumer)) {
-            return false;
-          }
-          nextOffset = offset + 1;
-        }
-        index = recordEnd;
+    for (int count = 0; count < readCount; count++) {
+      // A record: length, attributes, timestamp delta, offset delta, key, value and headers.
+      long length = Varints.readInt(bytes, index);
+      int recordEnd = Varints.getNextIndex(length) + Varints.getValue(length);
+      int timestampEnd = Varints.skipLong(bytes, Varints.getNextIndex(length) + 1);
+      long offsetDelta = Varints.readInt(bytes, timestampEnd);
+      long keyLength = Varints.readInt(bytes, Varints.getNextIndex(offsetDelta));
+      int keyEnd = Varints.getNextIndex(keyLength) + Math.max(0, Varints.getValue(keyLength));
+      long valueField = Varints.readInt(bytes, keyEnd);
+      int valueIndex = Varints.getNextIndex(valueField);
+      int valueLength = Math.max(RecordGroup.NULL_LENGTH, Varints.getValue(valueField));
+      if (recordEnd > recordLimit || (long) valueIndex + Math.max(0, valueLength) >= recordEnd) {
+        throw createCorrupt(position, "a record exceeds its length or its batch");
       }
-      return true;
-    } finally {
-      recordIndex = index;
-      unreadRecordCount -= readCount - remainingCount;
-      position.advanceOffset(nextOffset, leaderEpoch);
+      long offset = baseOffset + Varints.getValue(offsetDelta);
+      if (offset >= nextOffset && offset < endOffset) {
+        group.setRecord(groupCount++, offset, valueIndex, valueLength);
+        nextOffset = offset + 1;
+      }
+      index = recordEnd;
     }
+    recordIndex = index;
+    return groupCount;
   }
 
   /** Opens the next batch. A marker or an aborted batch is opened with no records. */

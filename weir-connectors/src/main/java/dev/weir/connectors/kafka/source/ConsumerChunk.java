@@ -1,7 +1,6 @@
 package dev.weir.connectors.kafka.source;
 
 import dev.weir.api.source.RecordConsumer;
-import dev.weir.connectors.text.RecordDecoder;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -31,17 +30,15 @@ final class ConsumerChunk implements RecordChunk {
 
   @Override
   public <T> int readRecords(
-      ReadPosition position,
-      int maxRecordCount,
-      RecordDecoder<T> decoder,
-      RecordConsumer<T> consumer) {
+      ReadPosition position, int maxRecordCount, RecordGroup<T> group, RecordConsumer<T> consumer) {
     int recordCount = Math.min(maxRecordCount, records.size() - recordIndex);
     for (int endIndex = recordIndex + recordCount; recordIndex < endIndex; recordIndex++) {
       ConsumerRecord<byte[], byte[]> record = records.get(recordIndex);
       if (record.offset() < position.getEndOffset()) {
         byte[] value = record.value() == null ? new byte[0] : record.value();
-        int length = record.value() == null ? NULL_LENGTH : value.length;
-        if (!RecordChunk.emitRecord(record.offset(), value, 0, length, decoder, consumer)) {
+        group.setRecord(
+            0, record.offset(), 0, record.value() == null ? RecordGroup.NULL_LENGTH : value.length);
+        if (group.emitRecords(value, 1, consumer) == 0) {
           return REFUSED;
         }
       }

@@ -4,7 +4,6 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.SourceReader;
-import dev.weir.connectors.text.RecordDecoder;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Optional;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The task thread's side of a reader. It decodes what a {@link Fetcher} has queued. */
 final class KafkaReader<T> implements SourceReader<T> {
   private final Fetcher fetcher;
-  private final RecordDecoder<T> decoder;
+  private final RecordGroup<T> group;
   private final @Nullable PartitionQueue[] queuesByPartition;
 
   /**
@@ -22,9 +21,9 @@ final class KafkaReader<T> implements SourceReader<T> {
    */
   private final BitSet refillablePartitions = new BitSet();
 
-  KafkaReader(Fetcher fetcher, RecordDecoder<T> decoder) {
+  KafkaReader(Fetcher fetcher, RecordGroup<T> group) {
     this.fetcher = fetcher;
-    this.decoder = decoder;
+    this.group = group;
     int maxPartition =
         fetcher.queues.stream()
             .mapToInt(queue -> queue.getReadPosition().getPartition())
@@ -45,8 +44,7 @@ final class KafkaReader<T> implements SourceReader<T> {
     int remainingCount = maxRecordCount;
     RecordChunk chunk;
     while (remainingCount > 0 && (chunk = queue.peekChunk()) != null) {
-      int recordCount =
-          chunk.readRecords(queue.getReadPosition(), remainingCount, decoder, consumer);
+      int recordCount = chunk.readRecords(queue.getReadPosition(), remainingCount, group, consumer);
       if (recordCount == RecordChunk.REFUSED) {
         break;
       }

@@ -14,7 +14,6 @@ import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.MonotonicTime;
 import dev.weir.connectors.text.JsonRecordDecoder;
-import dev.weir.connectors.text.RecordDecoder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,14 +120,16 @@ public final class KafkaSource<T> implements Source<T> {
   public SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
       throws IOException {
     List<KafkaPosition> startPositions = decodePositions(positions);
-    RecordDecoder<T> decoder =
-        formatName.equals(JSON_FORMAT) ? new JsonRecordDecoder<>(format) : format::decodeBinary;
+    RecordGroup<T> group =
+        formatName.equals(JSON_FORMAT)
+            ? RecordGroup.forText(new JsonRecordDecoder<>(format))
+            : RecordGroup.forBinary(format);
     Fetcher fetcher =
         readerName.equals(DIRECT_READER)
             ? new DirectFetcher(location, config, startPositions, dataListener)
             : new ConsumerFetcher(location, config, startPositions, dataListener);
     fetcher.startThread();
-    return new KafkaReader<>(fetcher, decoder);
+    return new KafkaReader<>(fetcher, group);
   }
 
   private List<KafkaPosition> decodePositions(List<PartitionPosition> positions) {

@@ -154,7 +154,8 @@ final class BatchChunkTest {
         int previousCount = collector.records.size();
         int maxRecordCount = 1 + random.nextInt(30);
         collector.maxRecordCount = previousCount + random.nextInt(40);
-        chunk.readRecords(position, maxRecordCount, new TextFormat()::decodeBinary, collector);
+        chunk.readRecords(
+            position, maxRecordCount, RecordGroup.forBinary(new TextFormat()), collector);
         assertThat(collector.records).hasSizeLessThanOrEqualTo(previousCount + maxRecordCount);
         assertThat(collector.records)
             .hasSize(log.recordsByOffset.headMap(position.getOffset()).size());
@@ -229,7 +230,8 @@ final class BatchChunkTest {
 
   private static void readChunk(
       BatchChunk chunk, ReadPosition position, RecordCollector collector) {
-    chunk.readRecords(position, Integer.MAX_VALUE, new TextFormat()::decodeBinary, collector);
+    chunk.readRecords(
+        position, Integer.MAX_VALUE, RecordGroup.forBinary(new TextFormat()), collector);
   }
 
   private static ByteBuffer createBatch(CompressionType type, int valueBytes) {

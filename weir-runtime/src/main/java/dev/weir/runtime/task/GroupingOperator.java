@@ -1,0 +1,82 @@
+package dev.weir.runtime.task;
+
+import dev.weir.runtime.exchange.RecordPosition;
+
+/**
+ * Merges records by group in a bounded hash table, which is flushed when it is full and before each
+ * watermark or barrier. Records are merged in runs, so that their cache misses overlap.
+ */
+abstract sealed class GroupingOperator<T> implements Operator<T>
+    permits CombinerOperator, SummationOperator {
+  static final int RUN_LENGTH = 256;
+  static final int INITIAL_SLOT_COUNT = 64;
+  private static final int MAX_SLOT_COUNT = 1 << 18;
+
+  /**
+   * The table is kept sparse, because each extra probe is a mispredicted branch and a cache miss.
+   */
+  private static final int SLOTS_PER_GROUP = 4;
+
+  final String name;
+  final Operator<Object> consumer;
+  private final RecordPosition position;
+
+  /** The number of records that are not merged yet. */
+  int runLength;
+
+  private int slotCount = INITIAL_SLOT_COUNT;
+  private int groupCount;
+  private long lowestWatermark = Long.MAX_VALUE;
+
+  GroupingOperator(String name, RecordPosition position, Operator<Object> consumer) {
+    this.name = name;
+    this.position = position;
+    this.consumer = consumer;
+  }
+
+  /**
+   * Merges the run into the table, and calls {@link #countNewGroup} for each group that it adds.
+   */
+  abstract void mergeRun();
+
+  /** Emits all groups, and leaves an empty table of {@code newSlotCount} slots. */
+  abstract void emitGroups(int newSlotCount);
+
+  /** Counts the record that was just stored at {@link #runLength}. */
+  final void extendRun() {
+    position.checkBeforeBarrier();
+    lowestWatermark = Math.min(lowestWatermark, position.watermark);
+    if (++runLength == RUN_LENGTH) drainRun(false);
+  }
+
+  /** May empty or replace the table. */
+  final void countNewGroup() {
+    if (++groupCount <= slotCount / SLOTS_PER_GROUP) return;
+    slotCount = Math.min(slotCount * 4, MAX_SLOT_COUNT);
+    emitGroups(slotCount);
+    groupCount = 0;
+  }
+
+  final void flushGroups() {
+    if (runLength > 0 || groupCount > 0) drainRun(true);
+  }
+
+  private void drainRun(boolean emitsGroups) {
+    int partition = position.partition;
+    long offset = position.offset;
+    long watermark = position.watermark;
+    position.moveTo(RecordPosition.NONE, RecordPosition.NONE, lowestWatermark);
+    try {
+      mergeRun();
+      runLength = 0;
+      if (emitsGroups) {
+        emitGroups(slotCount);
+        groupCount = 0;
+        lowestWatermark = Long.MAX_VALUE;
+      }
+    } catch (RuntimeException exception) {
+      throw OperatorException.attributeTo(name, exception);
+    }
+    position.moveTo(partition, offset, watermark);
+  }
+}
