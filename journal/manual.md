@@ -15,6 +15,7 @@ The pages were written beside the code, in shells that had JDK 25 as `JAVA_HOME`
 | Operations | Generated meter ids are sparse, so the key `1234` showed only nulls | The page says what a null means |
 | `weir run --help` | It listed neither `--input` nor `--output`, which belong to the job | A footer lists them |
 | `weir status` on an ended `weir run` | It advised `weir cluster start`, which refuses that directory | It names `--http-port` and `weir state` |
+| `weir generate` into an existing load | With more partitions or another format it added files, after which that input's job could not resume | All files are checked before the first is written |
 
 ## Left as it is
 
