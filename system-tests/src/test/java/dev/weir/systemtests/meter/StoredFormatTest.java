@@ -1,24 +1,30 @@
 package dev.weir.systemtests.meter;
 
+import static dev.weir.systemtests.meter.MeterCommands.verifyOutput;
+import static dev.weir.systemtests.meter.StoredJob.CURRENT_FIXTURE_DIRECTORY;
 import static dev.weir.systemtests.meter.StoredJob.FIRST_HALT_OFFSET;
 import static dev.weir.systemtests.meter.StoredJob.FIXTURE_DIRECTORY;
 import static dev.weir.systemtests.meter.StoredJob.SECOND_HALT_OFFSET;
 import static dev.weir.systemtests.meter.StoredJob.rejectClockJump;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.systemtests.meter.MeterCommands.Result;
 import dev.weir.systemtests.meter.MeterCommands.WeirProcess;
 import dev.weir.systemtests.meter.StoredJob.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Continues jobs that an earlier revision stored. On a failure, see docs/formats.md. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -29,9 +35,9 @@ final class StoredFormatTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @EnumSource(Kind.class)
-  void continuesStoredJobWithExactOutput(Kind kind) throws Exception {
-    extractArchive(FIXTURE_DIRECTORY.resolve(kind.getArchiveName()));
+  @MethodSource("listJobArchives")
+  void continuesStoredJobWithExactOutput(Kind kind, Path archive) throws Exception {
+    extractArchive(archive);
     try (StoredJob job = new StoredJob(kind, directory)) {
       List<String> lines = Files.readAllLines(job.getReadingsFile());
       assertThat(lines).hasSizeGreaterThan(SECOND_HALT_OFFSET + 1);
@@ -45,6 +51,44 @@ final class StoredFormatTest {
         }
       }
       job.verifyOutput(DECISIONS);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listClusterArchives")
+  void restartsStoredClusterWithItsSettingsAndJob(Path archive, @TempDir Path serverDirectory)
+      throws Exception {
+    extractArchive(archive);
+    try (StoredCluster cluster = new StoredCluster(directory, serverDirectory)) {
+      Result start = cluster.runCommand("cluster", "start");
+      start.assertSuccess();
+      assertThat(start.output()).contains("Workers: " + StoredCluster.WORKER_COUNT);
+      cluster
+          .runCommand(
+              "resume", "meter", cluster.listJobFlags(), "--parallelism=3", "--wait", DECISIONS)
+          .assertSuccess();
+      verifyOutput(cluster.listJobFlags(), DECISIONS);
+    }
+    // A cluster that had not found its record of the location would have stored a second marker.
+    assertThat(directory.resolve("objects").resolve("clusters").toFile().list()).hasSize(1);
+  }
+
+  private static List<Arguments> listJobArchives() throws IOException {
+    List<Arguments> arguments = new ArrayList<>();
+    for (Kind kind : Kind.values()) {
+      listArchives(kind.getArchiveName()).forEach(path -> arguments.add(Arguments.of(kind, path)));
+    }
+    return arguments;
+  }
+
+  private static List<Path> listClusterArchives() throws IOException {
+    return listArchives(StoredCluster.ARCHIVE_NAME);
+  }
+
+  private static List<Path> listArchives(String name) throws IOException {
+    assertThat(CURRENT_FIXTURE_DIRECTORY.resolve(name)).exists();
+    try (Stream<Path> paths = Files.walk(FIXTURE_DIRECTORY)) {
+      return paths.filter(path -> path.endsWith(name)).sorted().toList();
     }
   }
 

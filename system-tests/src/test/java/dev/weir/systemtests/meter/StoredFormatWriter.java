@@ -1,8 +1,8 @@
 package dev.weir.systemtests.meter;
 
 import static dev.weir.systemtests.meter.MeterCommands.generateLoad;
+import static dev.weir.systemtests.meter.StoredJob.CURRENT_FIXTURE_DIRECTORY;
 import static dev.weir.systemtests.meter.StoredJob.FIRST_HALT_OFFSET;
-import static dev.weir.systemtests.meter.StoredJob.FIXTURE_DIRECTORY;
 import static dev.weir.systemtests.meter.StoredJob.SECOND_HALT_OFFSET;
 import static dev.weir.systemtests.meter.StoredJob.rejectClockJump;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -31,9 +32,13 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 @Execution(ExecutionMode.CONCURRENT)
 final class StoredFormatWriter {
-  /** Caches, process files, and Kafka's configuration, log and preallocated indexes. */
+  /**
+   * Caches, process files, certificates, and Kafka's configuration, log and preallocated indexes.
+   */
   private static final Pattern OMITTED_FILE =
-      Pattern.compile("state/(local|pids)/.*|kafka/broker-0\\..*|kafka/.*\\.(time)?index");
+      Pattern.compile(
+          "(state|cluster)/(local|pids|logs|credentials)/.*|"
+              + "kafka/broker-0\\..*|kafka/.*\\.(time)?index");
 
   private static final int KILLED_EXIT_CODE = 137;
 
@@ -59,8 +64,36 @@ final class StoredFormatWriter {
         killBeforePublication(job);
       }
     }
-    writeArchive(
-        directory, Files.createDirectories(FIXTURE_DIRECTORY).resolve(kind.getArchiveName()));
+    writeArchive(directory, kind.getArchiveName());
+  }
+
+  @Test
+  void writeClusterFixture(@TempDir Path serverDirectory) throws Exception {
+    Path directory = Files.createDirectory(scratchDirectory.resolve("job"));
+    try (StoredCluster cluster = new StoredCluster(directory, serverDirectory)) {
+      Files.write(cluster.getReadingsFile(), generateReadings());
+      cluster
+          .runCommand(
+              "cluster",
+              "start",
+              "--snapshots",
+              StoredCluster.SNAPSHOTS,
+              "--workers",
+              StoredCluster.WORKER_COUNT,
+              "--worker-cores=2",
+              "--worker-memory=512m")
+          .assertSuccess();
+      cluster
+          .runCommand(
+              "submit",
+              "meter",
+              cluster.listJobFlags(),
+              "--parallelism=2",
+              "--wait",
+              rejectClockJump(FIRST_HALT_OFFSET))
+          .assertFailure("offset=" + SECOND_HALT_OFFSET);
+    }
+    writeArchive(directory, StoredCluster.ARCHIVE_NAME);
   }
 
   /** Each third of the readings closes a window, so that each checkpoint has all kinds of state. */
@@ -94,7 +127,8 @@ final class StoredFormatWriter {
     }
   }
 
-  private static void writeArchive(Path directory, Path archive) throws IOException {
+  private static void writeArchive(Path directory, String archiveName) throws IOException {
+    Path archive = Files.createDirectories(CURRENT_FIXTURE_DIRECTORY).resolve(archiveName);
     try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(archive));
         Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {

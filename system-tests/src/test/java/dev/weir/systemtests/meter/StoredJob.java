@@ -46,7 +46,10 @@ final class StoredJob implements AutoCloseable {
     }
   }
 
+  /** Has one directory of archives for each set of format versions. */
   static final Path FIXTURE_DIRECTORY = Path.of("src", "test", "fixtures", "formats");
+
+  static final Path CURRENT_FIXTURE_DIRECTORY = FIXTURE_DIRECTORY.resolve("current");
 
   /** The offsets of two heartbeats whose clock jumps halt the job, unless they are rejected. */
   static final int FIRST_HALT_OFFSET = 500;

@@ -10,7 +10,7 @@ import java.util.Optional;
  * one whose workers are down. It is only a hint: safety does not depend on it.
  */
 public record UnreachableLeader(long term) {
-  private static final DocumentFormat<UnreachableLeader> FORMAT =
+  static final DocumentFormat<UnreachableLeader> FORMAT =
       new DocumentFormat<>("unreachable", 1, UnreachableLeader.class);
   private static final String KEY = "unreachable-leader";
 
