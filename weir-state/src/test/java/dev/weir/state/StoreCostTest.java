@@ -45,7 +45,7 @@ class StoreCostTest {
     try (TestStores stores = new TestStores(null, 256 * MIB, 0)) {
       TestTask task = stores.restoreTask();
       task.writeValues(3000, 0);
-      stores.takeCheckpoint();
+      long rowBytes = stores.takeCheckpoint().changedByteCount() / 3000;
       long entryBytes = 56; // Key, slot header, value and table overhead, uncompressed.
       for (long step = 0; step < 30; step++) {
         for (long index = step * 2000; index < (step + 1) * 2000; index++) {
@@ -54,9 +54,25 @@ class StoreCostTest {
         }
         StateHandle handle = stores.takeCheckpoint();
         assertThat(handle.uploadedByteCount()).isLessThan(2000 * entryBytes);
+        assertThat(handle.changedByteCount()).isEqualTo(2000 * rowBytes);
         assertThat(handle.stateByteCount()).isLessThan(5000 * entryBytes);
       }
       assertThat(stores.objects.readCount).as("only the collector reads").hasValue(31);
+    }
+  }
+
+  @Test
+  void countsNoRetiredRowAsChanged() throws IOException {
+    try (TestStores stores = new TestStores(null, 256 * MIB, 0)) {
+      TestTask task = stores.restoreTask();
+      task.writeValues(1000, 0);
+      StateHandle full = stores.takeCheckpoint();
+      task.writeValues(900, 1000);
+      StateHandle next = stores.takeCheckpoint();
+      assertThat(next.stateByteCount())
+          .as("the first run is retired")
+          .isEqualTo(next.uploadedByteCount() - next.rootLength());
+      assertThat(next.changedByteCount()).isEqualTo(full.changedByteCount() * 9 / 10);
     }
   }
 

@@ -203,7 +203,10 @@ public final class SnapshotWriter {
                   return objects.storeTable(name, bytes, length, isWholeRun);
                 });
         writtenRuns.addAll(runs);
-        changedBytes += runs.stream().mapToLong(Run::getEntryBytes).sum();
+        double retiredFraction =
+            (double) tree.retiredBytes() / (double) Math.max(1, tree.changedBytes());
+        long entryBytes = runs.stream().mapToLong(Run::getEntryBytes).sum();
+        changedBytes += Math.round((1 - retiredFraction) * (double) entryBytes);
       } finally {
         tree.rows().releaseReference();
       }
