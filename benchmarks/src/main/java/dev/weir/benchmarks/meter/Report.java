@@ -36,6 +36,7 @@ final class Report {
     addDistribution("trigger_to_save_ms", checkpoints, CheckpointStatus::triggerToSaveMillis);
     addDistribution("publish_ms", checkpoints, CheckpointStatus::publishMillis);
     addDistribution("uploaded_bytes", checkpoints, CheckpointStatus::uploadedByteCount);
+    addDistribution("changed_bytes", checkpoints, CheckpointStatus::changedByteCount);
     return addValue("state_bytes", checkpoints.getLast().stateByteCount());
   }
 
