@@ -72,13 +72,19 @@ class UploadCostTest {
       for (long key = 0; key < keyCount; key++) {
         TestTask task = selectKey(key);
         task.values().getFirst().setValue(createValue(key + step));
+        if (step % 4 == 0) task.history().putValue(step, createValue(-key));
         if (step % 4 == 0 && key % 3 == 0)
           windows.get(tasks.indexOf(task)).putValue(step, key * step);
       }
+      for (TestTask task : tasks)
+        task.store().advanceWatermark(step + TestTask.RETENTION_MILLIS - 1);
       long previousBytes = objects.writtenBytes.get();
       takeCheckpoint();
       long changedBytes = handles.stream().mapToLong(StateHandle::changedByteCount).sum();
-      assertThat(changedBytes).isBetween(keyCount * 40L, keyCount * 80L);
+      assertThat(changedBytes).isBetween(keyCount * 40L, keyCount * 120L);
+      assertThat(handles.stream().mapToLong(StateHandle::uploadedByteCount).sum())
+          .as("the upload of checkpoint %d and the compaction before it", checkpoint)
+          .isLessThanOrEqualTo(changedBytes * 3 / 2);
       assertThat(objects.writtenBytes.get() - previousBytes)
           .as("the upload of checkpoint %d and the compaction after it", checkpoint)
           .isLessThanOrEqualTo(changedBytes * 3 / 2);

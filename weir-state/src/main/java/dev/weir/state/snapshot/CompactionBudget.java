@@ -3,9 +3,10 @@ package dev.weir.state.snapshot;
 import dev.weir.state.KeyGroupRange;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.table.TableSizes;
+import java.util.Arrays;
 
 /**
- * The bytes that one store's compactions may upload after one checkpoint, so that all tasks of the
+ * The bytes that one store's compactions may upload after each checkpoint, so that all tasks of the
  * operator together upload at most 1.5 times what they changed (journal/state-uploads.md).
  *
  * <p>One store's share is often less than a table of useful size. The stores then take turns, in
@@ -14,27 +15,32 @@ import dev.weir.state.table.TableSizes;
 final class CompactionBudget {
   private static final double MAX_UPLOAD_RATIO = 1.5;
 
-  /** The rest is a margin for uneven tasks, and for a next checkpoint with fewer changes. */
+  /** The rest is a margin for uneven tasks. */
   private static final double USED_FRACTION = 0.5;
 
-  private final long checkpoint;
+  /** Steps count towards the next checkpoint, which may change as little as any recent one. */
+  private static final int RECENT_CHECKPOINT_COUNT = 4;
+
   private final int tableBytes;
   private final int taskCount;
   private final int taskIndex;
+  private final long[] recentSpareBytes = new long[RECENT_CHECKPOINT_COUNT];
+  private long checkpoint;
   private long shareBytes;
 
-  CompactionBudget(
-      KeyGroupRange keyGroups,
-      long checkpoint,
-      TableSizes sizes,
-      long changedBytes,
-      long snapshotBytes) {
-    this.checkpoint = checkpoint;
+  CompactionBudget(KeyGroupRange keyGroups, TableSizes sizes) {
     tableBytes = sizes.tableBytes();
     // At a high parallelism these are estimates, because the ranges differ by one key group.
     taskCount = Math.round((float) KeyGroups.COUNT / keyGroups.getGroupCount());
     taskIndex = (keyGroups.start() + keyGroups.end()) * taskCount / (2 * KeyGroups.COUNT);
-    double spareBytes = MAX_UPLOAD_RATIO * (double) changedBytes - (double) snapshotBytes;
+  }
+
+  /** Replaces the budget by that of a checkpoint whose snapshot has {@code snapshotBytes}. */
+  void startCheckpoint(long newCheckpoint, long changedBytes, long snapshotBytes) {
+    checkpoint = newCheckpoint;
+    recentSpareBytes[(int) (checkpoint % RECENT_CHECKPOINT_COUNT)] =
+        (long) (MAX_UPLOAD_RATIO * (double) changedBytes) - snapshotBytes;
+    double spareBytes = (double) Arrays.stream(recentSpareBytes).min().orElseThrow();
     // However little an operator changes, one of its tasks may write half a table.
     long minBytes = Math.ceilDiv(tableBytes / 2, taskCount);
     shareBytes = Math.max(minBytes, (long) (USED_FRACTION * spareBytes));

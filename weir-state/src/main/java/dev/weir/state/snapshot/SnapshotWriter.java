@@ -49,6 +49,7 @@ public final class SnapshotWriter {
   private final MemoryBudget.Account account;
   private final LocalCopies localCopies;
   private final CompactionScheduler compactions;
+  private final CompactionBudget budget;
   private final AtomicLong compactedBytes = new AtomicLong();
   private volatile RunSet runSet;
   private volatile @Nullable StoredRoot previousRoot;
@@ -65,6 +66,7 @@ public final class SnapshotWriter {
     compactions =
         new CompactionScheduler(
             new Compaction.Context(spec, resources.tableSizes(), localCopies, compactedBytes));
+    budget = new CompactionBudget(spec.keyGroups(), resources.tableSizes());
     runSet = new RunSet(runs.stream().mapToInt(Run::getMaxSequence).max().orElse(0), runs);
     pinUsedNames();
   }
@@ -218,13 +220,8 @@ public final class SnapshotWriter {
       runs.removeIf(state::isObsolete);
       compactions.adoptResults(runs);
       compactions.planCompactions(new RunSet(state.sequence(), runs), state);
-      CompactionBudget budget =
-          new CompactionBudget(
-              spec.keyGroups(),
-              state.checkpoint(),
-              resources.tableSizes(),
-              changedBytes,
-              RunSet.estimateOwnBytes(writtenRuns));
+      budget.startCheckpoint(
+          state.checkpoint(), changedBytes, RunSet.estimateOwnBytes(writtenRuns));
       compactionSteps = compactions.planSteps(state, budget, createName("merge"));
       runs.addAll(writtenRuns);
       return new RunSet(state.sequence(), runs).getAllRuns();
