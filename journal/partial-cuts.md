@@ -43,9 +43,21 @@ Random seeds now include permanent cuts of a worker from a server (3% of seeds) 
 (6 outages, 6 recoveries), and twelve failures at one record halt it. Such reads now wait (`RetryingReadStore`). The price is that an
 unannounced read holds its task thread through the outage; no job on that thread could save a checkpoint then anyway.
 
+## On real processes
+
+`weir chaos --seed 7 --faults 8 --rate 2000 --meters 1000`, with its schedule changed by hand to these four cuts, each held until the job had
+published; one loaded machine. The output was exact.
+
+| Cut | Until the next publication |
+| --- | --- |
+| Worker from Kafka | 17 s; another cut healed after 1.3 s, when a checkpoint was published anyway |
+| Worker from MinIO | 107 s, twice. The proxy accepts connections, so the worker first spent 93 s on five attempts |
+| Leader from all nodes | 12 and 13 s |
+| Leader from MinIO | 23 s, twice |
+
 ## Not covered
 
 - A leader that reaches `--min-workers` workers keeps its term, even if a standby would reach more.
 - A probe only reads. A worker whose reads pass and whose writes fail keeps its tasks.
-- An S3 server that accepts connections and never answers takes 93 s of attempts before the worker reports an outage.
-- The times in docs/guarantees.md are those of the simulator and the constants. No cut of this kind ran on separate machines.
+- Counting a slow upload as an outage would shorten the 107 s, but could evict a worker that is only overloaded. That was not tried.
+- No cut of this kind ran on separate machines.
