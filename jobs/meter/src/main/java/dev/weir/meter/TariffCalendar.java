@@ -19,6 +19,8 @@ final class TariffCalendar {
   private final ZoneId timeZone;
   private final @Nullable Tariff[] cache = new Tariff[CACHE_SIZE];
 
+  private Tariff latest = new Tariff(-1, BillingPeriod.fromIndex(0), false);
+
   record Tariff(long timestamp, BillingPeriod period, boolean isPeak) {}
 
   TariffCalendar(ZoneId timeZone) {
@@ -26,6 +28,11 @@ final class TariffCalendar {
   }
 
   Tariff getTariff(long timestamp) {
+    if (latest.timestamp() != timestamp) latest = findTariff(timestamp);
+    return latest;
+  }
+
+  private Tariff findTariff(long timestamp) {
     int index = (int) (timestamp / Intervals.READING_MILLIS) & (CACHE_SIZE - 1);
     Tariff tariff = cache[index];
     if (tariff == null || tariff.timestamp() != timestamp) {

@@ -87,7 +87,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   public boolean acceptRecord(long offset, T record) {
     position.moveTo(partition, offset, watermark);
     long recordClock = clockFunction.applyAsLong(record);
-    if (recordClock != clock && recordClock != EventTime.NO_CLOCK) {
+    if (recordClock != EventTime.NO_CLOCK) {
       if (clock != EventTime.NO_CLOCK
           && (recordClock - clock > maxJumpMillis || clock - recordClock > maxRegressionMillis)) {
         Boolean isAccepted = clockJumpDecisions.get(partitionName + ":" + offset);

@@ -14,6 +14,7 @@ final class SummationOperator<T> extends GroupingOperator<T> {
   /** A record of the run and a group are both a key, a time and a value. */
   private static final int FIELD_COUNT = 3;
 
+  private static final int LINE_BITS = 4;
   private static final long MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
   private final Summation<T> summation;
@@ -41,9 +42,12 @@ final class SummationOperator<T> extends GroupingOperator<T> {
     extendRun();
   }
 
+  /** Gives neighboring keys of one time the slots of one cache line. */
   private static int hashGroup(long key, long time) {
-    long hash = (key * MULTIPLIER + time) * MULTIPLIER;
-    return (int) (((hash ^ (hash >>> Integer.SIZE)) * MULTIPLIER) >>> Integer.SIZE);
+    long hash = ((key >>> LINE_BITS) * MULTIPLIER + time) * MULTIPLIER;
+    return (int)
+        ((((hash ^ (hash >>> Integer.SIZE)) * MULTIPLIER) >>> Integer.SIZE)
+            ^ (key & ((1 << LINE_BITS) - 1)));
   }
 
   @Override
@@ -80,7 +84,7 @@ final class SummationOperator<T> extends GroupingOperator<T> {
   private void addValue(long key, long time, long value) {
     int mask = slots.length - 1;
     int slot = hashGroup(key, time) & mask;
-    for (int group; (group = slots[slot]) != 0; slot = (slot + 1) & mask) {
+    for (int group; (group = slots[slot]) != 0; slot = (slot + (1 << LINE_BITS) + 1) & mask) {
       if (groups[group] == key && groups[group + 1] == time) {
         groups[group + 2] += value;
         return;

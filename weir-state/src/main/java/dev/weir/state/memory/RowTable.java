@@ -43,8 +43,6 @@ public final class RowTable {
   /** The target of the frozen rows, until all are copied. */
   private @Nullable RowCopy copy;
 
-  private long freedPageCount;
-
   public RowTable(MemoryBudget.Account account) {
     this.account = account;
     arena = new RowArena(account, 0);
@@ -114,11 +112,6 @@ public final class RowTable {
    */
   public void prefetchSlots(long[] hashes, long[] addresses, int count) {
     if (index.getRowCount() > 0) index.prefetchSlots(hashes, addresses, count);
-  }
-
-  /** Returns a number that changes when a page is freed, which invalidates prefetched rows. */
-  public long getFreedPageCount() {
-    return freedPageCount;
   }
 
   public int findRow(EntryKey key) {
@@ -338,7 +331,6 @@ public final class RowTable {
           }
         };
     arena.evacuatePage(page, evacuateRow);
-    freedPageCount++;
   }
 
   public void closeTable() {

@@ -54,7 +54,12 @@ final class KeySelection {
   private long[] batchHashes = {};
   private int[] batchRows = {};
   private long[] batchAddresses = {};
-  private long batchFreedPageCount;
+  private boolean hasAddresses;
+
+  /**
+   * The selected key's index in the batch while {@link #key} and {@link #row} are not set, or -1.
+   */
+  private int batchIndex = -1;
 
   KeySelection(HotTree tree) {
     this.tree = tree;
@@ -62,10 +67,16 @@ final class KeySelection {
   }
 
   EntryKey getKey() {
+    if (batchIndex >= 0) {
+      key.setLongKeyHash(batchHashes[batchIndex]);
+      row = batchRows[batchIndex];
+      batchIndex = -1;
+    }
     return key;
   }
 
   void prefetchKeys(byte[] bytes, int[] offsets, int[] lengths, int count) {
+    getKey();
     batchBytes = bytes;
     batchOffsets = offsets;
     batchLengths = lengths;
@@ -74,39 +85,44 @@ final class KeySelection {
       batchRows = new int[count];
       batchAddresses = new long[count];
     }
-    long[] hashes = batchHashes;
-    for (int i = 0; i < count; i++) {
-      if (lengths[i] == Long.BYTES) {
-        hashes[i] = KeyGroups.hashLongKey(LittleEndian.getLong(bytes, offsets[i]));
-      } else {
-        scratchKey.setRecordKey(bytes, offsets[i], lengths[i]);
-        hashes[i] = scratchKey.computeHash();
-      }
-    }
-    table.prefetchRows(hashes, batchRows, batchAddresses, count);
-    // A lookup copies a frozen row, so none is selected without one.
-    batchFreedPageCount = table.isCopying() || !tree.isResident() ? -1 : table.getFreedPageCount();
+    boolean hasOnlyLongKeys = hashKeys(count);
+    table.prefetchRows(batchHashes, batchRows, batchAddresses, count);
+    // A lookup copies a frozen row and protects a row from eviction, so those rows need one.
+    hasAddresses = hasOnlyLongKeys && !table.isCopying() && tree.isResident();
   }
 
-  void selectPrefetchedKey(int index) {
-    if (batchLengths[index] == Long.BYTES) {
-      long keyHash = batchHashes[index];
-      key.setLongKeyHash(keyHash);
-      // The row may have moved since the prefetch, or belong to a key with a similar hash.
-      boolean isPrefetched = batchFreedPageCount == table.getFreedPageCount();
-      long address = batchAddresses[index];
-      if (isPrefetched && address != 0 && Rows.hasLongKey(address, keyHash)) {
-        setRow(batchRows[index], address);
+  /** Returns whether all keys have 8 bytes, so that their hashes identify them. */
+  private boolean hashKeys(int count) {
+    boolean hasOnlyLongKeys = true;
+    for (int i = 0; i < count; i++) {
+      if (batchLengths[i] == Long.BYTES) {
+        batchHashes[i] = KeyGroups.hashLongKey(LittleEndian.getLong(batchBytes, batchOffsets[i]));
       } else {
-        forgetRow();
+        scratchKey.setRecordKey(batchBytes, batchOffsets[i], batchLengths[i]);
+        batchHashes[i] = scratchKey.computeHash();
+        hasOnlyLongKeys = false;
       }
-    } else {
-      selectKey(batchBytes, batchOffsets[index], batchLengths[index]);
     }
+    return hasOnlyLongKeys;
+  }
+
+  /** Selects a key by its prefetched row, and returns false if it needs {@link #selectBatchKey}. */
+  boolean trySelectPrefetchedRow(int index) {
+    long address = batchAddresses[index];
+    // The row may have moved since the prefetch, or belong to a key with a similar hash.
+    if (!hasAddresses || address == 0 || !Rows.hasLongKey(address, batchHashes[index]))
+      return false;
+    batchIndex = index;
+    setRowAddress(address);
+    return true;
+  }
+
+  void selectBatchKey(int index) {
+    selectKey(batchBytes, batchOffsets[index], batchLengths[index]);
   }
 
   void selectKey(byte[] bytes, int offset, int length) {
-    key.setRecordKey(bytes, offset, length);
+    getKey().setRecordKey(bytes, offset, length);
     forgetRow();
   }
 
@@ -115,12 +131,19 @@ final class KeySelection {
     setRow(NO_ROW);
   }
 
-  private void setRow(int newRow) {
-    setRow(newRow, newRow == NO_ROW ? 0 : table.getAddress(newRow));
+  /** Must follow anything that may free a page. */
+  void forgetAddresses() {
+    hasAddresses = false;
+    forgetRow();
   }
 
-  private void setRow(int newRow, long address) {
+  private void setRow(int newRow) {
+    getKey();
     row = newRow;
+    setRowAddress(newRow == NO_ROW ? 0 : table.getAddress(newRow));
+  }
+
+  private void setRowAddress(long address) {
     rowAddress = address;
     foundSlotId = 0;
     slotValue.invalidateRange();
@@ -132,13 +155,13 @@ final class KeySelection {
       forgetRow();
       return false;
     }
-    RowTable.readKey(table.getAddress(markedRow), key);
+    RowTable.readKey(table.getAddress(markedRow), getKey());
     selectUnmarkedRow(table.copyIfFrozen(markedRow));
     return true;
   }
 
   boolean takeDueMark() {
-    int dueRow = row == NO_ROW ? table.findRow(key) : row;
+    int dueRow = table.findRow(getKey());
     if (dueRow == NO_ROW || !table.takeDueMark(dueRow)) return false;
     selectUnmarkedRow(dueRow);
     return true;
@@ -151,8 +174,12 @@ final class KeySelection {
   }
 
   boolean markSelectedKey() {
+    return (rowAddress == 0 || !Rows.hasAnyFlag(rowAddress, Rows.MARKED)) && markRow();
+  }
+
+  private boolean markRow() {
     if (getRow() == NO_ROW) setRow(table.insertRow(key, Rows.TOMBSTONE));
-    return !Rows.hasAnyFlag(rowAddress, Rows.MARKED) && table.setMarked(row);
+    return table.setMarked(row);
   }
 
   void setReadOnly(boolean readOnly) {
@@ -166,18 +193,19 @@ final class KeySelection {
   }
 
   <K> K decodeKey(Codec<K> codec) {
-    input.resetTo(key.decodeRecordKey(longKeyBuffer), 0);
+    input.resetTo(getKey().decodeRecordKey(longKeyBuffer), 0);
     return codec.readValue(input);
   }
 
   /** Returns whether the key's row is in memory, and otherwise starts to load it. */
   boolean prefetchRow() {
-    if (row != NO_ROW || tree.isResident()) return true;
+    if (rowAddress != 0 || tree.isResident()) return true;
     setRow(tree.loadRow(key, false));
     return row != NO_ROW;
   }
 
   private int getRow() {
+    getKey();
     if (row == NO_ROW) setRow(tree.loadRow(key, true));
     return row;
   }
@@ -185,8 +213,8 @@ final class KeySelection {
   /** Returns the address of a slot's header and sets {@link #foundLength}, or returns 0. */
   private long findSlot(int slotId) {
     if (slotId == foundSlotId) return foundSlot;
-    if (getRow() == NO_ROW) return 0;
-    long slot = Rows.getKeyAddress(rowAddress) + key.getLength();
+    if (rowAddress == 0 && getRow() == NO_ROW) return 0;
+    long slot = Rows.getValueAddress(rowAddress);
     long end = slot + Rows.getValueLength(rowAddress);
     while (slot < end) {
       long header = NativeMemory.getLong(slot);
@@ -215,7 +243,7 @@ final class KeySelection {
     checkWritable();
     long slot = findSlot(slotId);
     if (slot == 0) return null;
-    if (!Rows.hasAnyFlag(rowAddress, Rows.DIRTY)) table.setDirty(row);
+    if (!Rows.hasAnyFlag(rowAddress, Rows.DIRTY)) table.setDirty(getRow());
     slotValue.resetTo(slot + SLOT_HEADER_BYTES, foundLength);
     return slotValue;
   }
@@ -241,7 +269,7 @@ final class KeySelection {
       NativeMemory.putInt(slot + Integer.BYTES, length);
     }
     NativeMemory.writeBytes(slot + SLOT_HEADER_BYTES, bytes, 0, length);
-    if (!Rows.hasAnyFlag(rowAddress, Rows.DIRTY)) table.setDirty(row);
+    if (!Rows.hasAnyFlag(rowAddress, Rows.DIRTY)) table.setDirty(getRow());
   }
 
   void removeSlot(int slotId) {
@@ -249,10 +277,10 @@ final class KeySelection {
     long slot = findSlot(slotId);
     if (slot == 0) return;
     if (SLOT_HEADER_BYTES + foundLength == Rows.getValueLength(rowAddress)) {
-      setRow(tree.deleteEntry(row));
+      setRow(tree.deleteEntry(getRow()));
     } else {
       resizeSlot(slot, 0);
-      table.setDirty(row);
+      table.setDirty(getRow());
     }
   }
 
@@ -261,7 +289,7 @@ final class KeySelection {
    * address.
    */
   private long resizeSlot(long slot, int newBytes) {
-    if (row == NO_ROW) {
+    if (rowAddress == 0) {
       setRow(table.insertRow(key, newBytes));
       return Rows.getValueAddress(rowAddress);
     }
@@ -273,7 +301,7 @@ final class KeySelection {
     if (tailBytes > 0 && newBytes < oldBytes) {
       NativeMemory.moveBytes(slot + oldBytes, slot + newBytes, tailBytes);
     }
-    setRow(table.resizeValue(row, oldLength - oldBytes + newBytes));
+    setRow(table.resizeValue(getRow(), oldLength - oldBytes + newBytes));
     long newSlot = Rows.getValueAddress(rowAddress) + offset;
     if (tailBytes > 0 && newBytes > oldBytes) {
       NativeMemory.moveBytes(newSlot + oldBytes, newSlot + newBytes, tailBytes);
@@ -286,9 +314,9 @@ final class KeySelection {
     if (table.hasGrown()) {
       // One record may visit a map that is larger than memory.
       tree.reclaimMemory();
-      forgetRow();
+      forgetAddresses();
     }
-    scratchKey.setBucketKey(key, stateId, bucketIndex);
+    scratchKey.setBucketKey(getKey(), stateId, bucketIndex);
     return tree.loadRow(scratchKey, blocks);
   }
 

@@ -141,13 +141,15 @@ public final class TieredStore implements KeyedStore {
 
   @Override
   public void prefetchKeys(byte[] bytes, int[] offsets, int[] lengths, int count) {
+    prepareSelection();
     selection.prefetchKeys(bytes, offsets, lengths, count);
   }
 
   @Override
   public void selectPrefetchedKey(int index) {
+    if (selection.trySelectPrefetchedRow(index)) return;
     prepareSelection();
-    selection.selectPrefetchedKey(index);
+    selection.selectBatchKey(index);
   }
 
   @Override
@@ -166,7 +168,7 @@ public final class TieredStore implements KeyedStore {
     reportChangedBytes();
     keyTree.reclaimMemory();
     timers.reclaimMemory();
-    selection.forgetRow();
+    selection.forgetAddresses();
   }
 
   private long reportChangedBytes() {
@@ -293,7 +295,7 @@ public final class TieredStore implements KeyedStore {
   public void close() {
     if (isClosed) return;
     isClosed = true;
-    selection.forgetRow();
+    selection.forgetAddresses();
     writer.closeWriter();
     keyTree.closeTree();
     timerTree.closeTree();
