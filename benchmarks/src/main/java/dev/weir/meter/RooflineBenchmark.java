@@ -1,26 +1,24 @@
 package dev.weir.meter;
 
-import org.jspecify.annotations.NullMarked;
-
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.io.IOException;
 import dev.weir.api.JobArguments;
-import dev.weir.state.KeyGroups;
-import java.util.List;
-import java.util.Map;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
-
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
+import dev.weir.state.KeyGroups;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.NullMarked;
 
 /**
  * Drains a topic of readings with the least work that the meter job needs for each event: fetching,
@@ -57,14 +55,18 @@ public final class RooflineBenchmark implements RecordConsumer<Reading> {
   public static void main(String[] arguments) throws Exception {
     Source<Reading> source =
         new KafkaConnectorFactory()
-            .createSource(arguments[0], new ReadingFormat(), new JobArguments(Map.of("bounded", "true")));
+            .createSource(
+                arguments[0], new ReadingFormat(), new JobArguments(Map.of("bounded", "true")));
     List<PartitionPosition> positions = source.discoverPartitions(List.of());
     int threadCount = Integer.parseInt(arguments[1]);
     List<Callable<RooflineBenchmark>> drains = new ArrayList<>();
     for (int thread = 0; thread < threadCount; thread++) {
       int remainder = thread;
-      List<PartitionPosition> share = positions.stream().filter(at -> at.partition() % threadCount == remainder).toList();
-      drains.add(() -> new RooflineBenchmark(Integer.parseInt(arguments[2])).drainPartitions(source, share));
+      List<PartitionPosition> share =
+          positions.stream().filter(at -> at.partition() % threadCount == remainder).toList();
+      drains.add(
+          () ->
+              new RooflineBenchmark(Integer.parseInt(arguments[2])).drainPartitions(source, share));
     }
     long recordCount = 0;
     long checksum = 0;
@@ -74,11 +76,13 @@ public final class RooflineBenchmark implements RecordConsumer<Reading> {
         checksum += drain.get().checksum + Arrays.stream(drain.get().feederSums).sum();
       }
     }
-    double cpuSeconds = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
+    double cpuSeconds =
+        ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
     System.out.printf("records=%d cpu_s=%.1f checksum=%d%n", recordCount, cpuSeconds, checksum);
   }
 
-  private RooflineBenchmark drainPartitions(Source<Reading> source, List<PartitionPosition> positions)
+  private RooflineBenchmark drainPartitions(
+      Source<Reading> source, List<PartitionPosition> positions)
       throws IOException, InterruptedException {
     Semaphore notifications = new Semaphore(0);
     try (SourceReader<Reading> reader = source.openReader(positions, notifications::release)) {
@@ -124,9 +128,11 @@ public final class RooflineBenchmark implements RecordConsumer<Reading> {
   }
 
   private void prefetchSlots() {
-    for (int index = 0; index < runLength; index++) hashes[index] = (int) KeyGroups.hashLongKey(meterIds[index]);
+    for (int index = 0; index < runLength; index++)
+      hashes[index] = (int) KeyGroups.hashLongKey(meterIds[index]);
     long sink = 0;
-    for (int index = 0; index < runLength; index++) sink += slots[hashes[index] & (slots.length - 1)];
+    for (int index = 0; index < runLength; index++)
+      sink += slots[hashes[index] & (slots.length - 1)];
     checksum += sink & 1;
   }
 
@@ -144,11 +150,14 @@ public final class RooflineBenchmark implements RecordConsumer<Reading> {
 
   private void prefetchRows() {
     long sink = 0;
-    for (int index = 0; index < runLength; index++) sink += rows[runRows[index]] + rows[runRows[index] + 8];
+    for (int index = 0; index < runLength; index++)
+      sink += rows[runRows[index]] + rows[runRows[index] + 8];
     checksum += sink & 1;
   }
 
-  /** A row has a window's end, reading mask, import and export, and from 8 on the billing totals. */
+  /**
+   * A row has a window's end, reading mask, import and export, and from 8 on the billing totals.
+   */
   private void updateRows() {
     for (int index = 0; index < runLength; index++) {
       int row = runRows[index];
@@ -166,7 +175,9 @@ public final class RooflineBenchmark implements RecordConsumer<Reading> {
       rows[row + 2 + direction] += Math.abs(energy);
       rows[row + 8]++;
       rows[row + 9 + direction] += Math.abs(energy);
-      feederSums[(int) (feederIds[index] + Intervals.computeMinuteEnd(timestamp)) & (SUM_COUNT - 1)] += energy;
+      feederSums[
+              (int) (feederIds[index] + Intervals.computeMinuteEnd(timestamp)) & (SUM_COUNT - 1)] +=
+          energy;
     }
   }
 }

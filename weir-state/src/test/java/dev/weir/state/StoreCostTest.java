@@ -55,7 +55,7 @@ class StoreCostTest {
         StateHandle handle = stores.takeCheckpoint();
         assertThat(handle.uploadedByteCount()).isLessThan(2000 * entryBytes);
         assertThat(handle.changedByteCount()).isEqualTo(2000 * rowBytes);
-        assertThat(handle.stateByteCount()).isLessThan(5000 * entryBytes);
+        assertThat(handle.stateByteCount()).as("three runs").isLessThan(7000 * entryBytes);
       }
       assertThat(stores.objects.readCount).as("only the collector reads").hasValue(31);
     }
@@ -68,9 +68,11 @@ class StoreCostTest {
       task.writeValues(1000, 0);
       StateHandle full = stores.takeCheckpoint();
       task.writeValues(900, 1000);
+      stores.takeCheckpoint();
+      task.writeValues(900, 2000);
       StateHandle next = stores.takeCheckpoint();
       assertThat(next.stateByteCount())
-          .as("the first run is retired")
+          .as("the earlier runs are retired")
           .isEqualTo(next.uploadedByteCount() - next.rootLength());
       assertThat(next.changedByteCount()).isEqualTo(full.changedByteCount() * 9 / 10);
     }

@@ -56,6 +56,7 @@ public final class RowArena {
   private long allocatedBytes;
   private long usedBytes;
   private long liveBytes;
+  private long freedPageCount;
   private int rowCount;
   private boolean hasGrown;
 
@@ -212,6 +213,7 @@ public final class RowArena {
     if (page.liveBytes > 0) forEachRowOfPage(page, action);
     account.freeBytes(pageAddresses[page.index], page.byteCount);
     pagesByAge.remove(page);
+    freedPageCount++;
     pages[page.index] = null;
     pageAddresses[page.index] = 0;
     usedPageIndexes.clear(page.index);
@@ -222,6 +224,19 @@ public final class RowArena {
   /** Visits the live rows in address order. {@code action} must not allocate rows here. */
   public void forEachRow(IntConsumer action) {
     for (Page page : pagesByAge) forEachRowOfPage(page, action);
+  }
+
+  public int[] listPageIndexes() {
+    return usedPageIndexes.stream().toArray();
+  }
+
+  /** Returns a number that changes when a page is freed. */
+  public long getFreedPageCount() {
+    return freedPageCount;
+  }
+
+  public void forEachRowOfPage(int pageIndex, IntConsumer action) {
+    forEachRowOfPage(Objects.requireNonNull(pages[pageIndex]), action);
   }
 
   private void forEachRowOfPage(Page page, IntConsumer action) {

@@ -286,14 +286,15 @@ public final class RowTable {
     return NO_ROW;
   }
 
-  /**
-   * Copies some frozen rows. Returns whether the copy has ended, which needs all due marks taken.
-   */
-  public boolean continueCopy() {
+  /** Copies some frozen rows, and returns whether none is left and no mark is due. */
+  public boolean copyFrozenRows() {
     long endBytes = Math.max(0, frozenRows.getByteCount() - COPY_STEP_BYTES);
     while (frozenRows.getByteCount() > endBytes) copyRow(frozenRows.takeNextRow());
-    if (frozenRows.isEmpty() && dueRows.isEmpty()) copy = null;
-    return copy == null;
+    return frozenRows.isEmpty() && dueRows.isEmpty();
+  }
+
+  public void endCopy() {
+    copy = null;
   }
 
   /** Frees a few of the pages with the most dead rows, if a third of the arena is dead. */

@@ -26,7 +26,7 @@ public final class Rows {
   public static final int REFERENCED = 32;
 
   /** The row was moved or removed. */
-  static final int DEAD = 64;
+  public static final int DEAD = 64;
 
   static final int HEADER_BYTES = 16;
   static final int ALIGNMENT_BITS = 4;

@@ -12,6 +12,7 @@ import dev.weir.state.table.BlockCursor;
 import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.RunLookup;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,15 @@ final class HotTree {
   private long retiredBytes;
   private int retiredSequence;
   private @Nullable RowArena copiedRows;
+  private boolean needsScan;
+  private @Nullable RetirementScan scan;
+
+  /**
+   * Every row up to this sequence number is dirty, so the next snapshot makes those runs obsolete.
+   */
+  private int retirableSequence;
+
+  private long retirableBytes;
 
   HotTree(int treeId, MemoryBudget.Account account, ColdReader coldReader) {
     this.treeId = treeId;
@@ -163,15 +173,24 @@ final class HotTree {
     return !isInUse && Rows.getSequence(address) <= durableSequence;
   }
 
-  /** Freezes the changes, which {@link RowTable#continueCopy} then copies. */
+  /** Freezes the changes, which {@link #continueCopy} then copies. */
   void beginCopy(int sequence) {
     List<Run> runs = coldReader.getRuns(treeId);
-    long ownBytes = table.getDirtyBytes();
-    retiredSequence = isResident ? retireRuns(runs) : 0;
+    boolean isAllDirty = table.getDirtyBytes() == table.getLiveBytes();
+    int maxRetiredSequence = !isResident ? 0 : isAllDirty ? sequence : retirableSequence;
+    retiredSequence =
+        Arrays.stream(RetirementScan.findBoundaries(runs))
+            .filter(end -> end <= maxRetiredSequence)
+            .max()
+            .orElse(0);
     boolean keepsRuns = !runs.isEmpty() && runs.getFirst().getMaxSequence() > retiredSequence;
+    // A scan costs time in proportion to the whole table.
+    needsScan = isResident && keepsRuns && getChangedBytes() >= table.getLiveBytes() / 8;
     frozenSequence = sequence;
     frozenBytes = table.getDirtyBytes();
-    retiredBytes = frozenBytes - ownBytes;
+    retiredBytes = Math.min(retirableBytes, frozenBytes);
+    retirableSequence = 0;
+    retirableBytes = 0;
     copiedRows = takeLoggedTombstones();
     if (!keepsRuns) {
       copiedRows.releaseReference();
@@ -180,43 +199,46 @@ final class HotTree {
     table.beginCopy(new RowCopy(copiedRows, sequence, keepsRuns, isResident));
   }
 
+  /**
+   * Does one step of the copy, and then of the scan that may add a quarter of its size to the next
+   * snapshot. Returns whether both have ended.
+   */
+  boolean continueCopy() {
+    if (!table.copyFrozenRows()) return false;
+    if (!needsScan) return true;
+    if (scan == null) {
+      scan =
+          new RetirementScan(
+              table,
+              RetirementScan.findBoundaries(coldReader.getRuns(treeId)),
+              (frozenBytes - retiredBytes) / 4);
+    }
+    if (!scan.scanPage()) return false;
+    long dirtyBytes = table.getDirtyBytes();
+    retirableSequence = scan.dirtyOldestRows();
+    retirableBytes = table.getDirtyBytes() - dirtyBytes;
+    scan = null;
+    needsScan = false;
+    return true;
+  }
+
   /** Returns the finished copy. The caller releases its rows. */
   FrozenTree takeCopy() {
+    table.endCopy();
     RowArena rows = Objects.requireNonNull(copiedRows);
     copiedRows = null;
-    // Spare bytes of rows are not copied.
-    long copiedRetiredBytes =
-        frozenBytes == 0 ? 0 : (long) ((double) rows.getLiveBytes() * retiredBytes / frozenBytes);
-    return new FrozenTree(treeId, rows, rows.getLiveBytes(), copiedRetiredBytes, retiredSequence);
+    double retiredShare = frozenBytes == 0 ? 0 : (double) retiredBytes / frozenBytes;
+    return new FrozenTree(
+        treeId,
+        rows,
+        rows.getLiveBytes(),
+        (long) (retiredShare * rows.getLiveBytes()),
+        retiredSequence);
   }
 
   void closeTree() {
     table.closeTable();
     deletedRows.releaseReference();
     if (copiedRows != null) copiedRows.releaseReference();
-  }
-
-  /**
-   * Shortens the delta chain without a compaction: if few rows of the oldest runs are still
-   * current, it makes them dirty, so that those runs can be dropped. This adds at most a quarter to
-   * the snapshot. Returns the highest sequence number that is dropped.
-   */
-  private int retireRuns(List<Run> runs) {
-    long dirtyBytes = getChangedBytes();
-    // The scan below costs time in proportion to the whole table.
-    if (runs.isEmpty() || dirtyBytes < table.getLiveBytes() / 8) return 0;
-    if (table.getDirtyBytes() == table.getLiveBytes()) return runs.getFirst().getMaxSequence();
-    int[] boundaries =
-        runs.reversed().stream()
-            .mapToInt(Run::getMaxSequence)
-            .distinct()
-            .filter(
-                end ->
-                    runs.stream()
-                        .noneMatch(
-                            run -> run.getMinSequence() <= end && end < run.getMaxSequence()))
-            .toArray();
-    int count = new RetirementScan(table, boundaries, dirtyBytes / 4).dirtyOldestRows();
-    return count == 0 ? 0 : boundaries[count - 1];
   }
 }

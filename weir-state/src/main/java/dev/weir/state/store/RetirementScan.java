@@ -3,43 +3,77 @@ package dev.weir.state.store;
 import dev.weir.state.memory.RowArena;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.memory.Rows;
+import dev.weir.state.table.Run;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * Finds the oldest clean rows of a table in one scan, because the scan is part of a task's pause.
- * Group {@code i} is the clean rows whose sequence number is at most {@code boundaries[i]} and in
- * no earlier group.
+ * Shortens the delta chain without a compaction: if few rows of the oldest runs are still current,
+ * it makes them dirty, so that the next snapshot can drop those runs. It visits one page at a time,
+ * between other uses of the table. Group {@code i} is the clean rows whose sequence number is at
+ * most {@code boundaries[i]} and in no earlier group.
  *
  * <p>Invariant: {@link #rows} holds all scanned rows of the first {@link #groupCount} groups, and
- * they have at most {@link #maxBytes}.
+ * they have at most {@link #maxBytes}. A clean row moves only when its page is freed, which ends
+ * the scan with no result.
  */
 final class RetirementScan {
   private final RowTable table;
   private final RowArena arena;
+  private final int[] pageIndexes;
+  private final long freedPageCount;
   private final int[] boundaries;
   private final long maxBytes;
   private final long[] groupBytes;
+  private int scannedPageCount;
   private int groupCount;
   private long totalBytes;
   private int[] rows = new int[16];
   private int rowCount;
 
+  /** Starts a scan of a table that has no frozen rows. */
   RetirementScan(RowTable table, int[] boundaries, long maxBytes) {
     this.table = table;
     this.boundaries = boundaries;
     this.maxBytes = maxBytes;
     arena = table.getArena();
+    pageIndexes = arena.listPageIndexes();
+    freedPageCount = arena.getFreedPageCount();
     groupBytes = new long[boundaries.length];
     groupCount = boundaries.length;
   }
 
-  /** Makes as many leading groups dirty as fit into {@code maxBytes}, and returns their count. */
-  int dirtyOldestRows() {
-    arena.forEachRow(this::visitRow);
-    for (int index = 0; index < rowCount; index++) {
-      if (isInRetiredGroup(arena.getAddress(rows[index]))) table.setDirty(rows[index]);
+  /** Returns, in ascending order, the sequence numbers that end a run and lie inside none. */
+  static int[] findBoundaries(List<Run> runs) {
+    return runs.stream()
+        .mapToInt(Run::getMaxSequence)
+        .sorted()
+        .distinct()
+        .filter(
+            end ->
+                runs.stream()
+                    .noneMatch(run -> run.getMinSequence() <= end && end < run.getMaxSequence()))
+        .toArray();
+  }
+
+  /** Visits one page, and returns true if {@link #dirtyOldestRows} is next. */
+  boolean scanPage() {
+    if (arena.getFreedPageCount() != freedPageCount) groupCount = 0;
+    if (groupCount > 0 && scannedPageCount < pageIndexes.length) {
+      arena.forEachRowOfPage(pageIndexes[scannedPageCount++], this::visitRow);
     }
-    return groupCount;
+    return groupCount == 0 || scannedPageCount == pageIndexes.length;
+  }
+
+  /** Makes the groups that fit dirty, and returns their highest sequence number, or 0. */
+  int dirtyOldestRows() {
+    if (groupCount == 0) return 0;
+    for (int index = 0; index < rowCount; index++) {
+      long address = arena.getAddress(rows[index]);
+      if (!Rows.hasAnyFlag(address, Rows.DEAD) && isInRetiredGroup(address))
+        table.setDirty(rows[index]);
+    }
+    return boundaries[groupCount - 1];
   }
 
   private boolean isInRetiredGroup(long address) {

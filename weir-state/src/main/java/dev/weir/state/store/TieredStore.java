@@ -274,7 +274,7 @@ public final class TieredStore implements KeyedStore {
   public @Nullable PendingSnapshot continueSnapshot() {
     FrozenState state = Objects.requireNonNull(frozenState, "No snapshot has begun");
     selection.forgetRow();
-    if (!timerTree.getTable().continueCopy() || !keyTable.continueCopy()) return null;
+    if (!timerTree.continueCopy() || !keyTree.continueCopy()) return null;
     frozenState = null;
     state.trees().addAll(0, List.of(keyTree.takeCopy(), timerTree.takeCopy()));
     timerTree.getTable().collectGarbage();
