@@ -67,7 +67,8 @@ public record JobStatus(
    * @param startDelayMillis from the trigger until a source task sent its barrier
    * @param alignmentMillis from the trigger until a keyed task had processed all that preceded the
    *     barrier
-   * @param pauseMillis the time in which a task took no input, to freeze its state and run the checkpoint callbacks that are not read-only
+   * @param pauseMillis the time in which a task took no input, to freeze its state and run the
+   *     checkpoint callbacks that are not read-only
    * @param saveMillis from the last acknowledgement to the save
    * @param publishMillis from the save to the sink's commit, or -1 while unpublished
    * @param slowestChannel the channel whose barrier was processed last
