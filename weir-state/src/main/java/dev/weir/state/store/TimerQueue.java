@@ -83,7 +83,8 @@ final class TimerQueue {
       tree.lowerHorizon(findMedianTimestamp());
       if (tree.sweepRows()) rebuildLists();
     }
-    table.collectGarbage();
+    // A collection would move the rows of a timestamp that is firing, just before they are removed.
+    if (groups.isEmpty() || groups.firstEntry().getValue().readOffset == 0) table.collectGarbage();
   }
 
   /** Returns the median of the timers before the horizon, so that each eviction lowers it. */
