@@ -81,11 +81,11 @@ final class StoredCluster implements AutoCloseable {
   }
 
   private ObjectStore openServer() throws IOException {
-    return ObjectStores.open(SNAPSHOTS, minio.getClientEnvironment());
+    return ObjectStores.openStore(SNAPSHOTS, minio.getClientEnvironment());
   }
 
   private ObjectStore openFiles() throws IOException {
-    return ObjectStores.open(directory.resolve("objects").toString());
+    return ObjectStores.openStore(directory.resolve("objects").toString());
   }
 
   private static void copyObjects(ObjectStore source, ObjectStore target) throws IOException {
