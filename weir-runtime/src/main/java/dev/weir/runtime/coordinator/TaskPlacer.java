@@ -22,7 +22,8 @@ final class TaskPlacer {
 
   /**
    * Places tasks on {@code workers}, which are in order of preference. Workers that get no task are
-   * left out.
+   * left out. So are new workers that would not lower the highest task count, because their
+   * connections and cold code slow a recovery down (journal/scale.md).
    *
    * @param previousTasks by worker name; the lists may overlap, or be those of another parallelism
    */
@@ -30,10 +31,15 @@ final class TaskPlacer {
       int parallelism, List<WorkerAddress> workers, Map<String, List<Integer>> previousTasks) {
     Function<WorkerAddress, List<Integer>> findPreviousTasks =
         worker -> previousTasks.getOrDefault(worker.name(), List.of());
+    int previousCount =
+        (int) workers.stream().filter(worker -> !findPreviousTasks.apply(worker).isEmpty()).count();
+    boolean needsNewWorkers =
+        previousCount == 0
+            || Math.ceilDiv(parallelism, workers.size()) < Math.ceilDiv(parallelism, previousCount);
     List<WorkerAddress> chosen =
         workers.stream()
             .sorted(Comparator.comparingInt(worker -> -findPreviousTasks.apply(worker).size()))
-            .limit(parallelism)
+            .limit(needsNewWorkers ? parallelism : Math.min(parallelism, previousCount))
             .toList();
 
     int[] owners = new int[parallelism];

@@ -184,15 +184,11 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     return status == ReadStatus.FINISHED && haltMessage == null;
   }
 
-  boolean hasCaughtUp() {
-    return hasCaughtUp;
-  }
-
   @Nullable String getHaltMessage() {
     return haltMessage;
   }
 
-  private boolean hasBacklog() {
+  boolean hasBacklog() {
     return haltMessage == null && (status == ReadStatus.AVAILABLE || status == ReadStatus.FETCHING);
   }
 }

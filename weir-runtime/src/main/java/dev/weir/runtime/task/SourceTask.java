@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class SourceTask<T> extends Task {
   private final DriftLimit driftLimit;
   private final List<PartitionCursor<T>> cursors = new ArrayList<>();
   private final ReadLimit readLimit = new ReadLimit();
+  private final CatchUpTracker catchUp;
   private volatile @Nullable SourceReader<T> reader;
   private volatile boolean isCaughtUp;
   private volatile boolean isFinished;
@@ -58,6 +60,14 @@ public final class SourceTask<T> extends Task {
     }
     isFinished = cursors.stream().allMatch(PartitionCursor::isFinished);
     isCaughtUp = isFinished;
+    catchUp =
+        new CatchUpTracker(
+            cursors.size(),
+            TimeUnit.MILLISECONDS.toNanos(driftLimit.replayDriftMillis()),
+            getNanos());
+    for (int index = 0; index < cursors.size(); index++) {
+      if (cursors.get(index).isFinished()) catchUp.recordEnd(index);
+    }
   }
 
   /** Opens the reader, before {@link #start}. Blocks. */
@@ -71,7 +81,7 @@ public final class SourceTask<T> extends Task {
     return this;
   }
 
-  /** Returns whether each partition has had nothing to read at some time in this attempt. */
+  /** Returns whether each partition has recently had nothing to read. */
   public boolean isCaughtUp() {
     return isCaughtUp;
   }
@@ -93,22 +103,29 @@ public final class SourceTask<T> extends Task {
   boolean runStep() throws IOException {
     if (environment.gate().isTriggered(checkpoint)) injectBarrier();
     SourceReader<T> openReader = reader;
-    if (openReader == null || isBackPressured(false)) return false;
+    if (openReader == null) return false;
+    boolean hasProgress = !isBackPressured(false) && readNextPartition(openReader);
+    if (catchUp.isCaughtUp(getNanos()) != isCaughtUp) updateIntake();
+    return hasProgress;
+  }
+
+  private boolean readNextPartition(SourceReader<T> openReader) throws IOException {
     long paceWatermark = Math.min(chain.getPaceWatermark(), computePaceWatermark());
     boolean hasProgress = false;
     for (int visitCount = 0; visitCount < cursors.size() && !hasProgress; visitCount++) {
-      PartitionCursor<T> cursor = cursors.get(nextCursorIndex);
+      int index = nextCursorIndex;
+      PartitionCursor<T> cursor = cursors.get(index);
       nextCursorIndex = (nextCursorIndex + 1) % cursors.size();
       if (cursor.isReadable() && !cursor.isTooFarAhead(paceWatermark, driftLimit))
-        hasProgress = readPartition(openReader, cursor);
+        hasProgress = readPartition(openReader, index);
     }
     publishPace();
     return hasProgress;
   }
 
   /** Returns whether anything changed, so that another step is worthwhile. */
-  private boolean readPartition(SourceReader<T> openReader, PartitionCursor<T> cursor)
-      throws IOException {
+  private boolean readPartition(SourceReader<T> openReader, int index) throws IOException {
+    PartitionCursor<T> cursor = cursors.get(index);
     long previousPace = cursor.getPaceWatermark();
     long startNanos = getNanos();
     int count = cursor.readRecords(openReader, readLimit.getRecordCount());
@@ -116,7 +133,11 @@ public final class SourceTask<T> extends Task {
     readLimit.recordRead(
         count, getNanos() - startNanos, chain.findBlockedChannel() != null, chain.isOverdrawn());
     if (cursor.getHaltMessage() != null) environment.gate().requestCheckpoint(checkpoint);
-    if (!cursor.isReadable() || (!isCaughtUp && cursor.hasCaughtUp())) updateIntake();
+    if (!cursor.hasBacklog()) catchUp.recordCaughtUp(index, getNanos());
+    if (!cursor.isReadable()) {
+      catchUp.recordEnd(index);
+      updateIntake();
+    }
     return count > 0 || cursor.isAvailable() || cursor.getPaceWatermark() > previousPace;
   }
 
@@ -141,7 +162,7 @@ public final class SourceTask<T> extends Task {
   private void updateIntake() {
     boolean wasCaughtUp = isCaughtUp;
     isFinished = cursors.stream().allMatch(PartitionCursor::isFinished);
-    isCaughtUp = cursors.stream().allMatch(PartitionCursor::hasCaughtUp);
+    isCaughtUp = catchUp.isCaughtUp(getNanos());
     if (isFinished || isCaughtUp != wasCaughtUp) {
       sendProgress(ExchangeMessage.Progress.NO_BARRIER, isFinished);
       environment.listener().handleIntakeChange();

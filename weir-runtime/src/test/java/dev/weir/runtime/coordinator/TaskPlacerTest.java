@@ -32,11 +32,11 @@ class TaskPlacerTest {
               workers,
               placement == null ? Map.of() : placement.mapTasksByWorkerName());
       assertThat(placement.getParallelism()).isEqualTo(parallelism);
-      int workerCount = Math.min(parallelism, workers.size());
-      assertThat(placement.workers())
-          .hasSize(workerCount)
-          .isSubsetOf(workers)
-          .doesNotHaveDuplicates();
+      int workerCount = placement.workers().size();
+      assertThat(Math.ceilDiv(parallelism, workerCount))
+          .isEqualTo(Math.ceilDiv(parallelism, workers.size()));
+      assertThat(workerCount).isLessThanOrEqualTo(parallelism);
+      assertThat(placement.workers()).isSubsetOf(workers).doesNotHaveDuplicates();
       for (int index = 0; index < workerCount; index++) {
         assertThat(placement.listTasks(index).size())
             .isBetween(parallelism / workerCount, Math.ceilDiv(parallelism, workerCount));
@@ -59,6 +59,17 @@ class TaskPlacerTest {
     for (int task = 0; task < parallelism; task++) {
       assertThat(getOwnerName(before, task)).isIn(lostName, getOwnerName(after, task));
     }
+  }
+
+  @Test
+  void addsNewWorkersOnlyIfTheyLowerTheHighestTaskCount() {
+    Map<String, List<Integer>> previousTasks =
+        TaskPlacer.placeTasks(12, createWorkers(4, "old"), Map.of()).mapTasksByWorkerName();
+
+    assertThat(TaskPlacer.placeTasks(12, createWorkers(5, "old"), previousTasks).workers())
+        .isEqualTo(createWorkers(4, "old"));
+    assertThat(TaskPlacer.placeTasks(12, createWorkers(7, "old"), previousTasks).workers())
+        .hasSize(7);
   }
 
   @Test
