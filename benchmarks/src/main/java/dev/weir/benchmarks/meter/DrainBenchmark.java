@@ -24,19 +24,21 @@ import picocli.CommandLine.Option;
  */
 @Command(name = "drain", description = "Drain a Kafka backlog to Kafka.")
 final class DrainBenchmark extends Scenario {
-  @Option(names = "--meters", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(names = "--meters", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int meterCount = 1_000_000;
 
-  @Option(names = "--rounds", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(names = "--rounds", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int roundCount = 256;
 
   @Option(
       names = "--cores",
+      paramLabel = "N",
       description = "The cores of all engine processes. Default: ${DEFAULT-VALUE}.")
   int coreCount = 8;
 
   @Option(
       names = "--workers",
+      paramLabel = "N",
       description = "Run a cluster with this many workers. Default: one weir run process.")
   int workerCount;
 

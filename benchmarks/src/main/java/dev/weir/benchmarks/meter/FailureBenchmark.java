@@ -49,37 +49,47 @@ final class FailureBenchmark extends Scenario {
    */
   private static final int ROUNDS_BEFORE_WINDOW_END = 2;
 
-  @Option(names = "--meters", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(names = "--meters", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int meterCount = 3_000_000;
 
-  @Option(names = "--rate", description = "Readings per second. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Readings per second. Default: ${DEFAULT-VALUE}.")
   int rate = 200_000;
 
   @Option(
       names = "--duration",
+      paramLabel = "DURATION",
       converter = DurationConverter.class,
       description = "The length of the load. Default: 5m.")
   Duration duration = Duration.ofMinutes(5);
 
   @Option(
       names = "--warmup",
+      paramLabel = "DURATION",
       converter = DurationConverter.class,
       description = "Left out of the steady figures. Default: 30s.")
   Duration warmup = Duration.ofSeconds(30);
 
   @Option(
       names = "--cores",
+      paramLabel = "N",
       description = "The cores of all engine processes. Default: ${DEFAULT-VALUE}.")
   int coreCount = 16;
 
-  @Option(names = "--workers", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(names = "--workers", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int workerCount = 4;
 
-  @Option(names = "--worker-memory", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--worker-memory",
+      paramLabel = "SIZE",
+      description = "Default: ${DEFAULT-VALUE}.")
   String workerMemory = "8g";
 
   @Option(
       names = "--fault",
+      paramLabel = "FAULT",
       split = ",",
       description =
           "none, kill (SIGKILL; the default), stop (SIGSTOP), or several, about 30 s apart.")
@@ -87,20 +97,23 @@ final class FailureBenchmark extends Scenario {
 
   @Option(
       names = "--fault-after",
+      paramLabel = "DURATION",
       converter = DurationConverter.class,
       description = "Default: two thirds of --duration.")
   @Nullable Duration faultDelay;
 
-  @Option(names = "--fault-worker", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(names = "--fault-worker", paramLabel = "NAME", description = "Default: ${DEFAULT-VALUE}.")
   String faultWorkerName = "worker-1";
 
   @Option(
       names = "--aged-windows",
+      paramLabel = "N",
       description = "First age the state by this many windows of each meter.")
   int agedWindowCount;
 
   @Option(
       names = "--late",
+      paramLabel = "FRACTION",
       description = "The fraction of extra readings that are late, spread over the aged windows.")
   double lateFraction;
 

@@ -35,13 +35,13 @@ final class PathBenchmark extends Scenario {
   @Option(names = "--load", required = true, description = "One of ${COMPLETION-CANDIDATES}.")
   Load load = Load.CSV;
 
-  @Option(names = "--meters", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(names = "--meters", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int meterCount = 100_000;
 
-  @Option(names = "--rounds", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(names = "--rounds", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int roundCount = 100;
 
-  @Option(names = "--cores", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(names = "--cores", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int coreCount = 4;
 
   @Override

@@ -16,16 +16,22 @@ import picocli.CommandLine.Parameters;
 
 /** The flags and steps that all scenarios share. */
 abstract class Scenario implements Callable<Integer> {
-  @Option(names = "--partitions", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(names = "--partitions", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int partitionCount = 32;
 
-  @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   long seed = 1;
 
-  @Option(names = "--skew", description = "As for weir generate. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--skew",
+      paramLabel = "FRACTION",
+      description = "As for weir generate. Default: ${DEFAULT-VALUE}.")
   double skew;
 
-  @Option(names = "--dirty", description = "As for weir generate. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--dirty",
+      paramLabel = "FRACTION",
+      description = "As for weir generate. Default: ${DEFAULT-VALUE}.")
   double dirtyFraction = 0.001;
 
   @Option(
@@ -34,11 +40,12 @@ abstract class Scenario implements Callable<Integer> {
       description = "Use these brokers instead of starting some.")
   @Nullable String bootstrapServers;
 
-  @Option(names = "--brokers", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(names = "--brokers", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int brokerCount = 1;
 
   @Option(
       names = "--directory",
+      paramLabel = "DIR",
       description =
           "Keep the logs and the backlog topics here, for later runs. Default: keep nothing.")
   @Nullable Path keptDirectory;
