@@ -64,9 +64,48 @@ instead of 141. `CreditWindowTest` also found a delay (39 ms each way) at which 
 **Cost.** A Kafka drain of 32 million readings on 4 cores, before and after, at loads of 60-104, in thousands of events per CPU-second:
 660, 715, 716 and 712 before; 674, 682 and 649 after. The medians differ by 6%, which is about the spread of the runs; the cause was not found.
 
-## Remaining misses
+## The seconds after a slowdown
 
-- When a link drops to a tenth, what is already in flight takes ten times the window to drain. That is 1-2.7 s for the first few checkpoints after
-  the drop. A shorter target, or one budget for all channels of a link, would lower it; neither was tried.
-- A channel can always hold about two records and a second's buffer, so with many senders a very slow task still misses 2 s once (`slow-task-wide`).
+**A wrong guess:** that the capped link's worst checkpoint waits for what was in flight at the drop. The first checkpoint after the drop was usually short, and the worst mostly came 3 to 5 s later.
+By then each source has a backlog, and it checks its credit only between reads. Its read limit doubled to 2,048 records, about 46 KB for the link, and four such reads take 1.6 s at the cap.
+`ReadLimit` now does not grow without credit, falls to a quarter on an overdraft, and stays near the size of paced reads.
+
+In `slow-task-wide`, each of 128 senders buffered a second's records, which is 2 s of work for the slow task. No window can help with that; the flush period is now 500 ms.
+
+| Variant, each with those above it (load 18-32, runs of about 30 s) | `capped-link`: worst, ms | `slow-task-wide`: worst, ms |
+| --- | --- | --- |
+| Before | 2,469, 1,678, 843, 1,241, 1,754, 923 | 3,200, 3,154, 2,865 |
+| The read limit | 647, 723, 733, 779, 752, 583 | |
+| Slower growth of small windows; congestion after 250 ms | 969, 623, 725, 879, 645, 696 | 3,327, 3,291, 3,247 |
+| A flush every 500 ms; slower growth of the round trip estimate | 344, 362, 676, 918, 1,025, 502 | 1,453, 1,429, 1,482 |
+
+The read limit and the flush period were kept, with congestion after 400 ms, so that the next flush finds it. The changes to `CreditWindow` were dropped: they gained nothing clear,
+and intake on the delayed link fell to 500 records/s for 5 s, against 25,000. The shorter flush period raised idle CPU from 3.3% to 3.9% of a core in one loaded pair.
+The cost of the read limit in a drain was not measured by itself.
+
+## Results with those changes
+
+The machine ran nothing but these cases, up to nine at once on disjoint sets of 2 to 8 vCPUs. All output was verified; **no checkpoint exceeded its interval**, and there was no recovery.
+`5d6b324` also has the shorter record path and the snapshot that is copied between input.
+
+| Case | Checkpoints | `121717b`: p50 / worst, ms | `5d6b324`: p50 / worst, ms | `121717b`: intake, thousands/s | Live heap, MiB |
+| --- | --- | --- | --- | --- | --- |
+| `skewed-meters` | 38 | 118 / 1,123 | 126 / 1,348 | 100 | 21-31 |
+| `hot-key` | 37-38 | 146 / 471 | 225 / 554 | 50 of 100 | 15 |
+| `slow-task` | 38 | 153 / 732 | 276 / 667 | 80, then 8 | 15 |
+| `capped-link`, three runs | 38 | 616 / 944, 609 / 886, 597 / 969 | 538 / 837, 612 / 823, 534 / 834 | 100, then 5 | 15-16 |
+| `delayed-link` | 38 | 237 / 351 | 232 / 385 | 100; a dip to 13, then catches up | 15-16 |
+| `overload`, 10 min | 300 | 135 / 1,486; p99 285 | | 77 of 160 | 15-16 |
+| `closing-windows` | 31-32 | 174 / 805 | 226 / 1,366 | 150 | Resident 656 to 1,244 |
+| `slow-task-wide` | 37-38 | 887 / 1,854, 895 / 1,359 | 918 / 1,936 | 102, then 48 | 18-21 |
+| `slow-sink` | 14 | 64 / 225 | | 300, then stops and bursts | 25, rising to 114 |
+| `stopped-sink` | 28 | 51 / 222 | | 300, then 0 | 57 while stopped, 22 after |
+| `lagging-partition` | 38 | 83 / 429 | | 100; drift at most 15 min | 16-19 |
+| `idle` | 8 | 188 / 996 | | 2.7% of a core | Resident 230 |
+
+## Remaining limits
+
+- `slow-task-wide` has little margin: its first checkpoint after the slowdown waits for a flush period's records of all senders. Clusters of 36 or more workers flush less often.
+- A window does not fall below 8 KiB until its channel sees a queue. Many such channels on one link that suddenly slows down can hold more than 2 s; that needs one budget for the link.
+- The slow-sink run ends as its heap reaches the staging bound, so it does not show the plateau. The stopped sink does.
 - The idle case has no Kafka fetches, and nothing here ran on more than four workers.

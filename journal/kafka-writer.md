@@ -28,6 +28,9 @@ The same loop varied by a factor of 1.7 between runs, so trust only large ratios
 | Three replicas: rows/s | 1.7-3.0 million | 0.33-0.39 million |
 | Three replicas: commit of 80 rows, median | 93 ms | 147 ms |
 
+On an idle machine, at `bd234ab`, `direct 3000000 262144 6` with three replicas gave **3.4, 3.4 and 3.6 million rows/s** from begin to commit in three runs on new brokers.
+The first, cold checkpoint of each gave 2.2, 2.2 and 2.3 million, and the last 4.5 to 4.8 million. The client had 2 vCPUs, and the brokers 12 and one disk. Each run's row count was read back.
+
 Encoding is the same for both: 380-620 ns/row in that run, with row generation. **The target of 200 ns/row in all is missed.**
 In a single-threaded loop the best runs give 291 ns, of which JSON is 74-83 and most of the rest is LZ4.
 

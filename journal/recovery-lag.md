@@ -4,7 +4,7 @@
 19.9 s through SIGSTOP (17), and a pause of 203 ms (50). Nothing had run with more than 1.8 GB of state.
 
 **Result.** With 29.8 GB the three lag targets hold, and a recovery takes as long as with 3 GB. **The pause misses its target**: the worst of each run
-is 182 to 343 ms, and the first under load takes 0.6 to 1 s.
+was 182 to 343 ms at `ea4eefa`, and is 57 to 127 ms at `51a5eff`.
 
 ## Runs at 3 GB and 30 GB
 
@@ -47,7 +47,40 @@ What these runs do not show:
 One later run at `20bd83f`, with the final JVM options, no aged state, and tests running beside it (load average 11 to 15): steady lag 11.3 s, 12.3 s through
 SIGKILL, 15.7 s through SIGSTOP, and a worst steady pause of 396 ms. Its output was verified.
 
-## Against the baseline
+## Beside the baseline and Flink, on an idle machine
+
+The machine and load are as above: 3 million meters at 200,000 events/s, a 10 s interval, 16 vCPUs for the engine, storage on tmpfs, and a close of all windows
+before the faults. The engines ran one after the other, not alternately. These are all the valid runs.
+
+| | Weir `51a5eff` | Weir `baseline` | Flink 2.2.1, RocksDB | Target |
+| --- | --- | --- | --- | --- |
+| Aged windows, million | 2,280 | 2,250 | 210 | |
+| State in a checkpoint, GB | 30.2 | 29.8 | 2.8 to 4.2 | 30 |
+| Worst steady lag, s | 10.9, 11.0, 10.9 | 11.2, 11.1, 11.0 | 11.7, 11.7, 11.5 | 12 |
+| Worst lag through SIGKILL, s | 12.0, 12.1, 12.1 | 11.9, 12.3, 12.0 | 23.6, 15.8, 23.0 | 14 |
+| Worst lag through SIGSTOP, s | 14.8, 15.1, 15.2 | 15.6, 16.0, 15.3 | 23.9, 19.0, 24.2 | 17 |
+| From SIGKILL until all tasks ran, s | 0.53, 0.60, 0.52 | 0.62, 0.54, 0.51 | 3.2, 2.7, 2.7 | 3 |
+| From SIGSTOP until all tasks ran, s | 3.1, 3.4, 3.5 | 3.3, 3.6, 3.5 | 5.4, 5.1, 6.0 | |
+| Trigger to save: worst steady, ms | 634, 687, 655 | 732, 744, 651 | 1,716, 1,803, 1,552 | 2,000 |
+| Pause: worst steady, ms | **57, 127, 68** | 203, 194, 215 | | **50** |
+| Engine CPU, s | 253, 259, 242 | 283, 275, 273 | | |
+
+**A wrong guess: that the baseline misses the lag targets.** On an idle machine it meets all three at 30 GB; its earlier misses came from the machine's load.
+The later changes gain about 0.5 s through SIGSTOP, and nothing through SIGKILL.
+
+- Weir ran the two commands above, with `--aged-windows 760 --cores 28` at `51a5eff`. The baseline's engine ran under the later benchmark sources. All six outputs were verified.
+- At `51a5eff` the pause still misses. The checkpoints at 10, 20, 30, 40 and 50 s paused for 97, 57, 21, 48 and 13 ms; 126, 70, 19, 127 and 20 ms; and 78, 68, 16, 68 and 12 ms.
+  The 27 after SIGKILL paused for 1 to 52 ms. The cause was not profiled. The worst trigger to save of all, the first under load, was 1,020, 1,146 and 877 ms.
+- Flink ran the hand-tuned job of docs/performance.md on 4 TaskManagers with 4 slots, 4 GiB of heap and 4 GiB of managed memory each, with incremental checkpoints, local recovery,
+  spare TaskManagers that were already running, and Weir's 3 s heartbeat timeout. RocksDB was chosen because earlier single runs with this much state had the heap backend
+  at 15 s steady and 30 to 34 s through SIGKILL. Aging through Kafka took 167 s, so 30 GB was not tried.
+- Flink's three figures are three cycles of one job, each with 24 million events, a window close, and both faults. A signal came 0.5 to 0.7 s after a trigger, and that checkpoint
+  never completed. An independent lag monitor compared published counts with the input ten times a second, and agreed with Flink's log within 0.1 s. The counts matched after each cycle;
+  the rows were not checked. Flink had no late readings in the aged windows, and wrote checkpoints to a directory instead of MinIO. The `overload` case ran on two other vCPUs.
+- Flink's spread comes from its random delay of up to one interval before the first checkpoint after a restart.
+- Three earlier Flink runs are invalid: the script started the load before the aging had ended. Two reached lags of 128 and 160 s, and the third timed out.
+
+## Against the baseline, on a loaded machine
 
 These ran **on a machine with a load average of 46 to 69**, without aged state. The two commits ran at the same time on the same cores, so compare within a pair only.
 `bin/benchmark failure --fault FAULT --worker-memory 5g --warmup 15s --fault-after 25s --duration 45s`; all output was verified.
