@@ -17,7 +17,7 @@ thousandth of the keys. Medians over 40 checkpoints, for each of three runs:
 The guess was that copy-on-write would only move the pause to just after the barrier, because random updates soon touch every page.
 It did not: the slowest batch after a barrier stayed under 7 ms, and the task did less work, because another core did most of the copying.
 
-The store copies at the barrier nonetheless. At the intended size of a task, 60,000 to 190,000 keys, that takes an eighth of the 50 ms
+The first store copied at the barrier nonetheless; snapshot-pause.md says why it now copies rows on write. The reasoning was this. At the intended size of a task, 60,000 to 190,000 keys, a copy takes an eighth of the 50 ms
 limit or less. It copies only changed rows, where pages would copy nearly the whole table once a tenth of its rows change. It needs no spare
 core. And no other thread ever reads live rows, so they can be moved, evicted and freed without a protocol. The price is a pause above
 50 ms once one task changes more than about a million rows. Time maps need neither method: the snapshot takes their whole table.
