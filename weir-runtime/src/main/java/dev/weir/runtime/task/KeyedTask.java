@@ -121,10 +121,12 @@ public final class KeyedTask<K, T, R> extends Task {
     if (!operator.fireTimers(watermark, targetWatermark)) return true;
     watermark = targetWatermark;
     store.advanceWatermark(watermark);
+    phase = Phase.POLLING;
+    if (current.barrier() == Progress.NO_BARRIER) return true;
     alignedNanos = getNanos();
-    phase = current.barrier() == Progress.NO_BARRIER ? Phase.POLLING : Phase.RUNNING_CALLBACKS;
-    if (phase == Phase.RUNNING_CALLBACKS) chain.beginBarrier();
-    return true;
+    phase = Phase.RUNNING_CALLBACKS;
+    chain.beginBarrier();
+    return runCallbacks(current); // In this step, so that the barrier waits for no other task.
   }
 
   private boolean runCallbacks(Progress barrier) {
