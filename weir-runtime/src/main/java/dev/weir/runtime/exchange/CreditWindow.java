@@ -35,6 +35,9 @@ final class CreditWindow {
   private long processedByteCount;
   private long roundTripNanos = MAX_ROUND_TRIP_NANOS;
 
+  /** The bytes before this count take no room in the window, though no credit covers them. */
+  private long exemptByteCount;
+
   // One batch at a time is timed.
   private long probeSentByteCount;
   private long probeInFlightBytes;
@@ -65,15 +68,14 @@ final class CreditWindow {
 
   /** Returns whether the sender must wait. If so, a credit is on its way. */
   boolean isExhausted() {
-    return sentByteCount - processedByteCount > windowBytes
-        && requestedByteCount > processedByteCount;
+    return countChargedBytes() > windowBytes && requestedByteCount > processedByteCount;
   }
 
   /**
    * Returns whether the sender has exceeded the window by half, and so should take shorter steps.
    */
   boolean isOverdrawn() {
-    return sentByteCount - processedByteCount > windowBytes + windowBytes / 2;
+    return countChargedBytes() > windowBytes + windowBytes / 2;
   }
 
   /** Accounts for a batch, and returns whether it must request credit. */
@@ -93,6 +95,18 @@ final class CreditWindow {
   }
 
   void recordCredit(ExchangeMessage.Credit credit, long nowNanos) {
+    updateWindow(credit, nowNanos);
+    // Bytes that requested no credit can exceed a window that has shrunk since. The next record
+    // would then stop the sender for a round trip, on each of its channels in turn.
+    if (requestedByteCount == processedByteCount && countChargedBytes() > windowBytes / 2)
+      exemptByteCount = sentByteCount;
+  }
+
+  private long countChargedBytes() {
+    return sentByteCount - Math.max(processedByteCount, exemptByteCount);
+  }
+
+  private void updateWindow(ExchangeMessage.Credit credit, long nowNanos) {
     if (credit.isCongestionSignal()) {
       if (probeSentByteCount <= processedByteCount) windowBytes = MIN_BYTES;
       return;

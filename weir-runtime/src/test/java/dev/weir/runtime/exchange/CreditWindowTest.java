@@ -68,13 +68,24 @@ class CreditWindowTest {
   }
 
   @Example
-  void congestionSignalMakesASparseChannelWaitAfterItsNextBatch() {
+  void congestionSignalMakesASparseChannelWaitAfterTheMinimumWindow() {
     CreditWindow window = new CreditWindow(1 << 20, Duration.ZERO);
     assertThat(window.recordBatch(100, 0)).isFalse();
     window.recordCredit(Credit.createCongestionSignal(new Channel(0, 0, 1, 0)), 1);
     assertThat(window.isExhausted()).isFalse();
     assertThat(window.recordBatch(40, 2)).isTrue();
+    assertThat(window.recordBatch(40, 3)).isTrue();
     assertThat(window.isExhausted()).isTrue();
+  }
+
+  @Example
+  void bytesFromBeforeACongestionDoNotStopTheSenderAtItsNextRecord() {
+    CreditWindow window = new CreditWindow(1 << 20, Duration.ZERO);
+    assertThat(window.recordBatch(1500, 0)).isFalse();
+    window.recordCredit(Credit.createCongestionSignal(new Channel(0, 0, 1, 0)), 1);
+    assertThat(window.recordBatch(40, 2)).isTrue();
+    assertThat(window.isExhausted()).isFalse();
+    assertThat(window.isOverdrawn()).isFalse();
   }
 
   @Property(seed = "4", tries = 200)
