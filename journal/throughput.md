@@ -11,7 +11,7 @@ There were three ways to measure, and only numbers of one kind can be compared:
   because vCPUs share physical cores and the L3 cache.
 - **Loaded**: on a machine with a load average of 40 to 100, with two variants at once or with a profiler. It shows only large effects.
 
-## Changes that were kept
+## First pass: changes that were kept
 
 | Change | Measured | Without | With |
 | --- | --- | --- | --- |
@@ -38,7 +38,7 @@ Together, and alone on the machine, these changes took the drain from 151, 162 a
 product of the single gains. Those were measured under contention, which magnifies cache effects. The total also includes the credit changes of alignment.md.
 Flink, given the object alignment and card marks too, took 211 s in one run, against 204 to 251 s without them.
 
-## Changes that were dropped
+## First pass: changes that were dropped
 
 | Idea | Measured | Result | Why it was dropped |
 | --- | --- | --- | --- |
@@ -53,25 +53,75 @@ Flink, given the object alignment and card marks too, took 211 s in one run, aga
 | JIT profiles in the start-up cache, trained on the meter job | Loaded, one pair | 142 against 158 | It needs a broker in the build, and would give every other job the meter job's type profiles |
 | Prefetching 64 keys at a time instead of 256 | Loaded, two pairs | 178, 174 against 161, 173 | No gain |
 
+## The redesign
+
+After the first pass the drain took 127 s, and its profile was flat: 670 ns for each event on the loaded machine, of which no part exceeded a sixth.
+Every operator boundary cost an object, a codec and a call. The second pass changed the contract, so that a usual reading allocates nothing.
+
+The machine has no hardware counters. Two tools took their place. The time of LZ4 decompression, which no change touches, shows how contended a run was.
+And `perf` samples over a disassembly of the compiled methods showed what the JIT had made.
+
+Each row below is the final code with one change switched off, against the final code; both ran at once on 5 vCPUs each of the loaded machine, in three pairs.
+
+| Change | Without | With | Median gain |
+| --- | --- | --- | --- |
+| Rows of whole, aligned cache lines; a meter's row never moves | 137, 144, 130 | 117, 135, 113 | 13% |
+| `editInPlace` instead of decoding and encoding the value | 126, 128, 136 | 117, 107, 127 | 7% |
+| No inlining in C1 (`C1MaxInlineSize=0`) | 92, 104, 101 | 86, 100, 92 | 7% |
+| Reused records in the source, the keyed task and the function | 136, 133, 136 | 131, 129, 131 | 4% |
+| `sumRecords` instead of the combiner, and its record reused | 128, 135, 137 | 127, 134, 129 | 1% |
+| Kafka record headers read from one word | 141, 126, 137 | 126, 145, 138 | Within the noise; 27 to 10 ns in profiles |
+
+Smaller changes were seen only in single profiles:
+
+| Change | Without, ns | With, ns |
+| --- | --- | --- |
+| The loop that touches rows calls no accessor | 104 when the JIT left the calls | 22 to 29 |
+| A prefetched row is selected without setting its key | 154, keyed task | 139 to 152 |
+| Timer rows are not collected while their timestamp fires | 6 | 2 |
+
+What went wrong on the way:
+
+- **The first version was slower**: 205 s against 193 s. It merged each record into the combiner at once, because a reused record cannot wait in a run. The table had
+  seemed small, with 1,000 feeders, but partitions drift up to 10 minutes apart, and its misses cost 100 ns. `sumRecords` copies three numbers into the run instead.
+- Touching two words of a row instead of three exposed that rows were not aligned: the middle cache line missed later, for 35 ns.
+- Instruction counts were guessed 2.5 times too low. The loop over Kafka record headers had 160 instructions, and the whole path about 1,800, at two a cycle.
+- C2 compiles a method with the profile of the first round, when every key is new. It then took the loop that touches rows for cold, and left a call in it, so that
+  no misses overlapped. Each such loop is now a method of its own.
+- C1 inlines `MemorySegment.get` with its profile counters, which all threads share. That made code that runs rarely, such as a window close, several times slower.
+  A directives file for the two accessor classes gained as much as the flag, but makes the JVM print a line at each start.
+
+| Dropped | Result, loaded |
+| --- | --- |
+| Sorting a task's input by key range, for locality | In C, a random 128-byte row costs 17 ns, one within 256 KiB 13, and one that is used four times 9. The sort would cost more |
+| Decoding Kafka records in a loop of their own, by itself | No gain; it was kept as the base of the one-word headers |
+| `sun.misc.Unsafe`, again | 466 and 491 ns against 466 to 523 |
+| JIT profiles in the start-up cache, again | 105 and 104 s against 105 and 113 |
+| No compressed references | No gain |
+| Clearing a batch ahead of its writes | Shuffle 30 and 31 ns against 32 |
+| Half the inlining limits | C2 takes 23 ns instead of 38, and the compiled code 13 more. Even at this size, and a loss for a job that runs for weeks |
+| No loop unswitching, peeling or splitting; no on-stack replacement; higher thresholds | 462 to 469 ns against 462 |
+| A drift of 3 minutes | No gain |
+
 ## What remains
 
-A profile on the loaded machine, in ns of each event; the total is 670, against 490 when alone.
+`RooflineBenchmark` drains the same topic with only what any engine must do for an event: fetch, decode, update one row and one sum, in loops over primitive
+arrays. It has no shuffle, timers, snapshots or output. On the loaded machine it took 47 s, twice, where Weir took 124 s. docs/performance.md has both from an idle machine.
+
+A profile on the loaded machine, in ns of each event; the total is 445, of which that benchmark accounts for about 185.
 
 | Part | ns |
 | --- | --- |
-| Cache and TLB misses on the index and the 128-byte rows | 78 |
-| Decoding and encoding the state value | 80 |
-| The meter function, key selection and reading the batch | 100 |
-| Combiner | 42 |
-| Timers, window rows and checkpoint callbacks | 50 |
-| LZ4, CRC and the Kafka cursor | 48 |
-| Protobuf | 26 |
-| Clock, screening and writing the shuffle | 71 |
-| Fetching, mostly in the kernel | 30 |
-| Snapshots, row encoding and publication | 39 |
-| JIT compilation and garbage collection | 73 |
-| Other | 33 |
+| Fetching, CRC and LZ4 | 46 |
+| Kafka record headers and Protobuf | 40 |
+| Clock, screening and writing the shuffle | 57 |
+| Cache misses on the batch, the index and the rows | 68 |
+| Reading the batch, the meter function and the sum | 84 |
+| Opening and closing windows: timers, the archive and usage rows | 52 |
+| Snapshots, billing rows and publication | 22 |
+| JIT compilation | 46 |
+| Start-up, garbage collection, scheduling and other | 30 |
 
-The profile is flat: no part exceeds a sixth. The roofline's fused loop does decoding, routing and the state update in about 100 ns, because it has no object, codec or virtual call
-between the steps. Weir pays those at each operator boundary of its general API. What could close the gap is a different contract, not tuning:
-functions that take columns of a batch, state that is updated in place through a typed view, and a combiner on primitive columns.
+Functions on columns were not built. From the instruction counts they would save about 80 ns, a sixth, and leave the target missed. They would also need a second
+form of each usual-case function: the clock, the screen, the key, the codec and the update. The larger remainder is work that the roofline leaves out, and JIT
+compilation, which a run of 12 s does not amortize and a job that runs for weeks does.
