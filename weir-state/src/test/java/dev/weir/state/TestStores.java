@@ -39,7 +39,22 @@ final class TestStores implements AutoCloseable {
 
   /** Saves a snapshot, collects garbage and runs the background jobs. */
   StateHandle takeCheckpoint() throws IOException {
-    StateHandle handle = stores.getLast().freezeSnapshot(++checkpoint).uploadSnapshot();
+    return saveSnapshot(stores.getLast().freezeSnapshot(++checkpoint));
+  }
+
+  /** Runs {@code action} before each step of the copy. No key may be marked. */
+  StateHandle takeCheckpoint(Runnable action) throws IOException {
+    stores.getLast().beginSnapshot(++checkpoint);
+    PendingSnapshot snapshot = null;
+    while (snapshot == null) {
+      action.run();
+      snapshot = stores.getLast().continueSnapshot();
+    }
+    return saveSnapshot(snapshot);
+  }
+
+  private StateHandle saveSnapshot(PendingSnapshot snapshot) throws IOException {
+    StateHandle handle = snapshot.uploadSnapshot();
     savedHandles = List.of(handle);
     objects.collectGarbage(checkpoint, savedHandles);
     runBackgroundJobs();

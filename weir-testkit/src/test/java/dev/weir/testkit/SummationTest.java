@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class SummationTest {
   private static final int SEED_COUNT = 10;
@@ -43,12 +43,14 @@ final class SummationTest {
       };
 
   /** Includes the group of key 0 and time 0, which an empty slot must not be taken for. */
-  private static List<Amount> createAmounts(long seed, int keyCount) {
+  private static List<Amount> createAmounts(long seed, int keyCount, int timeCount) {
     Random random = new Random(seed);
     return Stream.generate(
             () ->
                 new Amount(
-                    random.nextInt(keyCount) - keyCount / 2, random.nextInt(3), random.nextLong()))
+                    random.nextInt(keyCount) - keyCount / 2,
+                    random.nextInt(timeCount),
+                    random.nextLong()))
         .limit(AMOUNTS_PER_SEED)
         .toList();
   }
@@ -59,8 +61,8 @@ final class SummationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 30, 3000})
-  void keepsTheSumOfEachGroupInFewerRecords(int keyCount) {
+  @CsvSource({"1, 3", "30, 3", "3000, 3", "1, 3000"})
+  void keepsTheSumOfEachGroupInFewerRecords(int keyCount, int timeCount) {
     List<Long> seeds = LongStream.range(0, SEED_COUNT).boxed().toList();
     TestInput<Long> input = TestInput.fromRecords(seeds);
 
@@ -70,7 +72,7 @@ final class SummationTest {
                   Pipeline pipeline = new Pipeline(connectors.getSink());
                   pipeline
                       .readSource("seeds", connectors.getSource(input))
-                      .flatMapRecords(seed -> createAmounts(seed, keyCount))
+                      .flatMapRecords(seed -> createAmounts(seed, keyCount, timeCount))
                       .sumRecords(SUMMATION)
                       .writeAppends("sums", Amount.class);
                   return pipeline;
@@ -89,7 +91,8 @@ final class SummationTest {
                                 (Long) row.get("time"),
                                 (Long) row.get("value")))))
         .isEqualTo(
-            sumByGroup(seeds.stream().flatMap(seed -> createAmounts(seed, keyCount).stream())));
+            sumByGroup(
+                seeds.stream().flatMap(seed -> createAmounts(seed, keyCount, timeCount).stream())));
     assertThat(rows).hasSizeLessThan(SEED_COUNT * AMOUNTS_PER_SEED * 2 / 3);
   }
 }

@@ -89,6 +89,33 @@ class MeterFunctionTest {
     assertThat(randomTask.maxValueLength).isLessThan(300);
   }
 
+  /** The readings cross the end of the peak hours or of a billing period. */
+  @Property(tries = 200, seed = "2")
+  void givesTheSameRowsAndStateInPlace(@ForAll long seed) {
+    OneMeterTask inPlaceTask = runRandomReadings(seed, true);
+    OneMeterTask decodingTask = runRandomReadings(seed, false);
+
+    assertThat(inPlaceTask.rows).isEqualTo(decodingTask.rows);
+    assertThat(inPlaceTask.encodedValues).containsExactlyEntriesOf(decodingTask.encodedValues);
+  }
+
+  private static OneMeterTask runRandomReadings(long seed, boolean editsInPlace) {
+    Random random = new Random(seed);
+    OneMeterTask randomTask = new OneMeterTask();
+    randomTask.editsInPlace = editsInPlace;
+    long boundary =
+        Instant.parse(random.nextBoolean() ? "2027-01-04T19:00:00Z" : "2027-02-01T00:00:00Z")
+            .toEpochMilli();
+    for (int count = 0; count < 200; count++) {
+      long timestamp = boundary + (count - 100 + random.nextInt(-40, 10)) * 15_000L;
+      randomTask.processReading(
+          timestamp, random.nextInt(100) == 0 ? Long.MAX_VALUE : START, random.nextInt(-99, 99));
+      if (random.nextInt(5) == 0) randomTask.runCheckpointCallback();
+    }
+    randomTask.fireTimers();
+    return randomTask;
+  }
+
   private static final class ArrayValue implements EncodedValue {
     private final byte[] bytes;
 
@@ -132,10 +159,22 @@ class MeterFunctionTest {
         new MeterFunction(this, MeterParameters.parseArguments(new JobArguments(Map.of())));
     private long watermark;
     private int maxValueLength;
+    private boolean editsInPlace = true;
+    private boolean isMarked;
 
     void processReading(long timestamp, long recordWatermark) {
+      processReading(timestamp, recordWatermark, 1);
+    }
+
+    void processReading(long timestamp, long recordWatermark, int energyMilliwh) {
       watermark = recordWatermark;
-      function.processRecord(new Reading().setFields(1, 1, timestamp, timestamp, 1), this);
+      function.processRecord(
+          new Reading().setFields(1, 1, timestamp, timestamp, energyMilliwh), this);
+    }
+
+    void runCheckpointCallback() {
+      if (isMarked) function.processCheckpoint(this);
+      isMarked = false;
     }
 
     void fireTimers() {
@@ -163,7 +202,7 @@ class MeterFunctionTest {
         @Override
         public EncodedValue editInPlace() {
           byte[] bytes = encodedValues.get(name + 0);
-          return bytes == null ? null : new ArrayValue(bytes);
+          return bytes == null || !editsInPlace ? null : new ArrayValue(bytes);
         }
 
         @Override
@@ -219,7 +258,9 @@ class MeterFunctionTest {
 
     @Override
     public boolean requestCheckpointCallback() {
-      return true;
+      boolean wasMarked = isMarked;
+      isMarked = true;
+      return !wasMarked;
     }
 
     @Override
@@ -239,7 +280,7 @@ class MeterFunctionTest {
 
     @Override
     public void emitRecord(FeederEnergy energy) {
-      rows.add(energy);
+      rows.add(List.of(energy.getMinuteEnd(), energy.getEnergyMilliwh()));
     }
 
     @Override

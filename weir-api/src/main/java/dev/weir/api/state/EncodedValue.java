@@ -5,8 +5,8 @@ package dev.weir.api.state;
  * the start of the value, and numbers are little-endian, as in {@link
  * dev.weir.api.codec.BinaryOutput}. A change must leave bytes that the codec can read.
  *
- * <p>It is valid until the next state call or the end of the function's call. An access after that,
- * or outside the value, throws {@link IndexOutOfBoundsException}.
+ * <p>It is valid until the next state call or the end of the function's call. It reaches only the
+ * selected key's value of its own state: any other access throws {@link IndexOutOfBoundsException}.
  */
 public interface EncodedValue {
   int getLength();

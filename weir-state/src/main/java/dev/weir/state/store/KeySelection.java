@@ -32,7 +32,9 @@ final class KeySelection {
   private final byte[] longKeyBuffer = new byte[Long.BYTES];
   private final ByteArrayInput input = new ByteArrayInput(NO_BYTES);
   private final NativeInput slotInput = new NativeInput();
-  private final NativeValue slotValue = new NativeValue();
+
+  /** The only view that may be valid. */
+  private NativeValue slotValue = new NativeValue();
 
   /** The selected key's row, or {@code NO_ROW} if it has none or must be looked up again. */
   private int row;
@@ -238,14 +240,22 @@ final class KeySelection {
     return slotInput;
   }
 
-  /** Returns a writable view of a slot's content, valid until the row changes, or null. */
-  @Nullable EncodedValue editSlot(int slotId) {
+  /**
+   * Returns {@code view}, set to a slot's content, or null. It is valid until the row changes or
+   * another view is set.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  @Nullable EncodedValue editSlot(int slotId, NativeValue view) {
     checkWritable();
     long slot = findSlot(slotId);
     if (slot == 0) return null;
     if (!Rows.hasAnyFlag(rowAddress, Rows.DIRTY)) table.setDirty(getRow());
-    slotValue.resetTo(slot + SLOT_HEADER_BYTES, foundLength);
-    return slotValue;
+    if (view != slotValue) {
+      slotValue.invalidateRange();
+      slotValue = view;
+    }
+    view.resetTo(slot + SLOT_HEADER_BYTES, foundLength);
+    return view;
   }
 
   /** Returns a copy of a slot's content, which is empty if the slot does not exist. */

@@ -5,6 +5,7 @@ import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.state.EncodedValue;
 import dev.weir.api.state.ValueState;
+import dev.weir.state.memory.NativeValue;
 import org.jspecify.annotations.Nullable;
 
 /** A value state: one slot of the key's row. */
@@ -13,6 +14,7 @@ final class StoredValueState<V> implements ValueState<V> {
   private final int stateId;
   private final Codec<V> codec;
   private final ByteArrayOutput encodedValue = new ByteArrayOutput(32);
+  private final NativeValue view = new NativeValue();
 
   StoredValueState(KeySelection selection, int stateId, Codec<V> codec) {
     this.selection = selection;
@@ -35,7 +37,7 @@ final class StoredValueState<V> implements ValueState<V> {
 
   @Override
   public @Nullable EncodedValue editInPlace() {
-    return selection.editSlot(stateId);
+    return selection.editSlot(stateId, view);
   }
 
   @Override

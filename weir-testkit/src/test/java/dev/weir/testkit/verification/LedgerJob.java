@@ -111,7 +111,11 @@ final class LedgerJob {
 
     FunctionStream<Transfer> accounts =
         payments
-            .partitionByKey(Payment::account, Codecs.LONG, createPaymentCodec(options))
+            .mapRecords(PaymentHolder::new)
+            .partitionByKey(
+                holder -> holder.payment.account(),
+                Codecs.LONG,
+                PaymentHolder.createCodec(createPaymentCodec(options)))
             .applyFunction("accounts", registry -> new AccountFunction(registry, options));
     accounts
         .getSideOutput(UPDATES)
@@ -183,7 +187,8 @@ final class LedgerJob {
         });
   }
 
-  private static final class AccountFunction implements KeyedFunction<Long, Payment, Transfer> {
+  private static final class AccountFunction
+      implements KeyedFunction<Long, PaymentHolder, Transfer> {
     private final Options options;
     private final ValueState<Long> paymentCount;
     private final ValueState<Long> openWindowCount;
@@ -208,14 +213,16 @@ final class LedgerJob {
     }
 
     @Override
-    public void prefetchState(Payment payment, KeyedContext<Long, Transfer> context) {
+    public void prefetchState(PaymentHolder holder, KeyedContext<Long, Transfer> context) {
+      Payment payment = holder.payment;
       if (!options.prefetchesHistory()) return;
       history.prefetchValue(getHistoryTime(payment));
       hashesByLog.prefetchValue((long) payment.logIndex());
     }
 
     @Override
-    public void processRecord(Payment payment, KeyedContext<Long, Transfer> context) {
+    public void processRecord(PaymentHolder holder, KeyedContext<Long, Transfer> context) {
+      Payment payment = holder.payment;
       long log = payment.logIndex();
       long watermark = context.getRecordWatermark();
       long hash = extendHash(getOrZero(hashesByLog.getValue(log)), payment.amount());
