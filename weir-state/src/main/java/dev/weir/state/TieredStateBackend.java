@@ -63,7 +63,7 @@ public final class TieredStateBackend implements StateBackend {
     resources.diskCache().getJobFiles(jobId).deleteAllFiles();
   }
 
-  /** Returns the native memory that the open stores hold. */
+  /** Returns the native memory that the stores have not freed. */
   public long getNativeByteCount() {
     return resources.memoryBudget().getAllocatedBytes();
   }

@@ -20,6 +20,9 @@ public final class MemoryBudget {
   /** Freed huge pages. Reuse avoids page faults while a snapshot is frozen. */
   private final ArrayDeque<Long> pooledPages = new ArrayDeque<>();
 
+  /** Unlike {@link #usedBytes}, it includes closed accounts, so that it shows a leak. */
+  private long allocatedBytes;
+
   private volatile long usedBytes;
   private volatile long changedBytes;
   private volatile long copyBytes;
@@ -48,9 +51,9 @@ public final class MemoryBudget {
     return limitBytes;
   }
 
-  /** Returns the allocated bytes of open accounts and of the page pool. */
+  /** Returns the allocated bytes of all accounts, closed ones too, and of the page pool. */
   public synchronized long getAllocatedBytes() {
-    return usedBytes + (long) pooledPages.size() * HUGE_PAGE_BYTES;
+    return allocatedBytes + (long) pooledPages.size() * HUGE_PAGE_BYTES;
   }
 
   private void trimPool() {
@@ -77,6 +80,7 @@ public final class MemoryBudget {
 
     long allocateBytes(long byteCount) {
       synchronized (MemoryBudget.this) {
+        allocatedBytes += byteCount;
         long coveredBytes = Math.min(byteCount, reservedBytes);
         reservedBytes -= coveredBytes;
         addUsedBytes(byteCount - coveredBytes);
@@ -89,6 +93,7 @@ public final class MemoryBudget {
     void freeBytes(long address, long byteCount) {
       if (byteCount != HUGE_PAGE_BYTES) NativeMemory.freeBytes(address, byteCount);
       synchronized (MemoryBudget.this) {
+        allocatedBytes -= byteCount;
         addUsedBytes(-byteCount);
         if (byteCount == HUGE_PAGE_BYTES) pooledPages.push(address);
         trimPool();
