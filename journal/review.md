@@ -60,3 +60,24 @@ The light failure made 217 remote reads in its 320 ms. With an exemption for mea
 both were heavy, had one chunk for every few rows, and waited for the sink. None of these three traces showed an idle engine. So the checks were wrong, and
 not the engine, but the exemptions were too wide. They now apply to a small budget with a heavy load (2% of the seeds), and the lag
 check's also to a period in which remote reads took half of the time.
+
+## The copy between input, record reuse and edits in place
+
+Reading the path of a record found one wrong result. All value states of a task shared one `EncodedValue`, so after a second
+`editInPlace` the first view changed the second state's bytes. Each state now has its own. The meter job has one value state and was not affected.
+
+One-line mutations then showed what the tests did not notice:
+
+| Mutation | Why it passed | Now noticed by |
+| --- | --- | --- |
+| A closed store keeps native memory | The count left out closed stores, so it was always zero at the end. With a true count, no test leaks | `SnapshotCopyTest` |
+| A record that waits for state is reused | No simulated codec reused records | `PaymentHolder` in the simulator |
+| A summation ignores the time in a group's first slot | Three times never collided | `SummationTest` |
+| The meter's in-place path ignores the period, requests no callback, or counts export as peak | The module's tests had one month and only import | `MeterFunctionTest`, which compares both paths |
+
+No test is known to notice prefetched addresses that stay in use after a map access has freed their page: the freed row is marked dead, so the
+lookup is repeated unless the memory was unmapped or overwritten. `StoreSimulation` runs operations between the first three steps of a copy;
+80 further seeds with the first 40 steps passed too.
+
+The later scan for old runs costs space: `StoreCostTest`'s snapshot may now hold three runs instead of two, and its bound rose from 5,000 to 7,000 entries.
+Its bound on uploaded bytes is unchanged.
