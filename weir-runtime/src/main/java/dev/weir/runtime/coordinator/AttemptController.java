@@ -110,6 +110,7 @@ final class AttemptController {
             retrier,
             manifest -> {
               savedManifest = manifest;
+              workers.forEach(worker -> worker.recordDeployment(workers.size()));
               for (int index = 0; index < workers.size(); index++)
                 workers
                     .get(index)

@@ -145,9 +145,9 @@ final class WorkerRegistry {
       int silentTickCount = session.countTick();
       // A worker whose answers are lost must notice it. If it returns, it answers the earlier
       // pings.
-      if (isPingDue && silentTickCount <= Timeouts.SUSPICION_TICKS)
+      if (isPingDue && silentTickCount <= session.getSuspicionTickCount())
         session.getConnection().sendFrame(PING);
-      if (silentTickCount > Timeouts.SUSPICION_TICKS) reportLoss(session, "it is silent");
+      if (silentTickCount > session.getSuspicionTickCount()) reportLoss(session, "it is silent");
       if (silentTickCount > REMOVAL_TICKS)
         removeConnection(session.getConnection(), "it is silent");
     }

@@ -83,7 +83,7 @@ class RestartPolicyTest {
         .toList();
   }
 
-  private static WorkerSession createSession(String name) {
+  static WorkerSession createSession(String name) {
     Connection unusedConnection =
         new Connection() {
           @Override
