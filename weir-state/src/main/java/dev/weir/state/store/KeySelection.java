@@ -5,9 +5,7 @@ import static dev.weir.state.memory.RowTable.NO_ROW;
 import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.Codec;
-import dev.weir.api.codec.LittleEndian;
 import dev.weir.api.state.EncodedValue;
-import dev.weir.state.KeyGroups;
 import dev.weir.state.memory.NativeInput;
 import dev.weir.state.memory.NativeMemory;
 import dev.weir.state.memory.NativeValue;
@@ -27,6 +25,7 @@ final class KeySelection {
 
   private final HotTree tree;
   private final RowTable table;
+  private final KeyBatch batch;
   private final EntryKey key = new EntryKey();
   private final EntryKey scratchKey = new EntryKey();
   private final byte[] longKeyBuffer = new byte[Long.BYTES];
@@ -50,14 +49,6 @@ final class KeySelection {
   private long foundSlot;
   private int foundLength;
 
-  private byte[] batchBytes = NO_BYTES;
-  private int[] batchOffsets = {};
-  private int[] batchLengths = {};
-  private long[] batchHashes = {};
-  private int[] batchRows = {};
-  private long[] batchAddresses = {};
-  private boolean hasAddresses;
-
   /**
    * The selected key's index in the batch while {@link #key} and {@link #row} are not set, or -1.
    */
@@ -66,12 +57,13 @@ final class KeySelection {
   KeySelection(HotTree tree) {
     this.tree = tree;
     table = tree.getTable();
+    batch = new KeyBatch(tree);
   }
 
   EntryKey getKey() {
     if (batchIndex >= 0) {
-      key.setLongKeyHash(batchHashes[batchIndex]);
-      row = batchRows[batchIndex];
+      key.setLongKeyHash(batch.getHash(batchIndex));
+      row = batch.getRow(batchIndex);
       batchIndex = -1;
     }
     return key;
@@ -79,48 +71,21 @@ final class KeySelection {
 
   void prefetchKeys(byte[] bytes, int[] offsets, int[] lengths, int count) {
     getKey();
-    batchBytes = bytes;
-    batchOffsets = offsets;
-    batchLengths = lengths;
-    if (batchHashes.length < count) {
-      batchHashes = new long[count];
-      batchRows = new int[count];
-      batchAddresses = new long[count];
-    }
-    boolean hasOnlyLongKeys = hashKeys(count);
-    table.prefetchRows(batchHashes, batchRows, batchAddresses, count);
-    // A lookup copies a frozen row and protects a row from eviction, so those rows need one.
-    hasAddresses = hasOnlyLongKeys && !table.isCopying() && tree.isResident();
-  }
-
-  /** Returns whether all keys have 8 bytes, so that their hashes identify them. */
-  private boolean hashKeys(int count) {
-    boolean hasOnlyLongKeys = true;
-    for (int i = 0; i < count; i++) {
-      if (batchLengths[i] == Long.BYTES) {
-        batchHashes[i] = KeyGroups.hashLongKey(LittleEndian.getLong(batchBytes, batchOffsets[i]));
-      } else {
-        scratchKey.setRecordKey(batchBytes, batchOffsets[i], batchLengths[i]);
-        batchHashes[i] = scratchKey.computeHash();
-        hasOnlyLongKeys = false;
-      }
-    }
-    return hasOnlyLongKeys;
+    batch.prefetchKeys(bytes, offsets, lengths, count);
   }
 
   /** Selects a key by its prefetched row, and returns false if it needs {@link #selectBatchKey}. */
   boolean trySelectPrefetchedRow(int index) {
-    long address = batchAddresses[index];
-    // The row may have moved since the prefetch, or belong to a key with a similar hash.
-    if (!hasAddresses || address == 0 || !Rows.hasLongKey(address, batchHashes[index]))
-      return false;
+    long address = batch.findAddress(index);
+    if (address == 0) return false;
     batchIndex = index;
     setRowAddress(address);
     return true;
   }
 
   void selectBatchKey(int index) {
-    selectKey(batchBytes, batchOffsets[index], batchLengths[index]);
+    batch.readKey(index, getKey());
+    forgetRow();
   }
 
   void selectKey(byte[] bytes, int offset, int length) {
@@ -135,7 +100,7 @@ final class KeySelection {
 
   /** Must follow anything that may free a page. */
   void forgetAddresses() {
-    hasAddresses = false;
+    batch.forgetAddresses();
     forgetRow();
   }
 
