@@ -61,6 +61,9 @@ Every operator boundary cost an object, a codec and a call. The second pass chan
 The machine has no hardware counters. Two tools took their place. The time of LZ4 decompression, which no change touches, shows how contended a run was.
 And `perf` samples over a disassembly of the compiled methods showed what the JIT had made.
 
+On the idle machine, the two passes together took the drain from 170, 199 and 164 s at `baseline` to 106, 106 and 99 s, which is 2.1 times Flink's efficiency.
+The loaded profiles had predicted 83 s, from a wrong guess: that an idle machine would again take 30% less CPU than a loaded one.
+
 Each row below is the final code with one change switched off, against the final code; both ran at once on 5 vCPUs each of the loaded machine, in three pairs.
 
 | Change | Without | With | Median gain |
