@@ -83,20 +83,20 @@ With those, the faster record path and a store of its own, lag was 70 s, 86 s at
 ## Replay at production density
 
 Lag was 83 to 160 s against a target of 80. After the first checkpoint of a recovery, the survivors downloaded the lost worker's history, which left 4% of
-their one core for tasks. A fifth of the cores for downloads gave 93 s. Downloads now also wait for the replay and for checkpoints (journal/state-downloads.md).
+their one core for tasks. A fifth of the cores for downloads gave 93 s. Downloads now also wait for the replay and for checkpoints.
 With that and the drift limit: 74, 71 and 78 s. The second and third peaks of a replay are as high as the first, so there is little margin on six workers.
 
 ## Restarted workers slow a recovery
 
 At test scale, a recovery took 0.8 to 0.9 s, but 8.5 to 13 s if it took in ten restarted workers, which each opened 200 TLS links. Their cold code then held
 the first alignment for 5 to 8 s. They did not even lower the highest task count, which is 3 from 171 workers up. `TaskPlacer` now leaves such workers out.
-Three later recoveries beside spare workers took 1.1 to 3.1 s. A fourth fell below 171 workers, needed the spares, and took 10.5 s.
+Five later recoveries beside spare workers took 1.1 to 3.0 s. Another fell below 171 workers, needed the spares, and took 10.5 s.
 
 ## A replay that ended too early
 
 After some recoveries, the checkpoint that should have ended the replay left a partition 12 to 32 s behind. The next came a whole interval later, and a fault
 at that one gave 121 s. The likely cause: a partition counted as caught up for good once it had reached its end, which the initial windows allow within a second.
-`CatchUpTracker` now requires all partitions to have been at their ends within a twelfth of the interval. The worst of the next eleven replays ended 14 s behind at production rate,
+`CatchUpTracker` now requires all partitions to have been at their ends within a twelfth of the interval. The worst of the later replays ended 14 s behind at production rate,
 which is its checkpoint's duration, and 7 s at test scale.
 
 ## Intake collapsed after a congestion
