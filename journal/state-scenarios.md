@@ -68,3 +68,39 @@ That makes about 18,000 for the job. With 187,500 keys, 500 windows took 70 obje
 
 The meter job with 400,000 meters on `--state-memory 12m`, killed once and resumed at another parallelism, stayed exact.
 So did `run job --memory-mib 128 --rescale 7`.
+
+## Again, with bundles and compaction in steps
+
+`state-uploads.md` has the uploaded bytes, now with counted changes.
+
+**Late readings, with a kernel limit** (`MEMORY_CGROUP=DIR benchmarks/state/late-reads`, `c5cde85`). The worker's cgroup had 4 GiB, page cache
+included; it reached that limit, and nothing was killed. The load average rose to 70 after the restart.
+
+| 16.0 GB, 156,000 events/s, 1% late | Before the restart | On an empty disk, 30 ms added |
+| --- | --- | --- |
+| Holds the rate | Yes | Yes; running after 3.6 s, caught up after about 40 s |
+| Slowest checkpoint, trigger to save | 0.9 s | 2.3 s |
+| Highest resident size | 1,765 MiB | 1,920 MiB |
+| Disk cache | Complete | Only a quarter after 90 s; downloads wait 20 s and share the loaded cores |
+
+**Soak** (`3ee3e28`): 5,199 checkpoints, 101 days, 15 kills. The collector used to idle for nine times its last duration. That duration
+grows with the garbage, so one slow collection made the next one slower. It now starts after ten checkpoints at the latest, and bundles
+leave it less to delete; the two were not measured apart. The embedded ZooKeeper now takes a snapshot after at most 1,000 writes.
+
+| After retention was reached | Days 37 to 67, 30% failed uploads | Days 70 to 101 |
+| --- | --- | --- |
+| Objects, sampled each second | 105 to 291 | 120 to 271 |
+| Snapshot store, MiB | 201 to 251 | 200 to 272 |
+| Resident size of the surviving worker, MiB | 401 to 494 | 422 to 539 |
+| Its file handles | 245 to 287 | 231 to 285 |
+| Local disk of all workers, MiB | 194 to 337 | 200 to 383 |
+| Largest root, KiB | 16 to 19 | 15 to 20 |
+| Recovery, ms | 203 to 419 | 279 to 398 |
+| ZooKeeper's directory, MiB | 1.2 to 1.7 | 1.3 to 1.9 |
+
+**Against RocksDB** (`run job --memory-mib 128`, `3ee3e28`, alternating, load average 10 to 37). All rows were exact.
+
+| Store | Records/s | CPU µs/record | Snapshot, MB |
+| --- | --- | --- | --- |
+| This one | 190,174; 201,350; 169,210 | 14.51; 14.28; 13.63 | 1,424; 1,412; 1,397 |
+| RocksDB | 86,364; 75,011; 87,498 | 38.39; 38.32; 36.54 | 873; 840; 876 |
