@@ -61,3 +61,6 @@ published; one loaded machine. The output was exact.
 - A probe only reads. A worker whose reads pass and whose writes fail keeps its tasks.
 - Counting a slow upload as an outage would shorten the 107 s, but could evict a worker that is only overloaded. That was not tried.
 - No cut of this kind ran on separate machines.
+
+A run of 100,000 seeds found one more stall, at seed 84744. The worker that looks for new partitions was cut off from the source but read no partition, so no task reported
+an outage, and a new partition was never read. A failed input check now counts as an outage.

@@ -76,6 +76,10 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private @Nullable CheckpointUploader uploader;
   private Report.@Nullable IntakeChanged reportedIntake;
   private boolean isCheckingInput;
+
+  /** Why the last input check failed. No task reports that if this worker reads no partition. */
+  private volatile @Nullable String inputCheckOutage;
+
   private int tickCount;
   private int missingLinkCount = Integer.MAX_VALUE;
   private int linkWaitTickCount;
@@ -251,11 +255,13 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
         },
         hasGrown -> {
           isCheckingInput = false;
+          inputCheckOutage = null;
           if (hasGrown) sendReport(new Report.InputGrew(getId()));
         },
         thrown -> {
           isCheckingInput = false;
           Failure failure = Failure.classifyFailure("check the input", thrown);
+          inputCheckOutage = failure.message();
           if (failure.haltCount() > 0) handleFailure(failure);
         });
   }
@@ -283,7 +289,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   AttemptMetrics measureTasks() {
     Parts current = parts;
-    Optional<String> outage = retrier.findOutage();
+    Optional<String> outage = retrier.findOutage().or(() -> Optional.ofNullable(inputCheckOutage));
     if (current == null)
       return new AttemptMetrics(getId(), List.of(), outage.orElse(null), "", false);
     outage =

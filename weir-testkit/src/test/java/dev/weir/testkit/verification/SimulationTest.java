@@ -44,6 +44,15 @@ final class SimulationTest {
             "lag check");
   }
 
+  /** The worker that looks for new partitions reads none, and is cut off from the source. */
+  @Test
+  void findsNewPartitionAfterCutOfTheCheckingWorker() {
+    SeedRunner.Report report = SeedRunner.runSeeds(84_744, 1, 1);
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.eventCounts()).containsKeys("permanent cut from a server", "new partition");
+  }
+
   @Test
   void reproducesSeedExactly() {
     long[] hashes = computeTraceHashes();
