@@ -62,5 +62,7 @@ published; one loaded machine. The output was exact.
 - Counting a slow upload as an outage would shorten the 107 s, but could evict a worker that is only overloaded. That was not tried.
 - No cut of this kind ran on separate machines.
 
-A run of 100,000 seeds found one more stall, at seed 84744. The worker that looks for new partitions was cut off from the source but read no partition, so no task reported
+A run of 100,000 seeds found two more stalls. At seed 84744 the worker that looks for new partitions was cut off from the source but read no partition, so no task reported
 an outage, and a new partition was never read. A failed input check now counts as an outage.
+At seed 80776, one of two workers was cut off, and the other still counted as a suspect for a publication that had failed long before, so no probe had a control.
+An old failure is now forgotten when no control is left.

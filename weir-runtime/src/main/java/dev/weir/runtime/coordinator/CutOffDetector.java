@@ -81,7 +81,11 @@ final class CutOffDetector {
     controls.clear();
     if (!suspects.isEmpty())
       controls.addAll(job.leader().workers().selectControls(suspects, roundNumber));
-    if (controls.isEmpty()) suspects.clear();
+    if (controls.isEmpty()) {
+      suspects.clear();
+      // The failure may be long past, and its worker the only one that could be a control.
+      lastFailedWorker = null;
+    }
   }
 
   private List<WorkerSession> listAffectedWorkers(AttemptController attempt) {
