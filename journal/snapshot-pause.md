@@ -40,6 +40,8 @@ the rows that it finds join the next snapshot. **The price is one more run in th
 each interval, so a restore reads half as much again of the hot tier. Including the rows in the same snapshot would need a copy of every clean row that is used during
 the scan; counting rows by sequence number would avoid the scan, but one wrong count would drop live rows.
 
+On the idle machine with 30 GB, the worst pauses of three runs were 47, 13 and 36 ms, faults included. What the longest ones wait for was not profiled.
+
 The work did not shrink, and now counts as upload time.
 
 ## Tests
