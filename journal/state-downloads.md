@@ -22,3 +22,9 @@ Value and map state that does not fit into memory is the exception. The replay i
 paced. It used to be paced with the history.
 
 `state-scenarios.md` has the restore under late readings with these rules. The lag at production density is in docs/capacity.md.
+
+## A pause without a limit
+
+The independent check (independent-check.md) saw three jobs replay slowly, with flat disk caches and workers that waited for remote reads. A checkpoint paused the refill
+until its acknowledgement, so checkpoints that were slow for lack of a cache kept the cache from filling. That pause now ends after a tenth of the interval. The cause is inferred
+from the code and those samples; the gain was not measured on separate machines.

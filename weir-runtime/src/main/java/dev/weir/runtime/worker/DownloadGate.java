@@ -1,5 +1,6 @@
 package dev.weir.runtime.worker;
 
+import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.state.DownloadPause;
 import java.time.Duration;
 import java.util.function.BiConsumer;
@@ -9,19 +10,22 @@ import java.util.function.Supplier;
  * Pauses the refill of the disk cache while one attempt needs the worker's cores and network: for
  * its restore and replay, and for each checkpoint. Runs in the attempt's event loop.
  *
- * <p>The pause for the replay has a fixed length. A job that does not catch up may be slow because
- * of its remote reads, and would otherwise never get its local copies.
+ * <p>Each pause has a limit. A replay or a checkpoint may be slow because of its remote reads, and
+ * the job would otherwise never get its local copies.
  */
 final class DownloadGate {
   /** Within its lag target, a job has published its backlog after two checkpoint intervals. */
   private static final int REPLAY_INTERVAL_COUNT = 2;
 
   private static final Duration MAX_REPLAY_PAUSE = Duration.ofMinutes(2);
+  private static final int CHECKPOINT_PAUSES_PER_INTERVAL = 10;
 
   private final Supplier<DownloadPause> pauser;
   private final BiConsumer<Duration, Runnable> timer;
   private final DownloadPause replayPause;
   private DownloadPause checkpointPause = () -> {};
+  private int maxPauseTickCount;
+  private int pauseTickCount;
 
   DownloadGate(Supplier<DownloadPause> pauser, BiConsumer<Duration, Runnable> timer) {
     this.pauser = pauser;
@@ -30,6 +34,9 @@ final class DownloadGate {
   }
 
   void recordStart(long checkpointIntervalMillis) {
+    maxPauseTickCount =
+        Timeouts.countTicks(
+            Duration.ofMillis(checkpointIntervalMillis / CHECKPOINT_PAUSES_PER_INTERVAL));
     long pauseMillis =
         Math.min(MAX_REPLAY_PAUSE.toMillis(), REPLAY_INTERVAL_COUNT * checkpointIntervalMillis);
     timer.accept(Duration.ofMillis(pauseMillis), replayPause::endPause);
@@ -38,6 +45,11 @@ final class DownloadGate {
   void recordTrigger() {
     checkpointPause.endPause();
     checkpointPause = pauser.get();
+    pauseTickCount = 0;
+  }
+
+  void handleTick() {
+    if (++pauseTickCount >= maxPauseTickCount) checkpointPause.endPause();
   }
 
   void recordAcknowledgement() {

@@ -267,6 +267,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   }
 
   void handleTick() {
+    downloads.handleTick();
     linkWaitTickCount++;
     checkLinks();
     if (phase != Phase.RUNNING) return;

@@ -2,6 +2,7 @@ package dev.weir.runtime.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.state.DownloadPause;
 import java.time.Duration;
 import java.util.HashMap;
@@ -27,6 +28,19 @@ class DownloadGateTest {
     gate.recordTrigger();
     assertThat(pauses).isNotEmpty();
     gate.recordAcknowledgement();
+    assertThat(pauses).isEmpty();
+  }
+
+  @Test
+  void resumesDownloadsDuringASlowCheckpoint() {
+    gate.recordStart(10_000);
+    timers.get(Duration.ofSeconds(20)).run();
+    gate.recordTrigger();
+    for (int tick = 1; tick < Timeouts.countTicks(Duration.ofSeconds(1)); tick++) gate.handleTick();
+    assertThat(pauses).isNotEmpty();
+
+    gate.handleTick();
+
     assertThat(pauses).isEmpty();
   }
 
