@@ -48,6 +48,13 @@ public interface KeyedStore extends StateRegistry, AutoCloseable {
   void deleteTimer(long timestamp);
 
   /**
+   * Starts and returns the remote reads that the next {@link #selectDueTimer} and its key's own
+   * state need, or returns null if there are none. Once the future completes, even exceptionally,
+   * the caller calls this again. It ends the selection.
+   */
+  @Nullable CompletableFuture<?> prefetchDueTimer(long watermark);
+
+  /**
    * Removes the earliest timer with {@code timestamp <= watermark} and selects its key. Returns
    * false if there is none.
    */
@@ -99,15 +106,6 @@ public interface KeyedStore extends StateRegistry, AutoCloseable {
    * mark is due, and otherwise null.
    */
   @Nullable PendingSnapshot continueSnapshot();
-
-  /** Freezes and copies the state at once, and drops the marks. */
-  default PendingSnapshot freezeSnapshot(long checkpoint) {
-    while (selectMarkedKey()) {}
-    beginSnapshot(checkpoint);
-    PendingSnapshot snapshot;
-    while ((snapshot = continueSnapshot()) == null) {}
-    return snapshot;
-  }
 
   /** Releases the store. Safe while an upload or load is running, which may then fail. */
   @Override

@@ -85,7 +85,7 @@ class StoreFaultTest {
     try (TestStores stores = new TestStores(null, 64 << 10, 0)) {
       TestTask task = stores.restoreTask();
       task.writeValues(1000, 0);
-      PendingSnapshot snapshot = task.store().freezeSnapshot(2);
+      PendingSnapshot snapshot = stores.copySnapshot();
       stores.objects.beforePut = task.store()::close;
       assertThatThrownBy(snapshot::uploadSnapshot).hasMessage("The store of task is closed");
     }
@@ -99,7 +99,7 @@ class StoreFaultTest {
       stores.takeCheckpoint();
       task.selectKey(0);
       task.values().getFirst().clearValue();
-      PendingSnapshot snapshot = task.store().freezeSnapshot(3);
+      PendingSnapshot snapshot = stores.copySnapshot();
       task.writeHistory(20_000, 1);
       assertThat(task.store().needsCheckpoint()).isTrue();
       task.selectKey(0);

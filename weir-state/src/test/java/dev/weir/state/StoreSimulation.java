@@ -286,10 +286,7 @@ final class StoreSimulation {
       task.history().prefetchValue(drawTime());
       CompletableFuture<?> load = task.store().takePendingLoad();
       if (load != null) {
-        isInterleaving = true;
-        while (!load.isDone()) backgroundJobs.removeLast().run();
-        isInterleaving = false;
-        assertThat(load).isCompleted();
+        completeLoad(load);
         task.store().selectPrefetchedKey(i);
       }
       runOperation(batch.get(i));
@@ -391,7 +388,7 @@ final class StoreSimulation {
     boolean isFinal = dueWatermark == Long.MAX_VALUE;
     for (TestTask task : tasks) {
       long previousTimer = Long.MIN_VALUE;
-      while (task.store().selectDueTimer(dueWatermark)) {
+      while (selectDueTimer(task.store(), dueWatermark)) {
         String key = task.store().decodeSelectedKey(Codecs.STRING);
         takeDueMark(key);
         long timer = task.store().getSelectedTimer();
@@ -407,6 +404,23 @@ final class StoreSimulation {
     }
     watermark = dueWatermark;
     models.values().forEach(model -> assertThat(model.timers).noneMatch(t -> t <= dueWatermark));
+  }
+
+  /** Prefetches the timer fully, partly or not at all, with evictions between the loads. */
+  private boolean selectDueTimer(KeyedStore store, long dueWatermark) {
+    CompletableFuture<?> load;
+    while (random.nextInt(4) != 0 && (load = store.prefetchDueTimer(dueWatermark)) != null) {
+      if (random.nextInt(4) != 0) completeLoad(load);
+      var _ = store.needsCheckpoint();
+    }
+    return store.selectDueTimer(dueWatermark);
+  }
+
+  private void completeLoad(CompletableFuture<?> load) {
+    isInterleaving = true;
+    while (!load.isDone()) backgroundJobs.removeLast().run();
+    isInterleaving = false;
+    assertThat(load).isCompleted();
   }
 
   private void visitMarkedKeys() {

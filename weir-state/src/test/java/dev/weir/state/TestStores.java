@@ -39,21 +39,29 @@ final class TestStores implements AutoCloseable {
 
   /** Saves a snapshot, collects garbage and runs the background jobs. */
   StateHandle takeCheckpoint() throws IOException {
-    return saveSnapshot(stores.getLast().freezeSnapshot(++checkpoint));
+    return takeCheckpoint(() -> {});
+  }
+
+  StateHandle takeCheckpoint(Runnable action) throws IOException {
+    return saveSnapshot(copySnapshot(stores.getLast(), ++checkpoint, action));
+  }
+
+  PendingSnapshot copySnapshot() {
+    return copySnapshot(stores.getLast(), ++checkpoint, () -> {});
   }
 
   /** Runs {@code action} before each step of the copy. No key may be marked. */
-  StateHandle takeCheckpoint(Runnable action) throws IOException {
-    stores.getLast().beginSnapshot(++checkpoint);
+  static PendingSnapshot copySnapshot(KeyedStore store, long checkpoint, Runnable action) {
+    store.beginSnapshot(checkpoint);
     PendingSnapshot snapshot = null;
     while (snapshot == null) {
       action.run();
-      snapshot = stores.getLast().continueSnapshot();
+      snapshot = store.continueSnapshot();
     }
-    return saveSnapshot(snapshot);
+    return snapshot;
   }
 
-  private StateHandle saveSnapshot(PendingSnapshot snapshot) throws IOException {
+  StateHandle saveSnapshot(PendingSnapshot snapshot) throws IOException {
     StateHandle handle = snapshot.uploadSnapshot();
     savedHandles = List.of(handle);
     objects.collectGarbage(checkpoint, savedHandles);

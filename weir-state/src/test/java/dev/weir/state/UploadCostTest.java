@@ -118,7 +118,7 @@ class UploadCostTest {
     checkpoint++;
     List<SnapshotPart> parts = new ArrayList<>();
     for (TestTask task : tasks) {
-      parts.add(task.store().freezeSnapshot(checkpoint).uploadLargeTables());
+      parts.add(TestStores.copySnapshot(task.store(), checkpoint, () -> {}).uploadLargeTables());
     }
     UploadNames names = new UploadNames(ObjectNames.createName(checkpoint, 1, "bundle"));
     handles = new SnapshotBundle(parts).uploadBundle(objects, names);

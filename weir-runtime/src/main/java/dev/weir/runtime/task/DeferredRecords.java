@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The records that wait for a remote state read, and behind them the later records of the same
- * keys, in order.
+ * keys, in order. Timers wait for all of them.
  */
 final class DeferredRecords<T> {
   private static final int MAX_RECORD_COUNT = 2048;
@@ -25,6 +25,7 @@ final class DeferredRecords<T> {
   private final Queue<ByteBuffer> loadedKeys = new ConcurrentLinkedQueue<>();
   private final Runnable loadListener;
   private int recordCount;
+  private volatile boolean isTimerLoading;
 
   DeferredRecords(Runnable loadListener) {
     this.loadListener = loadListener;
@@ -65,6 +66,21 @@ final class DeferredRecords<T> {
               loadedKeys.add(key);
               loadListener.run();
             });
+  }
+
+  /** Makes {@link #canFireTimers} false until {@code load} has completed. */
+  void deferTimers(CompletableFuture<?> load) {
+    isTimerLoading = true;
+    var _ =
+        load.whenComplete(
+            (_, _) -> {
+              isTimerLoading = false;
+              loadListener.run();
+            });
+  }
+
+  boolean canFireTimers() {
+    return isEmpty() && !isTimerLoading;
   }
 
   @Nullable ByteBuffer pollLoadedKey() {

@@ -106,6 +106,11 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
    */
   boolean fireTimers(long previousWatermark, long watermark) {
     for (int count = 0; count < MAX_CALLS_PER_STEP; count++) {
+      CompletableFuture<?> load = store.prefetchDueTimer(watermark);
+      if (load != null) {
+        deferred.deferTimers(load);
+        return false;
+      }
       if (!store.selectDueTimer(watermark)) return true;
       runDueCallback();
       long timestamp = store.getSelectedTimer();

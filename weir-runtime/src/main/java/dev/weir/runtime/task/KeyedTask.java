@@ -86,7 +86,8 @@ public final class KeyedTask<K, T, R> extends Task {
     return switch (phase) {
       case POLLING -> pollInput();
       case PROCESSING_BATCH -> !deferred.isFull() && processBatch(Objects.requireNonNull(batch));
-      case FIRING_TIMERS -> deferred.isEmpty() && fireTimers(Objects.requireNonNull(progress));
+      case FIRING_TIMERS ->
+          deferred.canFireTimers() && fireTimers(Objects.requireNonNull(progress));
       case RUNNING_CALLBACKS -> runCallbacks(Objects.requireNonNull(progress));
     };
   }

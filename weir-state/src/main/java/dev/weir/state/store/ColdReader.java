@@ -7,17 +7,29 @@ import dev.weir.state.table.Run;
 import dev.weir.state.table.RunLookup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** The task thread's reads of the cold tier. Each result is valid until the next call. */
 final class ColdReader {
+  /** Further lookups share a job with their neighbors, which often need the same block. */
+  private static final int MAX_JOBS_PER_LOAD = 16;
+
+  private record MissingEntry(int treeId, EntryKey key) {}
+
+  /** The result of a lookup; {@code valueLength} is -1 if the key has no value. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record LoadedEntry(EntryKey key, byte[] value, int valueLength) {}
+
   private final SnapshotWriter writer;
   private final Executor executor;
+  private final List<MissingEntry> missingEntries = new ArrayList<>();
   private @Nullable RunLookup lookup;
-  private @Nullable CompletableFuture<?> pendingLoad;
 
   ColdReader(SnapshotWriter writer, Executor executor) {
     this.writer = writer;
@@ -34,18 +46,15 @@ final class ColdReader {
   }
 
   /**
-   * Looks up {@code key}. If that needs a remote read and {@code blocks} is false, it starts a load
-   * that fills the caches, and returns null.
+   * Looks up {@code key}. If that needs a remote read and {@code blocks} is false, it leaves that
+   * to {@link #loadMissingEntries}, and returns null.
    */
   @Nullable RunLookup findEntry(int treeId, EntryKey key, boolean blocks) {
     if (lookup == null) lookup = new RunLookup(writer.getReader());
     if (lookUpEntry(lookup, treeId, key, blocks)) return lookup;
     EntryKey copy = new EntryKey();
     copy.copyFrom(key);
-    CompletableFuture<?> load =
-        CompletableFuture.runAsync(
-            () -> lookUpEntry(new RunLookup(writer.getReader()), treeId, copy, true), executor);
-    pendingLoad = pendingLoad == null ? load : CompletableFuture.allOf(pendingLoad, load);
+    missingEntries.add(new MissingEntry(treeId, copy));
     return null;
   }
 
@@ -71,9 +80,32 @@ final class ColdReader {
     }
   }
 
-  @Nullable CompletableFuture<?> takePendingLoad() {
-    CompletableFuture<?> load = pendingLoad;
-    if (load != null) pendingLoad = null;
-    return load;
+  <T> BackgroundRead<T> readInBackground(Supplier<T> read) {
+    return new BackgroundRead<>(
+        getDurableSequence(), CompletableFuture.supplyAsync(read, executor));
+  }
+
+  /** Starts the lookups that returned null, if there are any. They also fill the caches. */
+  @Nullable BackgroundRead<List<LoadedEntry>> loadMissingEntries() {
+    if (missingEntries.isEmpty()) return null;
+    return new BackgroundRead<>(getDurableSequence(), startLookups());
+  }
+
+  private CompletableFuture<List<LoadedEntry>> startLookups() {
+    List<CompletableFuture<List<LoadedEntry>>> jobs =
+        missingEntries.stream()
+            .gather(Gatherers.windowFixed(Math.ceilDiv(missingEntries.size(), MAX_JOBS_PER_LOAD)))
+            .map(entries -> readInBackground(() -> entries.stream().map(this::loadEntry).toList()))
+            .map(BackgroundRead::future)
+            .toList();
+    missingEntries.clear();
+    return CompletableFuture.allOf(jobs.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> jobs.stream().flatMap(job -> job.resultNow().stream()).toList());
+  }
+
+  private LoadedEntry loadEntry(MissingEntry entry) {
+    RunLookup result = new RunLookup(writer.getReader());
+    lookUpEntry(result, entry.treeId(), entry.key(), true);
+    return new LoadedEntry(entry.key(), result.getValue(), result.getValueLength());
   }
 }

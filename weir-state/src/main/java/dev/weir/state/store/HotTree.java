@@ -81,27 +81,27 @@ final class HotTree {
     if (entry.getValueLength() == Rows.TOMBSTONE) {
       if (row != NO_ROW) table.removeRow(row);
     } else {
-      insertStoredEntry(row, entry);
+      markStored(
+          table.writeRow(
+              row,
+              entry.getKey(),
+              entry.getBytes(),
+              entry.getValueOffset(),
+              entry.getValueLength()),
+          entry.getSequence());
     }
     if (table.hasGrown()) table.collectGarbage();
   }
 
-  /** Writes {@code entry} as a clean row, in place of {@code oldRow} or {@code NO_ROW}. */
-  void insertStoredEntry(int oldRow, BlockCursor entry) {
-    int row =
-        table.writeRow(
-            oldRow,
-            entry.getKey(),
-            entry.getBytes(),
-            entry.getValueOffset(),
-            entry.getValueLength());
-    Rows.setSequence(table.getAddress(row), entry.getSequence());
+  /** Records that the clean {@code row} is an entry of the snapshot {@code sequence}. */
+  void markStored(int row, int sequence) {
+    Rows.setSequence(table.getAddress(row), sequence);
     Rows.addFlag(table.getAddress(row), Rows.STORED);
   }
 
   /**
    * Returns the row of {@code key}, which may be a tombstone. Returns {@code NO_ROW} if the entry
-   * does not exist, or if {@code blocks} is false and a remote load was started for it.
+   * does not exist, or if {@code blocks} is false and a remote load was requested for it.
    */
   int loadRow(EntryKey key, boolean blocks) {
     int row = table.findRow(key);
@@ -111,9 +111,18 @@ final class HotTree {
       return row;
     }
     RunLookup entry = coldReader.findEntry(treeId, key, blocks);
-    if (entry == null) return NO_ROW;
-    row = table.writeRow(NO_ROW, key, entry.getValue(), 0, entry.getValueLength());
-    if (entry.getValueLength() != Rows.TOMBSTONE) Rows.addFlag(table.getAddress(row), Rows.STORED);
+    return entry == null ? NO_ROW : insertLoadedRow(key, entry.getValue(), entry.getValueLength());
+  }
+
+  /** Adds the runs' current entry, unless its key has a row. */
+  void addLoadedEntry(ColdReader.LoadedEntry entry) {
+    if (table.findRow(entry.key()) == NO_ROW)
+      insertLoadedRow(entry.key(), entry.value(), entry.valueLength());
+  }
+
+  private int insertLoadedRow(EntryKey key, byte[] value, int valueLength) {
+    int row = table.writeRow(NO_ROW, key, value, 0, valueLength);
+    if (valueLength != Rows.TOMBSTONE) Rows.addFlag(table.getAddress(row), Rows.STORED);
     return row;
   }
 

@@ -50,6 +50,7 @@ public final class TieredStore implements KeyedStore {
   private final KeySelection selection;
   private final TimerTree timerSet;
   private final TimerQueue timers;
+  private final TimerPrefetcher timerPrefetcher;
   private final List<StoredTimeMapState<?>> timeMaps = new ArrayList<>();
 
   /** The snapshot that is being copied, still without the key tree and the timers. */
@@ -71,6 +72,7 @@ public final class TieredStore implements KeyedStore {
     selection = new KeySelection(keyTree);
     timerSet = new TimerTree(timerTree, account, coldReader);
     timers = new TimerQueue(timerSet, keyTable);
+    timerPrefetcher = new TimerPrefetcher(timers, timerSet, keyTree, coldReader);
     sequence = coldReader.getDurableSequence();
   }
 
@@ -160,7 +162,7 @@ public final class TieredStore implements KeyedStore {
 
   private void prepareSelection() {
     if (keyTable.hasGrown()) reclaimMemory();
-    var _ = coldReader.takePendingLoad();
+    var _ = coldReader.loadMissingEntries();
   }
 
   private void reclaimMemory() {
@@ -189,7 +191,8 @@ public final class TieredStore implements KeyedStore {
   @Override
   public @Nullable CompletableFuture<?> takePendingLoad() {
     selection.prefetchRow();
-    return coldReader.takePendingLoad();
+    BackgroundRead<?> load = coldReader.loadMissingEntries();
+    return load == null ? null : load.future();
   }
 
   @Override
@@ -202,6 +205,11 @@ public final class TieredStore implements KeyedStore {
   public void deleteTimer(long timestamp) {
     selection.checkWritable();
     timers.deleteTimer(timestamp, selection.getKey());
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> prefetchDueTimer(long dueWatermark) {
+    return timerPrefetcher.prefetchDueTimer(dueWatermark);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.weir.state.store;
 
+import static dev.weir.state.memory.RowTable.NO_ROW;
+
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.state.memory.RowArena;
@@ -8,6 +10,8 @@ import dev.weir.state.table.EntryKey;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the timers of a {@link TimerTree} in lists of keys, grouped by timestamp.
@@ -120,6 +124,47 @@ final class TimerQueue {
 
   /** Removes the earliest timer up to {@code watermark}, and copies its key to {@code target}. */
   boolean removeDueTimer(long watermark, EntryKey target) {
+    int row;
+    while ((row = findDueTimer(watermark, true)) == NO_ROW) {
+      if (!tree.mayLackTimers(watermark)) return false;
+      loadTimers();
+    }
+    tree.deleteTimer(row, timerKey);
+    target.copyFrom(scratchKey);
+    removedTimestamp = timerKey.getTime();
+    return true;
+  }
+
+  /**
+   * Returns the key of the timer that {@link #removeDueTimer} would remove without a load, or null.
+   * It is valid until the next call.
+   */
+  @Nullable EntryKey peekDueKey(long watermark) {
+    return findDueTimer(watermark, false) == NO_ROW ? null : scratchKey;
+  }
+
+  /** Visits the keys of up to {@code maxCount} due timers after that of {@link #peekDueKey}. */
+  void forEachLaterDueKey(long watermark, int maxCount, Consumer<EntryKey> action) {
+    int count = 0;
+    for (TimerGroup group : groups.headMap(watermark, true).values()) {
+      for (int offset = group.readOffset; offset < group.keys.getLength(); count++) {
+        if (count > maxCount) return;
+        offset = readKey(group, offset);
+        if (count > 0) action.accept(scratchKey);
+      }
+    }
+  }
+
+  void loadTimers() {
+    tree.loadTimers(this::listTimer);
+  }
+
+  /**
+   * Returns the row of the earliest timer up to {@code watermark}, and sets {@link #timerKey} and
+   * {@link #scratchKey}. Returns {@code NO_ROW} if there is none or the runs may have an earlier
+   * one.
+   */
+  private int findDueTimer(long watermark, boolean removesFromList) {
     while (true) {
       Map.Entry<Long, TimerGroup> first = groups.firstEntry();
       // Later registrations stay batched, because many timers register their successor.
@@ -127,29 +172,21 @@ final class TimerQueue {
         applyRegistrations();
         first = groups.firstEntry();
       }
-      if (first == null || first.getKey() > watermark) {
-        if (!tree.mayLackTimers(watermark)) return false;
-        tree.loadTimers(this::listTimer);
-        continue;
-      }
-      if (first.getKey() > Long.MIN_VALUE && tree.mayLackTimers(first.getKey() - 1)) {
-        tree.loadTimers(this::listTimer);
-        continue;
-      }
+      if (first == null || first.getKey() > watermark) return NO_ROW;
       long timestamp = first.getKey();
+      if (timestamp > Long.MIN_VALUE && tree.mayLackTimers(timestamp - 1)) return NO_ROW;
       TimerGroup group = first.getValue();
       if (group.readOffset == group.prefetchOffset) prefetchRows(timestamp, group);
-      group.readOffset = readKey(group, group.readOffset);
-      if (group.readOffset == group.keys.getLength()) groups.remove(timestamp);
-      listedCount--;
+      int nextOffset = readKey(group, group.readOffset);
       timerKey.setTimeKey(timestamp, scratchKey);
       int row = table.findRow(timerKey);
-      if (tree.hasTimer(row)) {
-        tree.deleteTimer(row, timerKey);
-        target.copyFrom(scratchKey);
-        removedTimestamp = timestamp;
-        return true;
+      boolean hasTimer = tree.hasTimer(row);
+      if (removesFromList || !hasTimer) {
+        group.readOffset = nextOffset;
+        if (nextOffset == group.keys.getLength()) groups.remove(timestamp);
+        listedCount--;
       }
+      if (hasTimer) return row;
     }
   }
 

@@ -6,11 +6,9 @@ import dev.weir.state.memory.MemoryBudget;
 import dev.weir.state.memory.RowArena;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.memory.Rows;
-import dev.weir.state.table.BlockCursor;
 import dev.weir.state.table.EntryKey;
-import dev.weir.state.table.MergeCursor;
-import dev.weir.state.table.Run;
-import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +31,9 @@ final class TimerTree {
 
   /** The last key up to which all timers are in memory, or null if all are. */
   private @Nullable EntryKey horizon;
+
+  /** A read of the timers that follow the current horizon. */
+  private @Nullable BackgroundRead<TimerBatch> prefetch;
 
   private int sweptSequence;
 
@@ -105,6 +106,7 @@ final class TimerTree {
     horizon.setTimeKey(timestamp, new EntryKey());
     tree.setResident(false);
     sweptSequence = -1;
+    prefetch = null;
     // Otherwise a later load would bring back the timers that were deleted since the last snapshot.
     RowArena tombstones = tree.takeLoggedTombstones();
     tombstones.forEachRow(
@@ -136,32 +138,42 @@ final class TimerTree {
     return true;
   }
 
-  /**
-   * Raises the horizon by one batch of timers, and passes those that had no row to {@code action}.
-   */
-  void loadTimers(Consumer<EntryKey> action) {
-    var _ = coldReader.readWithRetry(() -> loadBatch(action));
-    table.collectGarbage();
+  /** Reads the next batch of {@link #loadTimers} in the background, unless that has begun. */
+  CompletableFuture<?> prefetchBatch() {
+    if (prefetch == null || prefetch.sequence() != coldReader.getDurableSequence()) {
+      EntryKey startKey = new EntryKey();
+      startKey.copyFrom(Objects.requireNonNull(horizon));
+      prefetch = coldReader.readInBackground(() -> readBatch(startKey));
+    }
+    return prefetch.future();
   }
 
-  private boolean loadBatch(Consumer<EntryKey> action) throws IOException {
-    EntryKey lastKey = horizon;
-    if (lastKey == null) return false;
-    int batchBytes = Math.clamp(account.getSmallStoreBytes() / 2, MIN_LOADED_BYTES, 4 << 20);
-    scratchKey.copyFrom(lastKey);
-    MergeCursor cursor = coldReader.scanTree(Run.TIMER_TREE, scratchKey, batchBytes);
-    long endBytes = table.getLiveBytes() + batchBytes;
-    for (BlockCursor entry; (entry = cursor.readNextEntry()) != null; ) {
-      if (!isBeyondHorizon(entry.getKey())) continue;
-      if (entry.getValueLength() != Rows.TOMBSTONE && table.findRow(entry.getKey()) == NO_ROW) {
-        tree.insertStoredEntry(NO_ROW, entry);
-        action.accept(entry.getKey());
-      }
-      lastKey.copyFrom(entry.getKey());
-      if (table.getLiveBytes() >= endBytes) return true;
+  private TimerBatch readBatch(EntryKey startKey) {
+    int rowBytes = Math.clamp(account.getSmallStoreBytes() / 2, MIN_LOADED_BYTES, 4 << 20);
+    return TimerBatch.readBatch(coldReader, startKey, rowBytes);
+  }
+
+  /**
+   * Raises the horizon by one batch of timers, and passes those that had no row to {@code action}.
+   * Blocks for remote reads unless the batch was prefetched.
+   */
+  void loadTimers(Consumer<EntryKey> action) {
+    EntryKey lastKey = Objects.requireNonNull(horizon);
+    TimerBatch batch =
+        prefetch == null ? null : prefetch.findResult(coldReader.getDurableSequence());
+    if (batch == null) batch = readBatch(lastKey);
+    prefetch = null;
+    batch.forEachTimer(
+        (key, sequence) -> {
+          lastKey.copyFrom(key);
+          if (table.findRow(key) != NO_ROW) return;
+          tree.markStored(table.insertRow(key, 0), sequence);
+          action.accept(key);
+        });
+    if (batch.isLast()) {
+      horizon = null;
+      tree.setResident(true);
     }
-    horizon = null;
-    tree.setResident(true);
-    return false;
+    table.collectGarbage();
   }
 }

@@ -1,11 +1,9 @@
 package dev.weir.benchmarks.state;
 
 import dev.weir.runtime.storage.DirectoryObjectStore;
-import dev.weir.state.KeyGroups;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StateHandle;
-import dev.weir.state.StoreSpec;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,9 +53,7 @@ final class AccessBenchmark implements Callable<Integer> {
         ObjectStore objects = new DirectoryObjectStore(directory.resolve("objects"));
         StateBackend backend =
             backendOptions.createBackend(directory.resolve("local"), 1, executor);
-        KeyedStore store =
-            backend.openStore(
-                new StoreSpec("job", objects, "task", KeyGroups.getRange(0, 1), 1, 1, List.of()))) {
+        KeyedStore store = backend.openStore(StoreDriver.createSpec(objects, List.of()))) {
       Workload workload =
           switch (workloadKind) {
             case METER -> new MeterWorkload(store, keyCount, recordsPerWindow, latePerMille);

@@ -1,12 +1,10 @@
 package dev.weir.benchmarks.state;
 
 import dev.weir.runtime.storage.DirectoryObjectStore;
-import dev.weir.state.KeyGroups;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.Snapshots;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StateHandle;
-import dev.weir.state.StoreSpec;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
@@ -80,13 +78,9 @@ final class RestoreBenchmark implements Callable<Integer> {
     return 0;
   }
 
-  private static StoreSpec createSpec(ObjectStore objects, List<StateHandle> handles) {
-    return new StoreSpec("job", objects, "task", KeyGroups.getRange(0, 1), 1, 1, handles);
-  }
-
   private StateHandle writeHistory(ObjectStore objects, Path cache) throws IOException {
     try (StateBackend backend = backendOptions.createBackend(cache, 1, executor);
-        KeyedStore store = backend.openStore(createSpec(objects, List.of()))) {
+        KeyedStore store = backend.openStore(StoreDriver.createSpec(objects, List.of()))) {
       StoreDriver driver =
           new StoreDriver(store, new MeterWorkload(store, keyCount, 4, 0), objects, executor);
       for (int i = 0; i < windowCount; i++) {
@@ -103,7 +97,7 @@ final class RestoreBenchmark implements Callable<Integer> {
     long startNanos = System.nanoTime();
     if (mode == Mode.EAGER) downloadObjects(objects, handle, cache);
     try (StateBackend backend = backendOptions.createBackend(cache, 1, executor);
-        KeyedStore store = backend.openStore(createSpec(objects, List.of(handle)))) {
+        KeyedStore store = backend.openStore(StoreDriver.createSpec(objects, List.of(handle)))) {
       long restoredNanos = System.nanoTime();
       long restoreBytes = objects.readBytes.get();
       long restoreReadCount = objects.readCount.get();

@@ -102,6 +102,11 @@ final class RocksDbStore implements KeyedStore {
   }
 
   @Override
+  public @Nullable CompletableFuture<?> prefetchDueTimer(long watermark) {
+    return null;
+  }
+
+  @Override
   public void registerTimer(long timestamp) {
     timers.computeIfAbsent(timestamp, _ -> new LinkedHashSet<>()).add(ByteBuffer.wrap(selectedKey));
   }

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       AccessBenchmark.class,
       FreezeBenchmark.class,
       RestoreBenchmark.class,
+      TimerBenchmark.class,
       ProfileJobBenchmark.class,
       ServersCommand.class
     })

@@ -1,10 +1,12 @@
 package dev.weir.benchmarks.state;
 
 import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.state.KeyGroups;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.PendingSnapshot;
 import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
+import dev.weir.state.StoreSpec;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
@@ -86,9 +88,22 @@ final class StoreDriver {
     workload.prepareCheckpoint();
     long checkpoint = uploads.size() + 1L;
     long startNanos = System.nanoTime();
-    PendingSnapshot snapshot = store.freezeSnapshot(checkpoint);
+    PendingSnapshot snapshot = copySnapshot(store, checkpoint);
     freezeNanos.add(System.nanoTime() - startNanos);
     uploads.add(CompletableFuture.supplyAsync(() -> saveSnapshot(checkpoint, snapshot), executor));
+  }
+
+  static StoreSpec createSpec(ObjectStore objects, List<StateHandle> handles) {
+    return new StoreSpec("job", objects, "task", KeyGroups.getRange(0, 1), 1, 1, handles);
+  }
+
+  /** Freezes and copies the state at once, and drops the marks. */
+  static PendingSnapshot copySnapshot(KeyedStore store, long checkpoint) {
+    while (store.selectMarkedKey()) {}
+    store.beginSnapshot(checkpoint);
+    PendingSnapshot snapshot;
+    while ((snapshot = store.continueSnapshot()) == null) {}
+    return snapshot;
   }
 
   private StateHandle saveSnapshot(long checkpoint, PendingSnapshot snapshot) {

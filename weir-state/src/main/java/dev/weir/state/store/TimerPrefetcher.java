@@ -1,0 +1,72 @@
+package dev.weir.state.store;
+
+import static dev.weir.state.memory.RowTable.NO_ROW;
+
+import dev.weir.state.KeyedStore;
+import dev.weir.state.table.EntryKey;
+import dev.weir.state.table.Run;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the remote reads that due timers need: of the timers themselves, and of their keys. */
+final class TimerPrefetcher {
+  /** With a tiny budget, what was loaded may be evicted each time before the timer fires. */
+  private static final int MAX_LOADS_PER_TIMER = 8;
+
+  /** The rows of one load should have no more bytes. */
+  private static final long MAX_LOAD_BYTES = 1 << 20;
+
+  private final TimerQueue queue;
+  private final TimerTree timerTree;
+  private final HotTree keyTree;
+  private final ColdReader coldReader;
+  private @Nullable BackgroundRead<List<ColdReader.LoadedEntry>> rowLoad;
+  private int loadCount;
+
+  TimerPrefetcher(TimerQueue queue, TimerTree timerTree, HotTree keyTree, ColdReader coldReader) {
+    this.queue = queue;
+    this.timerTree = timerTree;
+    this.keyTree = keyTree;
+    this.coldReader = coldReader;
+  }
+
+  /** See {@link KeyedStore#prefetchDueTimer}. */
+  @Nullable CompletableFuture<?> prefetchDueTimer(long watermark) {
+    if (keyTree.isResident() && !timerTree.mayLackTimers(watermark)) return null;
+    if (rowLoad != null) addLoadedRows(rowLoad);
+    CompletableFuture<?> load = loadCount < MAX_LOADS_PER_TIMER ? startLoad(watermark) : null;
+    loadCount = load == null ? 0 : loadCount + 1;
+    return load;
+  }
+
+  private @Nullable CompletableFuture<?> startLoad(long watermark) {
+    EntryKey key;
+    while ((key = queue.peekDueKey(watermark)) == null) {
+      if (!timerTree.mayLackTimers(watermark)) return null;
+      CompletableFuture<?> load = timerTree.prefetchBatch();
+      if (!load.isDone()) return load;
+      queue.loadTimers();
+    }
+    if (keyTree.isResident() || keyTree.loadRow(key, false) != NO_ROW) return null;
+    queue.forEachLaterDueKey(
+        watermark, computeLookAheadCount(), laterKey -> keyTree.loadRow(laterKey, false));
+    rowLoad = Objects.requireNonNull(coldReader.loadMissingEntries());
+    return rowLoad.future();
+  }
+
+  private int computeLookAheadCount() {
+    List<Run> runs = coldReader.getRuns(Run.KEY_TREE);
+    long meanEntryBytes =
+        runs.stream().mapToLong(Run::getEntryBytes).sum()
+            / runs.stream().mapToLong(Run::getEntryCount).sum();
+    return (int) Math.min(MAX_LOAD_BYTES / meanEntryBytes, KeyedStore.MAX_PREFETCH_COUNT - 1);
+  }
+
+  private void addLoadedRows(BackgroundRead<List<ColdReader.LoadedEntry>> load) {
+    List<ColdReader.LoadedEntry> entries = load.findResult(coldReader.getDurableSequence());
+    if (entries != null) entries.forEach(keyTree::addLoadedEntry);
+    rowLoad = null;
+  }
+}

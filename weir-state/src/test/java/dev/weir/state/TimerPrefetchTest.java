@@ -1,0 +1,100 @@
+package dev.weir.state;
+
+import static dev.weir.state.TestTask.createValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.codec.Codecs;
+import dev.weir.state.storage.ObjectNotFoundException;
+import java.io.IOException;
+import java.util.BitSet;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Timers and values that exceed the memory of a store without a disk cache. */
+class TimerPrefetchTest {
+  private static final int KEY_COUNT = 30_000;
+
+  @AutoClose private final TestStores stores = new TestStores(null, 2 << 20, 0);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, KEY_COUNT})
+  void firesTimersWithoutRemoteReadsOnTaskThread(int timestampCount) throws IOException {
+    TestTask task = restoreTimers(timestampCount);
+    stores.objects.readCount.set(0);
+    BitSet firedKeys = new BitSet();
+    int loadCount = 0;
+    for (int count = 0; count < KEY_COUNT; count++) {
+      while (task.store().prefetchDueTimer(Long.MAX_VALUE) != null) {
+        assertThat(stores.objects.readCount).hasValue(0);
+        stores.runBackgroundJobs();
+        var _ = task.store().needsCheckpoint();
+        stores.objects.readCount.set(0);
+        loadCount++;
+      }
+      assertThat(task.store().selectDueTimer(Long.MAX_VALUE)).isTrue();
+      long key = task.store().decodeSelectedKey(Codecs.LONG);
+      assertThat(task.values().getFirst().getValue()).isEqualTo(createValue(key));
+      firedKeys.set((int) key);
+    }
+    assertThat(stores.objects.readCount).hasValue(0);
+    assertThat(firedKeys.cardinality()).isEqualTo(KEY_COUNT);
+    assertThat(loadCount).as("waits for the snapshot store").isBetween(1, KEY_COUNT / 32);
+  }
+
+  @Test
+  void ignoresPrefetchedTimersThatLaterSnapshotDeleted() throws IOException {
+    TestTask task = restoreTimers(KEY_COUNT);
+    task.selectKey(0);
+    task.store().deleteTimer(0);
+    PendingSnapshot snapshot = stores.copySnapshot();
+    assertThat(task.store().prefetchDueTimer(1)).isNotNull();
+    stores.runBackgroundJobs();
+    stores.saveSnapshot(snapshot);
+    var _ = task.store().needsCheckpoint(); // Removes the tombstone from memory.
+
+    assertThat(task.store().selectDueTimer(1)).isTrue();
+    assertThat(task.store().getSelectedTimer()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresPrefetchedRowThatChanged(boolean isEvicted) throws IOException {
+    TestTask task = restoreTimers(KEY_COUNT);
+    for (int loadIndex = 0; loadIndex < 2; loadIndex++) { // The timers, and then their rows.
+      assertThat(task.store().prefetchDueTimer(0)).isNotNull();
+      stores.runBackgroundJobs();
+    }
+    task.writeValues(isEvicted ? KEY_COUNT : 1, 1);
+    if (isEvicted) stores.takeCheckpoint();
+    for (int step = 0; step < 100; step++) task.store().needsCheckpoint();
+    while (task.store().prefetchDueTimer(0) != null) stores.runBackgroundJobs();
+
+    assertThat(task.store().selectDueTimer(0)).isTrue();
+    assertThat(task.values().getFirst().getValue()).isEqualTo(createValue(1));
+  }
+
+  @Test
+  void reportsFailedPrefetch() throws IOException {
+    KeyedStore store = restoreTimers(1).store();
+    stores.objects.objects.clear();
+    assertThat(store.prefetchDueTimer(0)).isNotNull();
+    stores.runBackgroundJobs();
+
+    assertThatThrownBy(() -> assertThat(store.prefetchDueTimer(0)).isNull())
+        .hasCauseInstanceOf(ObjectNotFoundException.class);
+  }
+
+  private TestTask restoreTimers(int timestampCount) throws IOException {
+    TestTask task = stores.restoreTask();
+    task.writeValues(KEY_COUNT, 0);
+    for (long key = 0; key < KEY_COUNT; key++) {
+      task.selectKey(key);
+      task.store().registerTimer(key % timestampCount);
+    }
+    stores.takeCheckpoint();
+    return stores.restoreTask();
+  }
+}
