@@ -11,6 +11,8 @@ import dev.weir.testkit.simulation.SimulatedCluster;
 import dev.weir.testkit.simulation.SimulatedSink;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +25,7 @@ final class PartialCutTest {
   private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(90);
   private static final long PERMANENT_NANOS = Duration.ofDays(1).toNanos();
+  private static final long DOWNTIME_NANOS = Duration.ofSeconds(5).toNanos();
   private static final List<String> COORDINATORS =
       List.of("coordinator0", "coordinator1", "coordinator2");
   private static final List<String> WORKERS = List.of("worker0", "worker1", "worker2");
@@ -43,9 +46,7 @@ final class PartialCutTest {
           run.cluster.getService(server).startOutage(worker, PERMANENT_NANOS);
 
           run.waitForOutputAfterEpoch(epoch);
-          assertThat(run.getJobStatus().recoveries())
-              .anyMatch(
-                  recovery -> recovery.cause().startsWith("Worker " + worker + " cannot reach"));
+          run.assertExcluded(worker);
           run.loop.sleepFor(OBSERVATION_TIME.toNanos());
           assertThat(run.getJobStatus().epoch()).isEqualTo(epoch + 1);
           assertThat(run.countTasks(worker)).isZero();
@@ -53,6 +54,66 @@ final class PartialCutTest {
           run.cluster.getService(server).endOutage(worker);
           assertThat(run.loop.waitUntil(() -> run.countTasks(worker) > 0, OBSERVATION_TIME))
               .isTrue();
+        });
+  }
+
+  /** The primary discovers partitions. If it reads none, no task reports its source outage. */
+  @Test
+  void readsNewPartitionAfterCutOfPrimaryThatReadsNone() {
+    runSeeds(
+        createSettings(/* workerCount= */ 2, /* minWorkerCount= */ 1, /* partitionCount= */ 1),
+        run -> {
+          // The crash moves task 0, which reads the partition, to worker1 for the rest of the run.
+          long epoch = run.getJobStatus().epoch();
+          run.cluster.crashNode("worker0", DOWNTIME_NANOS);
+          run.waitForOutputAfterEpoch(epoch);
+          run.waitForOutputOfAllWorkers();
+          // With equal task counts, the next attempt has worker0 as its primary.
+          epoch = run.getJobStatus().epoch();
+          run.cluster.crashNode(run.getLeaderName(), DOWNTIME_NANOS);
+          run.waitForOutputAfterEpoch(epoch);
+
+          epoch = run.getJobStatus().epoch();
+          run.cluster.getService("source").startOutage("worker0", PERMANENT_NANOS);
+          run.loop.sleepFor(Duration.ofSeconds(3).toNanos());
+          run.waitForOutputOfReadableInput();
+          assertThat(run.getJobStatus().epoch()).as("worker0 reads no partition").isEqualTo(epoch);
+
+          run.input.addPartition(0, /* durationNanos= */ 0);
+          run.waitForOutputAfterEpoch(epoch);
+          run.waitForOutputOfReadableInput();
+          run.assertExcluded("worker0");
+        });
+  }
+
+  /** No publication follows the failure of worker0, and only worker0 can be a probe's control. */
+  @Test
+  void replacesCutOffWorkerAfterEarlierFailureOfTheOther() {
+    runSeeds(
+        createSettings(/* workerCount= */ 2, /* minWorkerCount= */ 1, /* partitionCount= */ 2),
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          run.cluster.getService("sink").startOutage("worker0", PERMANENT_NANOS);
+          run.waitUntil(
+              "a failed publication", () -> run.getJobStatus().message().contains("publish"));
+          // A broken link starts an attempt in which worker1 cannot restore.
+          run.cluster.getService("objects").startOutage("worker1", PERMANENT_NANOS);
+          run.waitUntil(
+              "a new epoch",
+              () -> {
+                // The cut ends with the epoch, because a second broken link would quarantine a
+                // worker.
+                run.cluster.cutRoute("worker0", "worker1", Duration.ofSeconds(1).toNanos());
+                return run.getJobStatus().epoch() > epoch;
+              });
+          run.cluster.getService("sink").endOutage("worker0");
+
+          run.waitUntil(
+              "no task on worker1",
+              () -> run.countTasks("worker1") == 0 && run.countTasks("worker0") > 0);
+          run.assertExcluded("worker1");
+          run.waitForOutputAfterEpoch(epoch + 1);
+          run.waitForOutputOfReadableInput();
         });
   }
 
@@ -159,26 +220,33 @@ final class PartialCutTest {
         });
   }
 
+  private static ScenarioSettings createSettings(
+      int workerCount, int minWorkerCount, int partitionCount) {
+    return new ScenarioSettings(
+        new ClusterSettings(COORDINATORS.size(), workerCount, 1, 16 << 20, 0, 64 << 20),
+        new LedgerJob.Options(0, 0, false, true, false, 600_000, true),
+        /* parallelism= */ workerCount,
+        minWorkerCount,
+        /* checkpointIntervalMillis= */ 2000,
+        Duration.ofMinutes(4),
+        /* isBounded= */ false,
+        /* sourceCount= */ 1,
+        partitionCount,
+        /* addedPartitionCount= */ 0,
+        /* entryCount= */ 1000,
+        /* accountCount= */ 100,
+        new SimulatedSink.Settings(3, true, 1),
+        /* hasClockJumps= */ false,
+        /* hasSecondJob= */ false,
+        /* hasFaults= */ false,
+        /* hasOperations= */ false);
+  }
+
   private static void runSeeds(int minWorkerCount, Consumer<Run> script) {
-    ScenarioSettings settings =
-        new ScenarioSettings(
-            new ClusterSettings(COORDINATORS.size(), WORKERS.size(), 1, 16 << 20, 0, 64 << 20),
-            new LedgerJob.Options(0, 0, false, true, false, 600_000, true),
-            /* parallelism= */ 3,
-            minWorkerCount,
-            /* checkpointIntervalMillis= */ 2000,
-            Duration.ofMinutes(4),
-            /* isBounded= */ false,
-            /* sourceCount= */ 1,
-            /* partitionCount= */ 3,
-            /* addedPartitionCount= */ 0,
-            /* entryCount= */ 1000,
-            /* accountCount= */ 100,
-            new SimulatedSink.Settings(3, true, 1),
-            /* hasClockJumps= */ false,
-            /* hasSecondJob= */ false,
-            /* hasFaults= */ false,
-            /* hasOperations= */ false);
+    runSeeds(createSettings(WORKERS.size(), minWorkerCount, /* partitionCount= */ 3), script);
+  }
+
+  private static void runSeeds(ScenarioSettings settings, Consumer<Run> script) {
     for (long seed = 0; seed < SEED_COUNT; seed++) {
       EventLoop loop = new EventLoop(seed, false);
       try (SimulatedCluster cluster = new SimulatedCluster(loop, settings.cluster())) {
@@ -199,6 +267,8 @@ final class PartialCutTest {
     private final SimulatedCluster cluster;
     private final EventLoop loop;
     private final ClusterClient client;
+    private final List<String> workers;
+    private final PaymentInput input;
     private final MonitoredJob job;
     private final Operator operator;
 
@@ -206,9 +276,9 @@ final class PartialCutTest {
       this.cluster = cluster;
       loop = cluster.getLoop();
       client = new ClusterClient(cluster);
-      job =
-          new MonitoredJob(
-              "ledger", cluster, settings, new PaymentInput(cluster, settings).getSources(), null);
+      workers = WORKERS.subList(0, settings.cluster().workerCount());
+      input = new PaymentInput(cluster, settings);
+      job = new MonitoredJob("ledger", cluster, settings, input.getSources(), null);
       operator = new Operator(cluster, settings, job);
     }
 
@@ -219,11 +289,15 @@ final class PartialCutTest {
             arguments.getRequiredSetting(Scenario.JOB_FLAG);
             return job.buildPipeline();
           });
+      waitForOutputOfAllWorkers();
+    }
+
+    void waitForOutputOfAllWorkers() {
       assertThat(
               loop.waitUntil(
                   () ->
                       operator.superviseJob().isPresent()
-                          && WORKERS.stream().allMatch(worker -> countTasks(worker) > 0),
+                          && workers.stream().allMatch(worker -> countTasks(worker) > 0),
                   OBSERVATION_TIME))
           .isTrue();
       waitForOutputAfterEpoch(getJobStatus().epoch() - 1);
@@ -231,15 +305,27 @@ final class PartialCutTest {
 
     void waitForOutputAfterEpoch(long epoch) {
       int publicationCount = job.getSink().getPublications().size();
-      boolean isPublished =
-          loop.waitUntil(
-              () ->
-                  job.getSink().getPublications().size() > publicationCount
-                      && job.findLastCommit().orElseThrow().epoch() > epoch,
-              RESUME_TIMEOUT);
-      assertThat(isPublished)
-          .as("output after epoch %d: %s", epoch, client.findJobStatus(job.getName()))
+      waitUntil(
+          "output after epoch " + epoch,
+          () ->
+              job.getSink().getPublications().size() > publicationCount
+                  && job.findLastCommit().orElseThrow().epoch() > epoch);
+    }
+
+    void waitForOutputOfReadableInput() {
+      Map<String, Long> offsets = input.getReadableOffsets();
+      waitUntil("output up to " + offsets, () -> job.coversOffsets(offsets));
+    }
+
+    void waitUntil(String description, BooleanSupplier condition) {
+      assertThat(loop.waitUntil(condition, RESUME_TIMEOUT))
+          .as("%s: %s", description, client.findJobStatus(job.getName()))
           .isTrue();
+    }
+
+    void assertExcluded(String worker) {
+      assertThat(getJobStatus().recoveries())
+          .anyMatch(recovery -> recovery.cause().startsWith("Worker " + worker + " cannot reach"));
     }
 
     JobStatus getJobStatus() {

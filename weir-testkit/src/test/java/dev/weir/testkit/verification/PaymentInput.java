@@ -74,7 +74,8 @@ final class PaymentInput {
     return offsets;
   }
 
-  private void addPartition(int sourceIndex, long durationNanos) {
+  /** Adds a partition whose entries arrive during the next {@code durationNanos}. */
+  void addPartition(int sourceIndex, long durationNanos) {
     SimulatedSource<Payment> source = sources.get(sourceIndex);
     int logIndex = Payment.getLogIndex(sourceIndex, source.getPartitionCount());
     source.addPartition(

@@ -44,26 +44,6 @@ final class SimulationTest {
             "lag check");
   }
 
-  /** The worker that looks for new partitions reads none, and is cut off from the source. */
-  @Test
-  void findsNewPartitionAfterCutOfTheCheckingWorker() {
-    SeedRunner.Report report = SeedRunner.runSeeds(84_744, 1, 1);
-
-    assertThat(report.failures()).isEmpty();
-    assertThat(report.eventCounts()).containsKeys("permanent cut from a server", "new partition");
-  }
-
-  /**
-   * Of two workers, one is cut off from the snapshot store, and the other once failed to publish.
-   */
-  @Test
-  void replacesCutOffWorkerAfterEarlierFailureOfTheOther() {
-    SeedRunner.Report report = SeedRunner.runSeeds(80_776, 1, 1);
-
-    assertThat(report.failures()).isEmpty();
-    assertThat(report.eventCounts()).containsKey("permanent cut from a server");
-  }
-
   @Test
   void reproducesSeedExactly() {
     long[] hashes = computeTraceHashes();
