@@ -15,8 +15,8 @@ final class TimerPrefetcher {
   /** With a tiny budget, what was loaded may be evicted each time before the timer fires. */
   private static final int MAX_LOADS_PER_TIMER = 8;
 
-  /** The rows of one load should have no more bytes. */
-  private static final long MAX_LOAD_BYTES = 1 << 20;
+  /** With fewer, the jobs of a load read the same blocks (journal/timer-prefetch.md). */
+  private static final int MAX_LOOK_AHEAD_COUNT = 1023;
 
   private final TimerQueue queue;
   private final TimerTree timerTree;
@@ -61,7 +61,7 @@ final class TimerPrefetcher {
     long meanEntryBytes =
         runs.stream().mapToLong(Run::getEntryBytes).sum()
             / runs.stream().mapToLong(Run::getEntryCount).sum();
-    return (int) Math.min(MAX_LOAD_BYTES / meanEntryBytes, KeyedStore.MAX_PREFETCH_COUNT - 1);
+    return (int) Math.min(timerTree.computeLoadBytes() / meanEntryBytes, MAX_LOOK_AHEAD_COUNT);
   }
 
   private void addLoadedRows(BackgroundRead<List<ColdReader.LoadedEntry>> load) {

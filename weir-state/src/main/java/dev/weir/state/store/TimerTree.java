@@ -148,9 +148,13 @@ final class TimerTree {
     return prefetch.future();
   }
 
+  /** Returns the size of the rows that one load may add. */
+  int computeLoadBytes() {
+    return Math.clamp(account.getSmallStoreBytes() / 2, MIN_LOADED_BYTES, 4 << 20);
+  }
+
   private TimerBatch readBatch(EntryKey startKey) {
-    int rowBytes = Math.clamp(account.getSmallStoreBytes() / 2, MIN_LOADED_BYTES, 4 << 20);
-    return TimerBatch.readBatch(coldReader, startKey, rowBytes);
+    return TimerBatch.readBatch(coldReader, startKey, computeLoadBytes());
   }
 
   /**
