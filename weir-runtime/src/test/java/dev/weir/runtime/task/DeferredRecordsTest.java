@@ -69,6 +69,18 @@ class DeferredRecordsTest {
     assertThat(deferred.pollLoadedKey()).isEqualTo(ByteBuffer.allocate(1));
   }
 
+  @Example
+  void holdsTimersUntilTheirLoadEnds() {
+    AtomicInteger wakeUpCount = new AtomicInteger();
+    DeferredRecords<Integer> deferred = new DeferredRecords<>(wakeUpCount::incrementAndGet);
+    CompletableFuture<String> load = new CompletableFuture<>();
+    deferred.deferTimers(load);
+    assertThat(deferred.canFireTimers()).isFalse();
+    load.completeExceptionally(new IOException("The store is down"));
+    assertThat(deferred.canFireTimers()).isTrue();
+    assertThat(wakeUpCount).hasValue(1);
+  }
+
   private static void appendRecord(Map<Byte, List<Integer>> recordsByKey, byte key, int record) {
     recordsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(record);
   }
