@@ -2,6 +2,7 @@ package dev.weir.state;
 
 import dev.weir.state.memory.MemoryBudget;
 import dev.weir.state.snapshot.BackgroundQueue;
+import dev.weir.state.snapshot.DemandDownloads;
 import dev.weir.state.snapshot.DownloadQueue;
 import dev.weir.state.snapshot.SharedResources;
 import dev.weir.state.store.TieredStore;
@@ -19,6 +20,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class TieredStateBackend implements StateBackend {
   private static final int MAX_RUNNING_COMPACTIONS = 3;
 
+  /**
+   * Fewer than the 256 connections of the S3 client, so that no upload or download waits for one.
+   */
+  private static final int MAX_RUNNING_LOOKUPS = 192;
+
   private final SharedResources resources;
 
   /** Creates a backend that runs remote reads, compactions and downloads on the executor. */
@@ -30,16 +36,19 @@ public final class TieredStateBackend implements StateBackend {
       StateSettings settings, Executor blockingExecutor, DownloadPacing pacing) {
     long budgetBytes = settings.memoryBudgetBytes();
     long cacheBytes = budgetBytes / 8;
+    TableSizes tableSizes = TableSizes.deriveFromBudget(budgetBytes);
     resources =
         new SharedResources(
             new MemoryBudget(budgetBytes - cacheBytes),
             new TableCache(Math.min(cacheBytes, Runtime.getRuntime().maxMemory() / 4)),
             new DiskCache(settings.cacheDirectory(), settings.diskBudgetBytes()),
-            TableSizes.deriveFromBudget(budgetBytes),
+            tableSizes,
             blockingExecutor,
+            new BackgroundQueue(blockingExecutor, MAX_RUNNING_LOOKUPS)::submitJob,
             new BackgroundQueue(blockingExecutor, MAX_RUNNING_COMPACTIONS),
             new DownloadQueue(blockingExecutor, DownloadPacing.NONE),
             new DownloadQueue(blockingExecutor, pacing),
+            new DemandDownloads(blockingExecutor, tableSizes.tableBytes()),
             new AtomicInteger());
   }
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Bounds the bytes, requests, objects and memory that the store uses. */
 class StoreCostTest {
   private static final long MIB = 1 << 20;
+  private static final int HISTORY_KEY_COUNT = 50_000;
 
   @TempDir Path cacheDirectory;
 
@@ -245,6 +247,81 @@ class StoreCostTest {
       assertThat(task.history().getValue(1)).isEqualTo(createValue(9));
       assertThat(stores.objects.readCount).hasValue(0);
     }
+  }
+
+  @Test
+  void downloadsOnlyFrequentlyReadTableDuringPause() throws IOException {
+    try (TestStores stores = new TestStores(cacheDirectory, 256 * MIB, 64 * MIB)) {
+      TestTask task = restoreHistoryOnEmptyDisk(stores);
+      readHistory(stores, task, 2, 2);
+      assertThat(cacheDirectory).isEmptyDirectory();
+
+      assertThat(readHistory(stores, task, 1, 200)).isLessThan(100);
+      assertThat(readHistory(stores, task, 1, 500)).isZero();
+      assertThat(readHistory(stores, task, 2, 5)).isPositive();
+    }
+  }
+
+  @Test
+  void evictsNoTableToDownloadAnother() throws IOException {
+    try (TestStores stores = new TestStores(cacheDirectory, 256 * MIB, 3 * MIB)) {
+      TestTask task = restoreHistoryOnEmptyDisk(stores);
+      readHistory(stores, task, 1, 200);
+
+      assertThat(readHistory(stores, task, 2, 200)).isGreaterThan(100);
+      assertThat(readHistory(stores, task, 1, 500)).isZero();
+    }
+  }
+
+  @Test
+  void stopsDownloadsAfterFailedDiskWrite() throws IOException {
+    Path regularFile = Files.createFile(cacheDirectory.resolve("file"));
+    try (TestStores stores = new TestStores(regularFile, 256 * MIB, 64 * MIB)) {
+      TestTask task = restoreHistoryOnEmptyDisk(stores);
+      stores.objects.readBytes.set(0);
+      readHistory(stores, task, 1, 1000);
+      assertThat(stores.objects.readBytes).as("blocks and one download").hasValueLessThan(5 * MIB);
+    }
+  }
+
+  @Test
+  void limitsConcurrentRemoteLookups() throws IOException {
+    try (TestStores stores = new TestStores(cacheDirectory, 256 * MIB, 64 * MIB)) {
+      TestTask task = restoreHistoryOnEmptyDisk(stores);
+      List<CompletableFuture<?>> loads = new ArrayList<>();
+      for (long key = 0; key < 1000; key++) {
+        task.selectKey(key);
+        task.history().prefetchValue(1);
+        loads.add(Objects.requireNonNull(task.store().takePendingLoad()));
+      }
+      assertThat(stores.getBackgroundJobCount()).isBetween(100, 200);
+
+      stores.runBackgroundJobs();
+      assertThat(loads).allSatisfy(load -> assertThat(load).isCompleted());
+    }
+  }
+
+  /** Restores the times 1 and 2, each a table of about 2 MiB, with the cache refill paused. */
+  private static TestTask restoreHistoryOnEmptyDisk(TestStores stores) throws IOException {
+    TestTask task = stores.restoreTask();
+    for (long time = 1; time <= 2; time++) {
+      task.writeHistory(HISTORY_KEY_COUNT, time);
+      stores.takeCheckpoint();
+    }
+    stores.backend.deleteLocalFiles("job");
+    DownloadPause _ = stores.backend.pauseDownloads();
+    return stores.restoreTask();
+  }
+
+  /** Checks {@code keyCount} values of {@code time}, and returns the number of remote reads. */
+  private static long readHistory(TestStores stores, TestTask task, long time, int keyCount) {
+    stores.objects.readCount.set(0);
+    for (long key = 0; key < keyCount; key++) {
+      task.selectKey(key);
+      assertThat(task.history().getValue(time)).isEqualTo(createValue(key * time));
+      stores.runBackgroundJobs();
+    }
+    return stores.objects.readCount.get();
   }
 
   private long measureCache() throws IOException {

@@ -69,6 +69,10 @@ final class TestStores implements AutoCloseable {
     return handle;
   }
 
+  int getBackgroundJobCount() {
+    return backgroundJobs.size();
+  }
+
   void runBackgroundJobs() {
     while (!backgroundJobs.isEmpty()) backgroundJobs.remove().run();
   }

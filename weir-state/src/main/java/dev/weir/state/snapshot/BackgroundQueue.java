@@ -5,7 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
-/** Runs optional work on an executor in order, a few jobs at a time. Nothing ever waits for it. */
+/** Runs jobs on an executor in order, a limited number at a time. No thread blocks on a job. */
 public final class BackgroundQueue {
   private final Executor executor;
   private final int maxRunningCount;
@@ -17,7 +17,7 @@ public final class BackgroundQueue {
     this.maxRunningCount = maxRunningCount;
   }
 
-  void submitJob(Runnable job) {
+  public void submitJob(Runnable job) {
     synchronized (this) {
       waitingJobs.add(job);
       if (runningCount == maxRunningCount) return;

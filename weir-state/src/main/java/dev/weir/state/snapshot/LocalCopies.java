@@ -25,15 +25,21 @@ final class LocalCopies {
   private final TableReader reader;
   private final DownloadQueue urgentQueue;
   private final DownloadQueue backgroundQueue;
+  private final DemandDownloads demandDownloads;
   private final Set<String> pinnedNames = new LinkedHashSet<>();
   private final AtomicBoolean isDownloading = new AtomicBoolean();
   private volatile boolean isClosed;
 
+  /** Stops all downloads until the next checkpoint. */
+  private volatile boolean hasDiskWriteFailed;
+
   LocalCopies(StoreSpec spec, SharedResources resources) {
     files = resources.diskCache().getJobFiles(spec.jobId());
-    reader = new TableReader(spec.objects(), files, resources.tableCache());
+    reader =
+        new TableReader(spec.objects(), files, resources.tableCache(), this::recordRemoteLookup);
     urgentQueue = resources.urgentDownloadQueue();
     backgroundQueue = resources.backgroundDownloadQueue();
+    demandDownloads = resources.demandDownloads();
   }
 
   TableReader getReader() {
@@ -74,6 +80,7 @@ final class LocalCopies {
   }
 
   void downloadInBackground(List<Run> runs) {
+    hasDiskWriteFailed = false;
     downloadRuns(runs, backgroundQueue);
   }
 
@@ -92,18 +99,29 @@ final class LocalCopies {
   }
 
   private void downloadNextTable(Iterator<Table> tables, DownloadQueue queue) {
-    Table table = tables.next();
-    boolean continues = true;
-    try {
-      if (isPinned(table) && reader.canDownloadTable(table))
-        continues = reader.downloadTable(table);
-    } catch (IOException e) {
-      LOG.debug("Cannot download {}; the next checkpoint tries again", table.getName(), e);
-    }
-    if (continues && !isClosed && tables.hasNext()) {
+    downloadTable(tables.next());
+    if (!hasDiskWriteFailed && !isClosed && tables.hasNext()) {
       queue.submitDownload(() -> downloadNextTable(tables, queue)); // Stores take turns.
     } else {
       isDownloading.set(false);
+    }
+  }
+
+  private void recordRemoteLookup(Table table) {
+    if (canDownloadTable(table)) {
+      demandDownloads.recordRead(table.getName(), table.getByteCount(), () -> downloadTable(table));
+    }
+  }
+
+  private boolean canDownloadTable(Table table) {
+    return !hasDiskWriteFailed && isPinned(table) && reader.canDownloadTable(table);
+  }
+
+  private void downloadTable(Table table) {
+    try {
+      if (canDownloadTable(table) && !reader.downloadTable(table)) hasDiskWriteFailed = true;
+    } catch (IOException e) {
+      LOG.debug("Cannot download {}; the next checkpoint tries again", table.getName(), e);
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * What all stores of a backend share.
  *
+ * @param lookupExecutor runs a limited number of remote lookups at a time
  * @param urgentDownloadQueue is never paused or paced
  * @param restoringCount the stores that are being opened, which share the heap for their reads
  */
@@ -19,9 +20,11 @@ public record SharedResources(
     DiskCache diskCache,
     TableSizes tableSizes,
     Executor executor,
+    Executor lookupExecutor,
     BackgroundQueue compactionQueue,
     DownloadQueue urgentDownloadQueue,
     DownloadQueue backgroundDownloadQueue,
+    DemandDownloads demandDownloads,
     AtomicInteger restoringCount) {
   /** Returns the size of one read of a restore, which has up to five in memory. */
   public int computeRestoreChunkBytes() {

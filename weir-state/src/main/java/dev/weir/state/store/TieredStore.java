@@ -64,7 +64,7 @@ public final class TieredStore implements KeyedStore {
   private TieredStore(StoreSpec spec, SharedResources resources, RestoredState restored) {
     account = resources.memoryBudget().openAccount(spec.jobId(), spec.epoch());
     writer = new SnapshotWriter(spec, resources, account, restored.runs());
-    coldReader = new ColdReader(writer, resources.executor());
+    coldReader = new ColdReader(writer, resources.lookupExecutor());
     catalog = new StateCatalog(restored.states());
     keyTree = new HotTree(Run.KEY_TREE, account, coldReader);
     keyTable = keyTree.getTable();

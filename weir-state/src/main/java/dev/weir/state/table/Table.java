@@ -33,6 +33,9 @@ public final class Table {
   final EntryKey firstKey;
   final EntryKey lastKey;
 
+  /** The table of which this is a section, or this table. */
+  final Table wholeTable;
+
   /** Set and cleared by {@link TableCache}. */
   volatile @Nullable TableIndex cachedIndex;
 
@@ -58,6 +61,7 @@ public final class Table {
     this.entryBytes = entryBytes;
     this.firstKey = firstKey;
     this.lastKey = lastKey;
+    wholeTable = this;
   }
 
   /** Describes one section of {@code table}, whose index is {@code index}, as a table. */
@@ -72,10 +76,15 @@ public final class Table {
     entryBytes = 0;
     firstKey = table.firstKey;
     lastKey = table.lastKey;
+    wholeTable = table;
   }
 
   public String getName() {
     return name;
+  }
+
+  public int getByteCount() {
+    return byteCount;
   }
 
   public String getObjectName() {

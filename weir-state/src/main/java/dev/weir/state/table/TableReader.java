@@ -3,6 +3,7 @@ package dev.weir.state.table;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,16 +14,24 @@ public final class TableReader {
   private final ObjectStore objects;
   private final DiskCache.JobFiles files;
   private final TableCache cache;
+  private final Consumer<Table> remoteLookupListener;
 
-  public TableReader(ObjectStore objects, DiskCache.JobFiles files, TableCache cache) {
+  /** {@code remoteLookupListener} gets the table of each remote read of a lookup, not of a scan. */
+  public TableReader(
+      ObjectStore objects,
+      DiskCache.JobFiles files,
+      TableCache cache,
+      Consumer<Table> remoteLookupListener) {
     this.objects = objects;
     this.files = files;
     this.cache = cache;
+    this.remoteLookupListener = remoteLookupListener;
   }
 
   /** Returns a reader that always reads the snapshot store. */
   public static TableReader createUncachedReader(ObjectStore objects) {
-    return new TableReader(objects, new DiskCache(null, 0).getJobFiles(""), new TableCache(0));
+    return new TableReader(
+        objects, new DiskCache(null, 0).getJobFiles(""), new TableCache(0), _ -> {});
   }
 
   /** Returns the index and caches it; returns null instead of a forbidden remote read. */
@@ -32,7 +41,11 @@ public final class TableReader {
       table.isIndexReferenced = true;
       return index;
     }
-    index = readsRemotely ? readIndex(table) : readLocalIndex(table);
+    index = readLocalIndex(table);
+    if (index == null && readsRemotely) {
+      remoteLookupListener.accept(table.wholeTable);
+      index = readRemoteIndex(table);
+    }
     if (index != null) cache.addIndex(table, index);
     return index;
   }
@@ -40,7 +53,10 @@ public final class TableReader {
   TableIndex readIndex(Table table) throws IOException {
     TableIndex index = table.cachedIndex;
     if (index == null) index = readLocalIndex(table);
-    if (index != null) return index;
+    return index != null ? index : readRemoteIndex(table);
+  }
+
+  private TableIndex readRemoteIndex(Table table) throws IOException {
     int length = table.byteCount - table.indexOffset;
     return new TableIndex(table, readRemoteRange(table, table.indexOffset, length));
   }
@@ -86,6 +102,7 @@ public final class TableReader {
       throws IOException {
     byte[] bytes = cache.findBlock(table, block);
     if (bytes == null && readsRemotely) {
+      remoteLookupListener.accept(table.wholeTable);
       bytes = readRemoteBlocks(table, index, block, block + 1);
       cache.addBlock(table, block, bytes);
     }
