@@ -27,13 +27,14 @@ public final class AnyBrokerRequest<R extends AbstractResponse> {
 
   public AnyBrokerRequest(
       BrokerClient client,
+      List<Node> brokers,
       AbstractRequest.Builder<?> request,
       Class<R> responseType,
       Duration timeout) {
     this.client = client;
     this.request = request;
     this.responseType = responseType;
-    this.brokers = client.listCandidateBrokers();
+    this.brokers = brokers;
     this.deadlineMillis = MonotonicTime.INSTANCE.milliseconds() + timeout.toMillis();
   }
 

@@ -144,23 +144,31 @@ public final class BrokerClient implements AutoCloseable {
    */
   public <R extends AbstractResponse> PendingResponse<R> sendRequest(
       Node broker, AbstractRequest.Builder<?> request, Class<R> responseType, Duration timeout) {
-    Connection connection =
-        connectionsByAddress.computeIfAbsent(
-            formatAddress(broker),
-            _ ->
-                new Connection(
-                    new Node(connectionsByAddress.size(), broker.host(), broker.port())));
     PendingResponse<R> pending =
-        new PendingResponse<>(request, responseType, TIME.milliseconds(), timeout.toMillis());
-    connection.unsentRequests.add(pending);
+        new PendingResponse<>(
+            broker, request, responseType, TIME.milliseconds(), timeout.toMillis());
+    getConnection(broker).unsentRequests.add(pending);
     return pending;
   }
 
-  /** Polls until {@code pending} is done, and returns {@link PendingResponse#getResponse}. */
+  /**
+   * Polls until {@code pending} is done, and returns {@link PendingResponse#getResponse}. It fails
+   * before the timeout if the cluster has fenced the broker.
+   */
   public <R extends AbstractResponse> R awaitResponse(PendingResponse<R> pending)
       throws IOException {
+    FencedBrokerCheck check = new FencedBrokerCheck(this, pending.broker);
     while (!pending.isDone()) {
-      pollNetwork(Long.MAX_VALUE);
+      if (check.pollFenced()) {
+        IOException failure =
+            new IOException(
+                "the broker at %s does not respond and has left its cluster"
+                    .formatted(formatAddress(pending.broker)));
+        closeConnection(getConnection(pending.broker), failure);
+        pollOnce(0); // Completes the requests in flight, whose failure would also fail later ones.
+        throw failure;
+      }
+      pollNetwork(AnyBrokerRequest.POLL_INTERVAL_MILLIS);
     }
     return pending.getResponse();
   }
@@ -179,7 +187,8 @@ public final class BrokerClient implements AutoCloseable {
   public <R extends AbstractResponse> R executeOnAnyBroker(
       AbstractRequest.Builder<?> request, Class<R> responseType, Duration timeout)
       throws IOException {
-    AnyBrokerRequest<R> call = new AnyBrokerRequest<>(this, request, responseType, timeout);
+    AnyBrokerRequest<R> call =
+        new AnyBrokerRequest<>(this, listCandidateBrokers(), request, responseType, timeout);
     while (true) {
       R response = call.pollResponse();
       if (response != null) {
@@ -275,7 +284,7 @@ public final class BrokerClient implements AutoCloseable {
   }
 
   /** Returns the preferred broker, the bootstrap servers, and other known brokers. */
-  List<Node> listCandidateBrokers() {
+  private List<Node> listCandidateBrokers() {
     Map<String, Node> brokersByAddress = new LinkedHashMap<>();
     if (preferredBroker != null) {
       brokersByAddress.put(formatAddress(preferredBroker), preferredBroker);
@@ -288,11 +297,23 @@ public final class BrokerClient implements AutoCloseable {
     return List.copyOf(brokersByAddress.values());
   }
 
+  List<Node> listOtherBrokers(Node broker) {
+    return listCandidateBrokers().stream()
+        .filter(other -> !formatAddress(other).equals(formatAddress(broker)))
+        .toList();
+  }
+
   void recordAnswer(Node broker, AbstractResponse response) {
     preferredBroker = broker;
     if (response instanceof MetadataResponse metadata && !metadata.brokers().isEmpty()) {
       knownBrokers = List.copyOf(metadata.brokers());
     }
+  }
+
+  private Connection getConnection(Node broker) {
+    return connectionsByAddress.computeIfAbsent(
+        formatAddress(broker),
+        _ -> new Connection(new Node(connectionsByAddress.size(), broker.host(), broker.port())));
   }
 
   private void pollOnce(long waitMillis) throws IOException {

@@ -1,12 +1,14 @@
 package dev.weir.connectors.kafka;
 
 import java.io.IOException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of one request. It completes once, inside {@link BrokerClient#pollNetwork}. */
 public final class PendingResponse<R extends AbstractResponse> {
+  final Node broker;
   final AbstractRequest.Builder<?> request;
   long deadlineMillis;
   private final long timeoutMillis;
@@ -16,10 +18,12 @@ public final class PendingResponse<R extends AbstractResponse> {
   private @Nullable Exception failure;
 
   PendingResponse(
+      Node broker,
       AbstractRequest.Builder<?> request,
       Class<R> responseType,
       long nowMillis,
       long timeoutMillis) {
+    this.broker = broker;
     this.request = request;
     this.responseType = responseType;
     this.timeoutMillis = timeoutMillis;
