@@ -6,7 +6,7 @@ import java.io.IOException;
 
 /** The cheapest request that shows that the snapshot store answers. */
 public final class StoreProbe {
-  private static final String ABSENT_OBJECT = "probe";
+  public static final String ABSENT_OBJECT = "probe";
 
   private StoreProbe() {}
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -27,11 +28,8 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** One SDK client for each endpoint that the environment names, on one connection pool. */
-record S3Clients(SdkHttpClient httpClient, List<Endpoint> endpoints) implements AutoCloseable {
+record S3Clients(SdkHttpClient httpClient, List<S3Endpoint> endpoints) implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 256;
-
-  /** A server of the store; {@code name} is for error messages. */
-  record Endpoint(String name, S3Client client) {}
 
   static S3Clients createClients(Map<String, String> environment) throws IOException {
     List<URI> uris = parseEndpoints(environment);
@@ -47,7 +45,6 @@ record S3Clients(SdkHttpClient httpClient, List<Endpoint> endpoints) implements 
             .build();
     S3ClientBuilder builder =
         S3Client.builder()
-            .httpClient(httpClient)
             .region(region)
             .credentialsProvider(credentials)
             .putAuthScheme(new UnsignedUploadScheme())
@@ -55,20 +52,21 @@ record S3Clients(SdkHttpClient httpClient, List<Endpoint> endpoints) implements 
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .overrideConfiguration(c -> c.retryStrategy(AwsRetryStrategy.doNotRetry()));
-    List<Endpoint> endpoints = new ArrayList<>();
+    Function<SdkHttpClient, S3Client> clientFactory = http -> builder.httpClient(http).build();
+    List<S3Endpoint> endpoints = new ArrayList<>();
     for (URI uri : uris) {
-      endpoints.add(
-          new Endpoint(uri.toString(), builder.endpointOverride(uri).forcePathStyle(true).build()));
+      builder.endpointOverride(uri).forcePathStyle(true);
+      endpoints.add(new S3Endpoint(uri.toString(), httpClient, clientFactory));
     }
     if (uris.isEmpty()) {
-      endpoints.add(new Endpoint("AWS region " + region, builder.build()));
+      endpoints.add(new S3Endpoint("AWS region " + region, httpClient, clientFactory));
     }
     return new S3Clients(httpClient, endpoints);
   }
 
   @Override
   public void close() {
-    endpoints.forEach(endpoint -> endpoint.client().close());
+    endpoints.forEach(endpoint -> endpoint.getClient().close());
     httpClient.close();
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.runtime.storage;
 
+import dev.weir.runtime.protocol.StoreProbe;
 import dev.weir.state.storage.ObjectCopy;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNotFoundException;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -70,8 +72,9 @@ final class S3ObjectStore implements ObjectStore {
   /** Opens the store and checks with one request that the server, bucket and credentials work. */
   static ObjectStore openStore(String bucket, String keyPrefix, Map<String, String> environment)
       throws IOException {
-    S3ObjectStore store =
-        new S3ObjectStore(new S3Requester(S3Clients.createClients(environment)), bucket, keyPrefix);
+    S3Requester requester =
+        new S3Requester(S3Clients.createClients(environment), createProbe(bucket, keyPrefix));
+    S3ObjectStore store = new S3ObjectStore(requester, bucket, keyPrefix);
     try {
       store.listPage("", null, 1);
       return store;
@@ -79,6 +82,15 @@ final class S3ObjectStore implements ObjectStore {
       store.close();
       throw e;
     }
+  }
+
+  static S3Requester.Request<?> createProbe(String bucket, String keyPrefix) {
+    String key = keyPrefix + StoreProbe.ABSENT_OBJECT;
+    return attempt ->
+        attempt
+            .client()
+            .headObject(
+                head -> head.bucket(bucket).key(key).overrideConfiguration(attempt.limitTime(0)));
   }
 
   @Override
@@ -183,6 +195,11 @@ final class S3ObjectStore implements ObjectStore {
             return checkDeletions(attempt.client().deleteObjects(request.build()));
           });
     }
+  }
+
+  @Override
+  public Optional<String> findOutage() {
+    return requester.findOutage();
   }
 
   @Override

@@ -4,10 +4,8 @@ import dev.weir.state.storage.ObjectNotFoundException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLongArray;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.HttpStatusCode;
@@ -24,7 +22,6 @@ final class S3Requester implements AutoCloseable {
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(3);
   private static final long MIN_BYTES_PER_MILLI = 4 << 10;
   private static final long BASE_BACKOFF_MILLIS = 50;
-  private static final Duration ENDPOINT_EXCLUSION = Duration.ofSeconds(30);
 
   /** One attempt of a request; {@code index} counts from 0. */
   record Attempt(S3Client client, int index) {
@@ -45,18 +42,16 @@ final class S3Requester implements AutoCloseable {
   }
 
   private final S3Clients clients;
-  private final List<S3Clients.Endpoint> endpoints;
-  private final AtomicLongArray excludedUntilNanos;
-  private final AtomicInteger requestCounter =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt());
+  private final S3EndpointMonitor monitor;
 
-  S3Requester(S3Clients clients) {
+  /** {@code probe} is a small request whose response shows that an endpoint works. */
+  S3Requester(S3Clients clients, Request<?> probe) {
     this.clients = clients;
-    endpoints = clients.endpoints();
-    excludedUntilNanos = new AtomicLongArray(endpoints.size());
-    for (int index = 0; index < endpoints.size(); index++) {
-      excludedUntilNanos.set(index, System.nanoTime());
-    }
+    monitor = new S3EndpointMonitor(clients.endpoints(), endpoint -> sendProbe(endpoint, probe));
+  }
+
+  Optional<String> findOutage() {
+    return monitor.findOutage();
   }
 
   /** Returns the first successful result. A failure has a one-line message. */
@@ -72,18 +67,20 @@ final class S3Requester implements AutoCloseable {
   private <T> T sendAttempts(String description, int maxAttemptCount, Request<T> request)
       throws IOException {
     for (int attemptIndex = 0; ; attemptIndex++) {
-      int endpointIndex = selectEndpoint();
-      S3Clients.Endpoint endpoint = endpoints.get(endpointIndex);
+      S3Endpoint endpoint = monitor.selectEndpoint();
+      endpoint.beginAttempt(attemptIndex);
       try {
-        return request.sendAttempt(new Attempt(endpoint.client(), attemptIndex));
+        return sendAndRecord(endpoint, attemptIndex, request);
       } catch (ObjectNotFoundException e) {
         throw e;
       } catch (SdkException | IOException e) {
         if (attemptIndex + 1 == maxAttemptCount || !isTransient(e)) {
           throw new IOException(
-              "Cannot %s at %s: %s".formatted(description, endpoint.name(), describeFailure(e)), e);
+              "Cannot %s at %s: %s".formatted(description, endpoint.getName(), describeFailure(e)),
+              e);
         }
-        excludedUntilNanos.set(endpointIndex, System.nanoTime() + ENDPOINT_EXCLUSION.toNanos());
+      } finally {
+        endpoint.endAttempt();
       }
       try {
         Thread.sleep(ThreadLocalRandom.current().nextLong(BASE_BACKOFF_MILLIS << attemptIndex));
@@ -96,29 +93,37 @@ final class S3Requester implements AutoCloseable {
 
   @Override
   public void close() {
+    monitor.close();
     clients.close();
   }
 
-  /** Returns the next endpoint that has not failed lately, or else the one that failed first. */
-  private int selectEndpoint() {
-    long nowNanos = System.nanoTime();
-    int firstIndex = Math.floorMod(requestCounter.getAndIncrement(), endpoints.size());
-    int bestIndex = firstIndex;
-    for (int step = 0; step < endpoints.size(); step++) {
-      int index = (firstIndex + step) % endpoints.size();
-      if (excludedUntilNanos.get(index) - nowNanos <= 0) {
-        return index;
-      }
-      if (excludedUntilNanos.get(index) - excludedUntilNanos.get(bestIndex) < 0) {
-        bestIndex = index;
-      }
+  private static void sendProbe(S3Endpoint endpoint, Request<?> probe) {
+    try {
+      var _ = sendAndRecord(endpoint, 0, probe);
+    } catch (IOException | RuntimeException _) {
+      // The endpoint has recorded the outcome, or its client is closed.
     }
-    return bestIndex;
+  }
+
+  private static <T> T sendAndRecord(S3Endpoint endpoint, int attemptIndex, Request<T> request)
+      throws IOException {
+    try {
+      T result = request.sendAttempt(new Attempt(endpoint.getClient(), attemptIndex));
+      endpoint.recordResponse();
+      return result;
+    } catch (SdkException | IOException e) {
+      if (isTransient(e)) {
+        endpoint.recordFailure();
+      } else {
+        endpoint.recordResponse();
+      }
+      throw e;
+    }
   }
 
   private static boolean isTransient(Exception failure) {
     if (!(failure instanceof S3Exception response)) {
-      return true;
+      return !(failure instanceof ObjectNotFoundException);
     }
     return response.statusCode() >= 500
         || response.statusCode() == HttpStatusCode.REQUEST_TIMEOUT

@@ -290,7 +290,11 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   AttemptMetrics measureTasks() {
     Parts current = parts;
-    Optional<String> outage = retrier.findOutage().or(() -> Optional.ofNullable(inputCheckOutage));
+    Optional<String> outage =
+        retrier
+            .findOutage()
+            .or(() -> Optional.ofNullable(inputCheckOutage))
+            .or(context.platform().objects()::findOutage);
     if (current == null)
       return new AttemptMetrics(getId(), List.of(), outage.orElse(null), "", false);
     outage =

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -59,6 +60,11 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Deletes objects. A missing one is ignored. */
   void deleteObjects(Collection<String> names) throws IOException;
+
+  /** Returns a message if the store responds to no request, before calls fail. Never blocks. */
+  default Optional<String> findOutage() {
+    return Optional.empty();
+  }
 
   /** Returns a view whose names are relative to {@code prefix}, which ends in '/'. */
   default ObjectStore withPrefix(String prefix) {

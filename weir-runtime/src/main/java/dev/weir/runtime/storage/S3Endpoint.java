@@ -1,0 +1,102 @@
+package dev.weir.runtime.storage;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import software.amazon.awssdk.http.Abortable;
+import software.amazon.awssdk.http.ExecutableHttpRequest;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** One server of a store: its client, its attempts in flight and their outcomes. Thread-safe. */
+final class S3Endpoint {
+  private static final Duration EXCLUSION = Duration.ofSeconds(30);
+
+  private record ActiveAttempt(int index, Abortable request) {}
+
+  /** Records each request of an attempt. The SDK prepares it on the thread of its caller. */
+  private record TrackingHttpClient(SdkHttpClient delegate, Map<Thread, ActiveAttempt> attempts)
+      implements SdkHttpClient {
+    @Override
+    public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
+      ExecutableHttpRequest prepared = delegate.prepareRequest(request);
+      attempts.computeIfPresent(
+          Thread.currentThread(), (_, attempt) -> new ActiveAttempt(attempt.index(), prepared));
+      return prepared;
+    }
+
+    @Override
+    public void close() {} // All endpoints share the delegate.
+  }
+
+  private final String name;
+  private final S3Client client;
+  private final Map<Thread, ActiveAttempt> attemptsByThread = new ConcurrentHashMap<>();
+  private volatile long lastResponseNanos = System.nanoTime();
+  private volatile long lastFailureNanos = lastResponseNanos - EXCLUSION.toNanos();
+
+  S3Endpoint(
+      String name, SdkHttpClient httpClient, Function<SdkHttpClient, S3Client> clientFactory) {
+    this.name = name;
+    client = clientFactory.apply(new TrackingHttpClient(httpClient, attemptsByThread));
+  }
+
+  /** Returns the name for error messages. */
+  String getName() {
+    return name;
+  }
+
+  S3Client getClient() {
+    return client;
+  }
+
+  /** Makes the current thread's request abortable until {@link #endAttempt}. */
+  void beginAttempt(int index) {
+    attemptsByThread.put(Thread.currentThread(), new ActiveAttempt(index, () -> {}));
+  }
+
+  void endAttempt() {
+    attemptsByThread.remove(Thread.currentThread());
+  }
+
+  boolean hasAttempts() {
+    return !attemptsByThread.isEmpty();
+  }
+
+  /** Closes the connection of each attempt whose index is below {@code indexLimit}. */
+  void abortAttempts(int indexLimit) {
+    for (ActiveAttempt attempt : attemptsByThread.values()) {
+      if (attempt.index() < indexLimit) attempt.request().abort();
+    }
+  }
+
+  void recordResponse() {
+    lastResponseNanos = System.nanoTime();
+  }
+
+  void recordFailure() {
+    lastFailureNanos = System.nanoTime();
+  }
+
+  boolean hasRespondedSince(long startNanos) {
+    return lastResponseNanos - startNanos > 0;
+  }
+
+  /** Returns whether the latest outcome is a failure. */
+  boolean isFailing() {
+    return !hasRespondedSince(lastFailureNanos);
+  }
+
+  boolean isExcluded() {
+    return isFailing() || System.nanoTime() - lastFailureNanos < EXCLUSION.toNanos();
+  }
+
+  /** Orders excluded endpoints: those that respond again, and then by the age of the failure. */
+  boolean isPreferredTo(S3Endpoint other) {
+    return isFailing() == other.isFailing()
+        ? lastFailureNanos - other.lastFailureNanos < 0
+        : other.isFailing();
+  }
+}

@@ -1,0 +1,161 @@
+package dev.weir.runtime.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.weir.servers.Polling;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import software.amazon.awssdk.core.sync.RequestBody;
+
+/** The timeout of each upload exceeds that of the test, so only an abort can end an attempt. */
+@Timeout(110)
+class S3RequesterTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  /** More than the socket buffers hold, so that an upload to a silent server blocks in a write. */
+  private static final int LARGE_BYTE_COUNT = 32 << 20;
+
+  /** A server that can hold all requests, or only uploads, without reading their bodies. */
+  private static final class MockEndpoint implements AutoCloseable {
+    final AtomicInteger probeCount = new AtomicInteger();
+    final AtomicInteger uploadCount = new AtomicInteger();
+    final HttpServer server;
+    volatile CompletableFuture<Boolean> requestGate = CompletableFuture.completedFuture(true);
+    volatile CompletableFuture<Boolean> uploadGate = CompletableFuture.completedFuture(true);
+
+    MockEndpoint() throws IOException {
+      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      server.setExecutor(Thread::startVirtualThread);
+      server.createContext("/", this::handleRequest);
+      server.start();
+    }
+
+    private void handleRequest(HttpExchange exchange) throws IOException {
+      boolean isUpload = exchange.getRequestMethod().equals("PUT");
+      (isUpload ? uploadCount : probeCount).incrementAndGet();
+      requestGate.join();
+      if (isUpload) uploadGate.join();
+      exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+      exchange.sendResponseHeaders(isUpload ? 200 : 404, -1);
+      exchange.close();
+    }
+
+    @Override
+    public void close() {
+      requestGate.complete(true);
+      uploadGate.complete(true);
+      server.stop(0);
+    }
+  }
+
+  @AutoClose private final MockEndpoint first = new MockEndpoint();
+  @AutoClose private final MockEndpoint second = new MockEndpoint();
+
+  S3RequesterTest() throws IOException {}
+
+  @Test
+  void abortsUploadToSilentEndpointAndSendsItOnlyProbes() throws Exception {
+    first.requestGate = new CompletableFuture<>();
+    try (S3Requester requester = createRequester(first, second)) {
+      while (first.uploadCount.get() == 0) startUpload(requester, LARGE_BYTE_COUNT).get();
+      while (first.probeCount.get() < 12) { // These outlast the exclusion after one failure.
+        startUpload(requester, 1).get();
+        Thread.sleep(50);
+      }
+      assertThat(first.uploadCount).hasValue(1);
+      assertThat(requester.findOutage()).isEmpty();
+    }
+  }
+
+  @Test
+  void keepsSlowUploadOnEndpointThatRespondsToProbes() throws Exception {
+    first.uploadGate = second.uploadGate = new CompletableFuture<>();
+    try (S3Requester requester = createRequester(first, second)) {
+      Future<Integer> upload = startUpload(requester, LARGE_BYTE_COUNT);
+      Polling.waitUntil(
+          () -> first.probeCount.get() + second.probeCount.get(), count -> count >= 6, TIMEOUT);
+      assertThat(requester.findOutage()).isEmpty();
+      first.uploadGate.complete(true);
+      assertThat(upload.get()).isZero();
+    }
+  }
+
+  @Test
+  void waitsWhileAllEndpointsAreSilentAndMovesToTheFirstThatResponds() throws Exception {
+    first.requestGate = new CompletableFuture<>();
+    second.requestGate = new CompletableFuture<>();
+    try (S3Requester requester = createRequester(first, second)) {
+      Future<Integer> upload = startUpload(requester, 1);
+      Polling.waitUntil(requester::findOutage, Optional::isPresent, TIMEOUT);
+      assertThat(first.uploadCount.get() + second.uploadCount.get()).isOne();
+      MockEndpoint unusedEndpoint = first.uploadCount.get() == 0 ? first : second;
+      unusedEndpoint.requestGate.complete(true);
+      assertThat(upload.get()).isOne();
+      assertThat(requester.findOutage()).isEmpty();
+    }
+  }
+
+  @Test
+  void reportsOutageOfSingleEndpointWithoutAbortingTheUpload() throws Exception {
+    first.requestGate = new CompletableFuture<>();
+    try (S3Requester requester = createRequester(first)) {
+      Future<Integer> upload = startUpload(requester, 1);
+      Polling.waitUntil(requester::findOutage, Optional::isPresent, TIMEOUT);
+      first.requestGate.complete(true);
+      assertThat(upload.get()).isZero();
+      assertThat(requester.findOutage()).isEmpty();
+    }
+  }
+
+  /** The result is the index of the successful attempt. */
+  private static Future<Integer> startUpload(S3Requester requester, int byteCount) {
+    S3Requester.Request<Integer> request =
+        attempt -> {
+          attempt
+              .client()
+              .putObject(
+                  put ->
+                      put.bucket("weir")
+                          .key("object")
+                          .overrideConfiguration(attempt.limitTime(1L << 40)),
+                  RequestBody.fromBytes(new byte[byteCount]));
+          return attempt.index();
+        };
+    FutureTask<Integer> upload = new FutureTask<>(() -> requester.sendRequest("write", request));
+    Thread.ofPlatform().daemon().start(upload);
+    return upload;
+  }
+
+  private static S3Requester createRequester(MockEndpoint... endpoints) throws IOException {
+    String urls =
+        Stream.of(endpoints)
+            .map(endpoint -> "http://127.0.0.1:" + endpoint.server.getAddress().getPort())
+            .collect(Collectors.joining(","));
+    return new S3Requester(
+        S3Clients.createClients(
+            Map.of(
+                "WEIR_S3_ENDPOINTS",
+                urls,
+                "AWS_ACCESS_KEY_ID",
+                "test",
+                "AWS_SECRET_ACCESS_KEY",
+                "test")),
+        S3ObjectStore.createProbe("weir", ""));
+  }
+}
