@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The records that wait for a remote state read, and behind them the later records of the same
- * keys, in order. Timers wait for all of them.
+ * keys, in order. Timers wait for all of them, and for their own remote reads.
  */
 final class DeferredRecords<T> {
   private static final int MAX_RECORD_COUNT = 2048;

@@ -164,7 +164,7 @@ final class KeySelection {
     return codec.readValue(input);
   }
 
-  /** Returns whether the key's row is in memory, and otherwise starts to load it. */
+  /** Returns whether the key's row is in memory, and otherwise requests its load. */
   boolean prefetchRow() {
     if (rowAddress != 0 || tree.isResident()) return true;
     setRow(tree.loadRow(key, false));

@@ -49,6 +49,8 @@ final class TimerPrefetcher {
       if (!load.isDone()) return load;
       queue.loadTimers();
     }
+    // The previous timer may have prefetched entries of other trees, which must not become rows.
+    var _ = coldReader.loadMissingEntries();
     if (keyTree.isResident() || keyTree.loadRow(key, false) != NO_ROW) return null;
     queue.forEachLaterDueKey(
         watermark, computeLookAheadCount(), laterKey -> keyTree.loadRow(laterKey, false));
@@ -58,10 +60,12 @@ final class TimerPrefetcher {
 
   private int computeLookAheadCount() {
     List<Run> runs = coldReader.getRuns(Run.KEY_TREE);
-    long meanEntryBytes =
-        runs.stream().mapToLong(Run::getEntryBytes).sum()
-            / runs.stream().mapToLong(Run::getEntryCount).sum();
-    return (int) Math.min(timerTree.computeLoadBytes() / meanEntryBytes, MAX_LOOK_AHEAD_COUNT);
+    long entryCount = runs.stream().mapToLong(Run::getEntryCount).sum();
+    long entryBytes = runs.stream().mapToLong(Run::getEntryBytes).sum();
+    return Math.clamp(
+        timerTree.computeLoadBytes() * entryCount / Math.max(1, entryBytes),
+        0,
+        MAX_LOOK_AHEAD_COUNT);
   }
 
   private void addLoadedRows(BackgroundRead<List<ColdReader.LoadedEntry>> load) {
