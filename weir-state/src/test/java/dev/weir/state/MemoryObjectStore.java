@@ -24,7 +24,7 @@ import java.util.function.BooleanSupplier;
  * An object store in memory that counts requests, injects faults and refuses a second write of a
  * name.
  */
-final class MemoryObjectStore implements ObjectStore {
+public final class MemoryObjectStore implements ObjectStore {
   final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   final Set<String> triedNames = ConcurrentHashMap.newKeySet();
   final AtomicLong readCount = new AtomicLong();

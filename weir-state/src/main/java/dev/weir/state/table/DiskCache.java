@@ -172,14 +172,17 @@ public final class DiskCache {
       removeFiles(List.of(createKey(objectName))).forEach(CachedFile::deleteFile);
     }
 
-    /** Stores a copy of a pinned object if the disk permits, and evicts other files for it. */
-    public void writeFile(String objectName, byte[] bytes, int length) {
-      if (directory == null || length > limitBytes) return;
+    /**
+     * Stores a copy of a pinned object if the budget permits, and evicts other files for it.
+     * Returns false only after an I/O error.
+     */
+    public boolean writeFile(String objectName, byte[] bytes, int length) {
+      if (directory == null || length > limitBytes) return true;
       FileKey key = createKey(objectName);
       removeFiles(List.of(key)).forEach(CachedFile::deleteFile);
       synchronized (DiskCache.this) {
         if (!pinCounts.containsKey(key) || files.containsKey(key) || !filesBeingWritten.add(key)) {
-          return;
+          return true;
         }
         usedBytes += length;
       }
@@ -208,6 +211,7 @@ public final class DiskCache {
           }
         }
       }
+      return isWritten;
     }
 
     public void pinName(String objectName) {

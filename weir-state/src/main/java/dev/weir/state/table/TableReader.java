@@ -128,10 +128,10 @@ public final class TableReader {
     return !files.hasFile(table.name) && files.hasSpaceFor(table.byteCount);
   }
 
-  /** Copies {@code table} to the local disk, and returns whether the copy exists. */
+  /** Copies {@code table} to the local disk; returns false after an I/O error of that disk. */
   public boolean downloadTable(Table table) throws IOException {
     byte[] bytes = readRemoteRange(table, 0, table.byteCount);
-    files.writeFile(table.name, bytes, bytes.length);
-    return files.hasFile(table.name);
+    // A concurrent download of the same table may have ended first.
+    return files.hasFile(table.name) || files.writeFile(table.name, bytes, bytes.length);
   }
 }
