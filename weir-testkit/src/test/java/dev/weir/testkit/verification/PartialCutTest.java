@@ -83,6 +83,7 @@ final class PartialCutTest {
           run.waitForOutputAfterEpoch(epoch);
           run.waitForOutputOfReadableInput();
           run.assertExcluded("worker0");
+          run.checkCompletion();
         });
   }
 
@@ -114,6 +115,7 @@ final class PartialCutTest {
           run.assertExcluded("worker1");
           run.waitForOutputAfterEpoch(epoch + 1);
           run.waitForOutputOfReadableInput();
+          run.checkCompletion();
         });
   }
 
@@ -267,6 +269,7 @@ final class PartialCutTest {
     private final SimulatedCluster cluster;
     private final EventLoop loop;
     private final ClusterClient client;
+    private final ScenarioSettings settings;
     private final List<String> workers;
     private final PaymentInput input;
     private final MonitoredJob job;
@@ -274,6 +277,7 @@ final class PartialCutTest {
 
     Run(SimulatedCluster cluster, ScenarioSettings settings) {
       this.cluster = cluster;
+      this.settings = settings;
       loop = cluster.getLoop();
       client = new ClusterClient(cluster);
       workers = WORKERS.subList(0, settings.cluster().workerCount());
@@ -315,6 +319,15 @@ final class PartialCutTest {
     void waitForOutputOfReadableInput() {
       Map<String, Long> offsets = input.getReadableOffsets();
       waitUntil("output up to " + offsets, () -> job.coversOffsets(offsets));
+    }
+
+    /**
+     * Checks, as the end of a {@link Scenario} does, that all input is visible and nothing leaks.
+     */
+    void checkCompletion() {
+      loop.sleepFor(Math.max(0, settings.duration().toNanos() - loop.getNanos()));
+      waitUntil("output of all input", () -> job.isComplete(getJobStatus(), input.getEndOffsets()));
+      Scenario.checkLeaks(cluster, settings, List.of(job));
     }
 
     void waitUntil(String description, BooleanSupplier condition) {

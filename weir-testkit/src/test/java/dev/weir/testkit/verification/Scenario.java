@@ -10,6 +10,7 @@ import dev.weir.testkit.simulation.SeededRandom;
 import dev.weir.testkit.simulation.SimulatedCluster;
 import dev.weir.testkit.simulation.Trace;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,7 +80,7 @@ final class Scenario {
     // Paused processes and late writes may still be pending.
     if (settings.hasFaults() && random.drawChance(0.25))
       loop.sleepFor(FaultInjector.getMaxFaultDuration().toNanos());
-    checkLeaks();
+    checkLeaks(cluster, settings, jobsByName.values());
   }
 
   private MonitoredJob startJob(String name, long delayNanos, MonitoredJob parent) {
@@ -170,14 +171,16 @@ final class Scenario {
   }
 
   /** Checks that earlier attempts have released their stores, and that garbage is collected. */
-  private void checkLeaks() {
+  static void checkLeaks(
+      SimulatedCluster cluster, ScenarioSettings settings, Collection<MonitoredJob> jobs) {
+    EventLoop loop = cluster.getLoop();
     checkThat(
         loop.waitUntil(() -> cluster.listStaleStores().isEmpty(), PROGRESS_TIMEOUT),
         "These stores were never closed: %s",
         cluster.listStaleStores());
     // An object that a stale worker writes after the last checkpoint of a job is never collected.
     if (settings.isBounded() && settings.hasFaults()) return;
-    for (MonitoredJob job : jobsByName.values()) {
+    for (MonitoredJob job : jobs) {
       List<String> garbage = job.getStorageChecker().listGarbage();
       boolean isCollected =
           loop.waitUntil(
