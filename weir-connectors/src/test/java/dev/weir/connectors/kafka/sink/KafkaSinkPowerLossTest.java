@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,39 +48,37 @@ class KafkaSinkPowerLossTest {
     cluster.close();
   }
 
+  @BeforeEach
+  void prepareStreams() throws IOException {
+    output.prepareStreams();
+  }
+
   @Test
   void abortsRowsOfTransactionThatCoordinatorHasLost() throws IOException {
-    output.prepareStreams();
     try (SinkSession session = output.openSession(1)) {
       output.publishCheckpoint(session, 1);
       Map<Path, Long> logSizes = readLogSizes(TRANSACTION_LOG);
       output.writeCheckpoint(session, 2, SHARD_COUNT);
       restartWithLogSizes(logSizes);
     }
-    try (SinkSession session = output.openSession(1)) {
-      output.publishCheckpoint(session, 2);
-    }
+    output.publishInNewSession(2);
     output.assertPublished(1, 2);
   }
 
   @Test
   void continuesAfterCoordinatorHasLostProducerEpochs() throws IOException {
-    output.prepareStreams();
     try (SinkSession session = output.openSession(1)) {
       Map<Path, Long> logSizes = readLogSizes(TRANSACTION_LOG);
       for (int checkpoint = 1; checkpoint <= 5; checkpoint++)
         output.publishCheckpoint(session, checkpoint);
       restartWithLogSizes(logSizes);
     }
-    try (SinkSession session = output.openSession(1)) {
-      output.publishCheckpoint(session, 6);
-    }
+    output.publishInNewSession(6);
     output.assertPublished(1, 2, 3, 4, 5, 6);
   }
 
   @Test
   void refusesCommitAfterPartitionHasLostAcceptedRows() throws IOException {
-    output.prepareStreams();
     try (SinkSession session = output.openSession(1)) {
       output.publishCheckpoint(session, 1);
       Map<Path, Long> logSizes = readLogSizes(output.prefix + ".rows-0");
@@ -89,15 +88,12 @@ class KafkaSinkPowerLossTest {
           .isInstanceOf(IOException.class)
           .hasMessageContaining("has 0 of the 907 rows");
     }
-    try (SinkSession session = output.openSession(1)) {
-      output.publishCheckpoint(session, 2);
-    }
+    output.publishInNewSession(2);
     output.assertPublished(1, 2);
   }
 
   @Test
   void repeatsNoRowsWhoseCommitRecordWasLost() throws IOException {
-    output.prepareStreams();
     try (SinkSession session = output.openSession(1)) {
       output.publishCheckpoint(session, 1);
       Map<Path, Long> logSizes = readLogSizes(output.prefix + ".commits");
@@ -114,7 +110,6 @@ class KafkaSinkPowerLossTest {
 
   @Test
   void haltsWhenPartitionAbortsRowsOfVisibleCommitRecord() throws IOException {
-    output.prepareStreams();
     try (SinkSession session = output.openSession(1)) {
       SinkTransaction transaction = output.writeCheckpoint(session, 1, SHARD_COUNT);
       Map<Path, Long> logSizes = readLogSizes(TRANSACTION_LOG, output.prefix + ".rows-0");

@@ -149,6 +149,12 @@ final class TestOutput {
     writeCheckpoint(session, checkpoint, SHARD_COUNT).commitTransaction();
   }
 
+  void publishInNewSession(long checkpoint) throws IOException {
+    try (SinkSession session = openSession(1)) {
+      publishCheckpoint(session, checkpoint);
+    }
+  }
+
   ChunkIterator stageShard(long checkpoint, int shardIndex) {
     return stageRows(checkpoint, generateRows(checkpoint, shardIndex));
   }

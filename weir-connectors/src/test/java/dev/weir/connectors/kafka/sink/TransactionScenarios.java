@@ -70,9 +70,7 @@ abstract class TransactionScenarios {
           .isInstanceOf(IOException.class)
           .hasMessageContaining("906 of the 907 rows");
     }
-    try (SinkSession session = output.openSession(1)) {
-      output.publishCheckpoint(session, 2);
-    }
+    output.publishInNewSession(2);
     output.assertPublished(1, 2);
   }
 
