@@ -376,8 +376,11 @@ final class FailureBenchmark extends Scenario {
             .toList();
     job.checkpoints().forEach(checkpoint -> printCheckpoint(measurement, checkpoint));
     recoveries.forEach(System.out::println);
+    // Between two faults, a planned restart gives the restarted worker its tasks back.
+    long plannedCount = recoveries.stream().filter(RecoveryStatus::isPlanned).count();
     report
-        .addValue("recoveries", recoveries.size())
+        .addValue("recoveries", recoveries.size() - plannedCount)
+        .addValue("planned_restarts", plannedCount)
         .addValue("steady_lag_p50", steady.p50())
         .addValue("steady_lag_max", steady.max());
     for (int index = 0; index < faults.size(); index++) {
