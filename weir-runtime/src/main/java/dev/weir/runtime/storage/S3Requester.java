@@ -6,6 +6,8 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.HttpStatusCode;
@@ -18,6 +20,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * time, so that a slow server still succeeds.
  */
 final class S3Requester implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(S3Requester.class);
   private static final int MAX_ATTEMPTS = 5;
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(3);
   private static final long MIN_BYTES_PER_MILLI = 4 << 10;
@@ -74,11 +77,11 @@ final class S3Requester implements AutoCloseable {
       } catch (ObjectNotFoundException e) {
         throw e;
       } catch (SdkException | IOException e) {
-        if (attemptIndex + 1 == maxAttemptCount || !isTransient(e)) {
-          throw new IOException(
-              "Cannot %s at %s: %s".formatted(description, endpoint.getName(), describeFailure(e)),
-              e);
-        }
+        String message =
+            "Cannot %s at %s: %s".formatted(description, endpoint.getName(), describeFailure(e));
+        if (attemptIndex + 1 == maxAttemptCount || !isTransient(e))
+          throw new IOException(message, e);
+        LOG.debug("{}; retrying after attempt {}", message, attemptIndex + 1);
       } finally {
         endpoint.endAttempt();
       }
