@@ -1,6 +1,6 @@
 # Untested: these manifests have not been applied to a cluster.
 # They need the image of deploy/Dockerfile, a ZooKeeper ensemble, an S3 bucket and two secrets:
-#   weir credentials create --directory credentials --host weir,localhost
+#   weir credentials create --directory credentials --host weir,zookeeper
 #   kubectl create secret generic weir-credentials --from-file=credentials
 #   kubectl create secret generic weir-environment --from-env-file=aws.env
 apiVersion: v1

@@ -28,7 +28,7 @@ public final class CredentialsCommand {
         names = "--host",
         split = ",",
         paramLabel = "NAME",
-        description = "The coordinators' host names, which browsers and Prometheus check.")
+        description = "The host names of the coordinators and the ZooKeeper servers.")
     private List<String> hostNames = new ArrayList<>();
 
     @Override

@@ -114,7 +114,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore {
         credentials.getDirectory().resolve(ClusterCredentials.NODE_FILE).toString(),
         "zookeeper.ssl.trustStore.location",
         credentials.getDirectory().resolve(ClusterCredentials.CA_FILE).toString(),
-        // The cluster's CA signed one certificate, so a host name would add nothing.
+        // Netty verifies the server's host name, so ZooKeeper's own check would add nothing.
         "zookeeper.ssl.hostnameVerification",
         "false",
         "zookeeper.fips-mode",
