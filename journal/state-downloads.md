@@ -26,5 +26,51 @@ paced. It used to be paced with the history.
 ## A pause without a limit
 
 The independent check (independent-check.md) saw three jobs replay slowly, with flat disk caches and workers that waited for remote reads. A checkpoint paused the refill
-until its acknowledgement, so checkpoints that were slow for lack of a cache kept the cache from filling. That pause now ends after a tenth of the interval. The cause is inferred
-from the code and those samples; the gain was not measured on separate machines.
+until its acknowledgement, so checkpoints that were slow for lack of a cache kept the cache from filling. That pause now ends after a tenth of the interval. **That cause was a guess,
+and the change was not enough:** `b2b0cce` has it, and is the slow build below.
+
+## Downloads on demand
+
+`benchmarks/state/cold-replay` reproduces the finding: three jobs with 150 to 170 MB each on three two-core workers, empty disks, a backlog of 2.5 million records,
+and MinIO on two CPUs with 10 ms added. At `b2b0cce` each job replayed 29,000 records/s, and the store answered about 1,700 range reads a second throughout.
+
+- The refill took no account of the reads. By the code, it begins after a store's first snapshot, waits for the longest pause of any job, fetches one table at a time, and
+  leaves the history for last. It also counts the wait for a saturated store as CPU time, and then idles in proportion. After 46 s the caches had 152 of about 390 MiB.
+- Each deferred record started a thread. A worker had 1,900 threads for 256 S3 connections, so downloads and uploads queued behind lookups.
+
+| Option | Verdict |
+| --- | --- |
+| Shorter pauses, or no pacing | Not built: that starved the one-core workers (above) |
+| Download a table once its own reads have cost as much | Not built. With reads spread evenly over 16 GB, all tables reach that point together, and then download unpaced |
+| **One credit for the worker: each remote lookup adds 64 KiB, and the read that finds enough downloads its table** | Chosen (`DemandDownloads`). The cost follows the read rate, and a job without remote reads pays nothing |
+| **At most 192 concurrent lookups on a worker** | Chosen. It bounds the threads and leaves 64 connections free. At 30 ms it also caps a worker at 6,400 reads a second, not 8,500 |
+
+64 KiB is an estimate of half a request's CPU time; no other value was tried. Scans, as in a restore or compaction, add no credit. A download needs free space,
+so state that exceeds the cache does not thrash; only `StoreCostTest` checks that. A failed disk write stops a store's downloads until its next checkpoint.
+The first version also took two overlapping downloads of one table for such a failure.
+
+The runs of the first two rows alternated, at load averages of 15 to 45. Times include the start of the workers. All output was verified.
+
+| `cold-replay` | Until all is published, s | Read requests of the whole run, thousands |
+| --- | --- | --- |
+| `b2b0cce` | 87, 84, 85 | 130, 145, 143 |
+| `d9ceb22`: both changes, and the timer prefetch | 21, 18, 20 | 7.5, 8.3, 8.2 |
+| `b2b0cce` with only the downloads, one run | 19 | 9.4 |
+| `b2b0cce` with only the lookup limit, one run | 66 | 113 |
+| `b2b0cce` with both, one run; `b2b0cce` took 86 s just before | 13 | 9.1 |
+
+**Cost with a long history.** On an otherwise idle machine, the state of `late-reads` was aged once to 16.0 GB, by 16 tasks. Its worker then restarted six times, with alternating builds,
+each time on an empty disk, with 30 ms added and a backlog with 1% late readings. All output was verified. The store was on loopback, so a slow network's cost is not in these figures.
+
+| Worker, interval, backlog | Build | Until all is published, s | Slowest checkpoint, s | Range reads, thousands | Cache at the end, MiB |
+| --- | --- | --- | --- | --- | --- |
+| 1 CPU, 60 s, 2.2 million | `74df646` | 42, 46, 49 | 1.5, 1.9, 1.7 | 25 to 26 | 25 to 28 |
+| | `d9ceb22` | 45, 41, 47 | 1.7, 1.5, 2.4 | 22 | 1,335 to 1,351 |
+| 4 CPUs, 10 s, 6.5 million | `74df646` | 25, 24, 24 | 0.8, 1.1, 1.0 | 72 to 77 | 31 to 49 |
+| | `d9ceb22` | 23, 23, 23 | 1.0, 0.9, 0.8 | 58 | 3,514 to 3,586 |
+
+One pair of `WINDOWS=700 RATE=39000 DURATION=100 KILL_SECONDS=10 OUTAGE_SECONDS=20 RESTART_CPU=29 benchmarks/state/late-reads` ran on the loaded machine. With both changes the worker
+had caught up about 50 s after its restart. `b2b0cce` was still 0.8 million records behind after 60 s. The slowest checkpoints took 2.1 and 2.2 s.
+
+**Not changed: the initial credit windows** (`scale.md`). The 13 million records ahead of the first barrier were about 50 for each of 512 × 512 channels. A budget that matters
+would leave a few records for each window, and need many more credit messages in every recovery. That was not built or measured.
