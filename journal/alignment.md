@@ -103,6 +103,9 @@ The machine ran nothing but these cases, up to nine at once on disjoint sets of 
 | `lagging-partition` | 38 | 83 / 429 | | 100; drift at most 15 min | 16-19 |
 | `idle` | 8 | 188 / 996 | | 2.7% of a core | Resident 230 |
 
+Three cases were repeated at `8b0ac06`, after `96f925f` changed `CreditWindow`. Only the worst saves were kept: `capped-link` 0.87, 1.01 and 1.02 s,
+`slow-task-wide` 1.64, 1.38 and 1.18 s, and `slow-task` 1.80 s in one run. That rise from 0.67 s was not investigated.
+
 ## Remaining limits
 
 - `slow-task-wide` has little margin: its first checkpoint after the slowdown waits for a flush period's records of all senders. Clusters of 36 or more workers flush less often.

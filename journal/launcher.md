@@ -24,6 +24,8 @@ The process loads 5,300 classes: 630 of Jackson, 310 of ZooKeeper, 170 of picocl
 compiling the code that loads them. The cache costs 9 s for each build. It fits one JDK and one path, so the release archive has a script
 instead of a cache. Its name holds the source checksum, so that a copy of newer jars cannot meet an older cache.
 
+- At first only a build by `bin/weir` created the cache. `bin/test` or any `mvn package` then replaced the library, and left it without one.
+  Maven's package phase now creates it.
 - `-XX:MetaspaceSize=128m` removes a full collection (63 ms) that class loading triggered.
 - Wrong guess: the GC log showed 1.1 GB allocated, which looked like oversized buffers. JFR counted about 100 MB; the rest is presumably
   unused thread-local allocation buffers. `-XX:TLABSize=256k` showed no gain, and was dropped.

@@ -11,7 +11,7 @@ generator (100,000 events per second of event time), checkpoint every 10 s, and 
 Flink 2.2.1 uses the DataStream API with its built-in windows, incremental aggregates, tuples, object reuse, the heap backend and ParallelGC.
 Its windows have neither panes nor pre-aggregation; Flink SQL, which has both, was not measured.
 
-## Results
+## First results
 
 Million events per CPU-second. The row count and checksum were equal in all runs of a query.
 
@@ -24,6 +24,16 @@ Million events per CPU-second. The row count and checksum were equal in all runs
 
 The cause of Flink's third run of query 3 was not found; without it the ratio is 2.3. A time limit ended Flink's third run of query 8,
 so that pair was repeated. The load inflates all CPU times, so only the ratios carry over to another machine.
+
+## Later commits
+
+| Commit | Ratios of medians: queries 3, 5, 8, 11 | Single runs |
+| --- | --- | --- |
+| `8b0ac06` | 2.3, 3.3, 2.5, 4.9 | Not kept |
+| `5aae718` | 2.2, 3.5, 2.2, 4.5 | In docs/performance.md; the same method, at a load average of 15 to 125 |
+
+Query 8 fell from 3.0 to 2.2: Weir's median is 17% lower than at first, and that of Flink, which did not change, is 15% higher. The old and the new
+commit were not run side by side, so the shares of the load and of the code are unknown. At `5aae718`, Weir's worst run is 1.8 times Flink's best on query 3, and 2.0 times on query 8.
 
 ## Other runs
 

@@ -20,6 +20,9 @@ Figures are CPU seconds of the whole process, for 100,000 meters in 32 partition
 Ten times the input never costs more than 2.7 times the CPU, so no path grows faster than linearly in this range. The backfill's state fits
 in memory here; `benchmarks/state/late-reads` measures late readings whose state does not.
 
+The highest factor was 3.1 at `8b0ac06`, whose single runs were not kept, and 3.6 at `002c869`, for directory output (docs/performance.md; one run each,
+at a load average of 15 to 25). It rose because the small run fell from 17.6 to 10.6 s; each further record still costs 3,100 ns.
+
 ## Profiles
 
 async-profiler, 10 million records, share of all samples at `ab1d20d`:

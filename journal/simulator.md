@@ -54,6 +54,15 @@ The first scenario (one job, temporary faults) passed 26,000 seeds of the runtim
 - Both exemptions were checked independently, and narrowed; see [review.md](review.md#the-simulators-two-overload-exemptions).
 - The model first had a new partition join at the job watermark. It joins at its source's watermark, which is right when a function reads only one of two sources.
 
+## Pinned seeds
+
+Two regression tests pinned the seeds 84744 and 80776 (partial-cuts.md). Any new event shifts the random stream, and the seeds then no longer
+reached their faults. They are now scripts in `PartialCutTest`, with the same checkers. Both passed on 100 seeds. With its fix reverted, the first failed on 100 of 100
+seeds, and the second on 50 of 50.
+
+The first draft of the second script cut a link for a fixed 15 s. In 5 of 100 seeds the link of the next attempt broke too, and the quarantine
+moved the tasks before the probes did. The cut now ends with the epoch.
+
 ## Mutations
 
 The first fault mix let three removed epoch checks survive 2,000 seeds each: for reports, for commands, and after opening a sink session.

@@ -106,6 +106,18 @@ What went wrong on the way:
 | No loop unswitching, peeling or splitting; no on-stack replacement; higher thresholds | 462 to 469 ns against 462 |
 | A drift of 3 minutes | No gain |
 
+### `BatchWriter` as the codec's output
+
+The redesign gave `BatchWriter` its own copy of the write methods of `ByteArrayOutput`, so that the compiled write of a record had no call that grows the array.
+That step was later measured by itself, with `bin/benchmark drain` in six alternating pairs, alone, and with all output verified.
+
+| Variant | CPU s | Median |
+| --- | --- | --- |
+| Own methods (`5aae718`) | 134.9, 104.5, 105.5, 103.8, 114.0, 113.8 | 109.6 |
+| `ByteArrayOutput` (the same with the change of `9ba6443`) | 128.8, 103.1, 92.0, 104.8, 114.8, 113.5 | 109.1 |
+
+The host withheld CPU during the first pair. The copy gained nothing, and was removed.
+
 ## What remains
 
 `RooflineBenchmark` drains the same topic with only what any engine must do for an event: fetch, decode, update one row and one sum, in loops over primitive
