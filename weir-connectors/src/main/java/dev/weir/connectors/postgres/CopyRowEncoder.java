@@ -3,6 +3,7 @@ package dev.weir.connectors.postgres;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
@@ -32,6 +33,12 @@ final class CopyRowEncoder<T> {
   /** A B-tree entry has at most 2,704 bytes; the rest is for 32 columns' headers and integers. */
   private static final int MAX_TEXT_KEY_BYTES = 2_176;
 
+  /** A row has at most 8,160 bytes, of which its header and the checkpoint take 32. */
+  private static final int MAX_ROW_BYTES = 8_128;
+
+  /** The server can move any longer text out of the row. */
+  private static final int MAX_INLINE_TEXT_BYTES = 24;
+
   private static final int DIGEST_SUFFIX_BYTES = 65;
   private static final int MAX_UTF8_BYTES_PER_CODE_POINT = 4;
   private static final int REPLACEMENT_CHARACTER = 0xfffd;
@@ -49,6 +56,19 @@ final class CopyRowEncoder<T> {
     for (Column<T> column : keyColumns) isKeyColumn[columns.indexOf(column)] = true;
     long textKeyCount = keyColumns.stream().filter(Column.OfString.class::isInstance).count();
     maxKeyBytes = MAX_TEXT_KEY_BYTES / (int) Math.max(1, textKeyCount);
+  }
+
+  static void checkColumnCount(OutputSchema<?> stream) {
+    List<? extends Column<?>> columns = stream.format().columns();
+    int rowBytes =
+        columns.stream()
+            .mapToInt(
+                column -> column instanceof Column.OfString ? MAX_INLINE_TEXT_BYTES : Long.BYTES)
+            .sum();
+    if (rowBytes <= MAX_ROW_BYTES) return;
+    throw new ConfigurationException(
+        "The %d columns of the stream %s can take %d bytes, but a PostgreSQL row has %d. Split the stream."
+            .formatted(columns.size(), stream.name(), rowBytes, MAX_ROW_BYTES));
   }
 
   void writeRow(T row, ByteArrayOutput output) {

@@ -89,6 +89,7 @@ final class PostgresSink implements Sink {
   private Map<String, StreamTable> describeTables(List<OutputSchema<?>> streams) {
     Map<String, StreamTable> tables = new LinkedHashMap<>();
     for (OutputSchema<?> stream : streams) {
+      CopyRowEncoder.checkColumnCount(stream);
       tables.put(stream.name(), new StreamTable(location.schema(), stream, tables.size()));
     }
     return tables;

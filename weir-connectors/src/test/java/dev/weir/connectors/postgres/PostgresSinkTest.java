@@ -40,6 +40,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -203,6 +204,15 @@ class PostgresSinkTest extends FencingContract {
   }
 
   @Test
+  void acceptsOnlyStreamsWhoseRowsAlwaysFit() throws Exception {
+    assertThatThrownBy(() -> sink.prepareStreams(List.of(createWideStream(339)), 1))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("339 columns of the stream wide");
+    publishTexts(createWideStream(338), IntStream.range(0, 300).mapToObj("x"::repeat).toList());
+    assertThat(querySchema("SELECT count(DISTINCT text337) FROM $.wide")).containsExactly("300");
+  }
+
+  @Test
   void storesAnyTextAndKeepsKeysDistinct() throws Exception {
     RowFormat<String> format =
         new RowFormat<String>()
@@ -216,14 +226,7 @@ class PostgresSinkTest extends FencingContract {
     String longText = new String(codePoints, 0, codePoints.length);
     List<String> rows =
         List.of("", "a\0", "a\ud800", "a\ufffd", "\\.\n'\t😀", longText + "1", longText + "2");
-    sink.prepareStreams(List.of(stream), 1);
-    try (SinkSession session = sink.openSession(new Context("job", 1, true, List.of(stream)))) {
-      Shard shard = new Shard(stream.name(), 0);
-      SinkTransaction transaction =
-          session.beginTransaction(createCommit(1), Map.of(shard, (long) rows.size()));
-      transaction.writeShard(shard, encodeRows(sink, stream, 1, rows));
-      transaction.commitTransaction();
-    }
+    publishTexts(stream, rows);
     assertThat(querySchema("SELECT value FROM $.\"Any ? text\""))
         .containsExactlyInAnyOrder(
             "", "a\ufffd", "a\ufffd", "a\ufffd", "\\.\n'\t😀", longText + "1", longText + "2");
@@ -299,6 +302,24 @@ class PostgresSinkTest extends FencingContract {
               })
           .isInstanceOfSatisfying(
               SQLException.class, failure -> assertThat(failure.getSQLState()).startsWith("08"));
+    }
+  }
+
+  private static OutputSchema<String> createWideStream(int textColumnCount) {
+    RowFormat<String> format = new RowFormat<>();
+    for (int index = 0; index < textColumnCount; index++)
+      format = format.withString("text" + index, text -> text);
+    return new OutputSchema<>("wide", format, List.of(), false);
+  }
+
+  private void publishTexts(OutputSchema<String> stream, List<String> rows) throws IOException {
+    sink.prepareStreams(List.of(stream), 1);
+    try (SinkSession session = sink.openSession(new Context("job", 1, true, List.of(stream)))) {
+      Shard shard = new Shard(stream.name(), 0);
+      SinkTransaction transaction =
+          session.beginTransaction(createCommit(1), Map.of(shard, (long) rows.size()));
+      transaction.writeShard(shard, encodeRows(sink, stream, 1, rows));
+      transaction.commitTransaction();
     }
   }
 
