@@ -3,7 +3,6 @@ package dev.weir.runtime.storage;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,29 +19,18 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.SdkHttpClient;
-import software.amazon.awssdk.http.apache.ApacheHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
-/** One SDK client for each endpoint that the environment names, on one connection pool. */
-record S3Clients(SdkHttpClient httpClient, List<S3Endpoint> endpoints) implements AutoCloseable {
-  private static final int MAX_CONNECTIONS = 256;
-
+/** One SDK client for each endpoint that the environment names. */
+record S3Clients(List<S3Endpoint> endpoints) implements AutoCloseable {
   static S3Clients createClients(Map<String, String> environment) throws IOException {
     List<URI> uris = parseEndpoints(environment);
     Region region = findRegion(environment, !uris.isEmpty());
     AwsCredentialsProvider credentials = findCredentials(environment);
-    SdkHttpClient httpClient =
-        ApacheHttpClient.builder()
-            .maxConnections(MAX_CONNECTIONS)
-            .connectionTimeout(Duration.ofSeconds(2))
-            .socketTimeout(Duration.ofMinutes(2)) // S3Requester's timeouts come first.
-            .connectionMaxIdleTime(Duration.ofSeconds(15))
-            .expectContinueEnabled(false)
-            .build();
     S3ClientBuilder builder =
         S3Client.builder()
             .region(region)
@@ -56,18 +44,17 @@ record S3Clients(SdkHttpClient httpClient, List<S3Endpoint> endpoints) implement
     List<S3Endpoint> endpoints = new ArrayList<>();
     for (URI uri : uris) {
       builder.endpointOverride(uri).forcePathStyle(true);
-      endpoints.add(new S3Endpoint(uri.toString(), httpClient, clientFactory));
+      endpoints.add(new S3Endpoint(uri.toString(), clientFactory));
     }
     if (uris.isEmpty()) {
-      endpoints.add(new S3Endpoint("AWS region " + region, httpClient, clientFactory));
+      endpoints.add(new S3Endpoint("AWS region " + region, clientFactory));
     }
-    return new S3Clients(httpClient, endpoints);
+    return new S3Clients(endpoints);
   }
 
   @Override
   public void close() {
-    endpoints.forEach(endpoint -> endpoint.getClient().close());
-    httpClient.close();
+    endpoints.forEach(S3Endpoint::close);
   }
 
   private static List<URI> parseEndpoints(Map<String, String> environment) throws IOException {

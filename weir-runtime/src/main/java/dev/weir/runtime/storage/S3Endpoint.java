@@ -8,10 +8,12 @@ import software.amazon.awssdk.http.Abortable;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.apache.ApacheHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** One server of a store: its client, its attempts in flight and their outcomes. Thread-safe. */
-final class S3Endpoint {
+final class S3Endpoint implements AutoCloseable {
+  private static final int MAX_CONNECTIONS = 256;
   private static final Duration EXCLUSION = Duration.ofSeconds(30);
 
   private record ActiveAttempt(int index, Abortable request) {}
@@ -28,8 +30,20 @@ final class S3Endpoint {
     }
 
     @Override
-    public void close() {} // All endpoints share the delegate.
+    public void close() {
+      delegate.close();
+    }
   }
+
+  /** Each endpoint has its own pool, so that a silent one cannot hold all connections. */
+  private final SdkHttpClient httpClient =
+      ApacheHttpClient.builder()
+          .maxConnections(MAX_CONNECTIONS)
+          .connectionTimeout(Duration.ofSeconds(2))
+          .socketTimeout(Duration.ofMinutes(2)) // S3Requester's timeouts come first.
+          .connectionMaxIdleTime(Duration.ofSeconds(15))
+          .expectContinueEnabled(false)
+          .build();
 
   private final String name;
   private final S3Client client;
@@ -37,8 +51,7 @@ final class S3Endpoint {
   private volatile long lastResponseNanos = System.nanoTime();
   private volatile long lastFailureNanos = lastResponseNanos - EXCLUSION.toNanos();
 
-  S3Endpoint(
-      String name, SdkHttpClient httpClient, Function<SdkHttpClient, S3Client> clientFactory) {
+  S3Endpoint(String name, Function<SdkHttpClient, S3Client> clientFactory) {
     this.name = name;
     client = clientFactory.apply(new TrackingHttpClient(httpClient, attemptsByThread));
   }
@@ -98,5 +111,11 @@ final class S3Endpoint {
     return isFailing() == other.isFailing()
         ? lastFailureNanos - other.lastFailureNanos < 0
         : other.isFailing();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    httpClient.close();
   }
 }

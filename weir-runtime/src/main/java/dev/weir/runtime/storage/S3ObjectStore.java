@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
+import software.amazon.awssdk.services.s3.model.CopyObjectResult;
 import software.amazon.awssdk.services.s3.model.Delete;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
@@ -222,7 +223,11 @@ final class S3ObjectStore implements ObjectStore {
             request.destinationKey(resolveName(targetName));
             request.overrideConfiguration(attempt.limitTime(copy.source().byteCount()));
             try {
-              attempt.client().copyObject(request.build());
+              CopyObjectResult result =
+                  attempt.client().copyObject(request.build()).copyObjectResult();
+              if (result == null || result.eTag() == null) { // The SDK accepts an empty body.
+                throw new IOException("The response to the copy has no ETag");
+              }
               return targetName;
             } catch (NoSuchKeyException e) {
               throw new ObjectNotFoundException(sourceName);
@@ -262,6 +267,9 @@ final class S3ObjectStore implements ObjectStore {
         attempt -> {
           request.overrideConfiguration(attempt.limitTime(maxKeys * BYTES_PER_KEY));
           ListObjectsV2Response page = attempt.client().listObjectsV2(request.build());
+          if (page.isTruncated() == null && page.name() == null) {
+            throw new IOException("The response is not a list page");
+          }
           if (isTruncated(page) && page.nextContinuationToken() == null) {
             throw new IOException("The list page is truncated and has no continuation token");
           }

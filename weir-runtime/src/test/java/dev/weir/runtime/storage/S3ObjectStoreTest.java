@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class S3ObjectStoreTest extends ObjectStoreContract {
+  private static final String COPY_RESULT = "<CopyObjectResult><ETag>1</ETag></CopyObjectResult>";
   private static MinioServer minio;
 
   @BeforeAll
@@ -115,7 +116,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
           paths.add(exchange.getRequestURI().getPath().replace("/weir/", ""));
           exchange.getRequestBody().readAllBytes();
           exchange.sendResponseHeaders(paths.getLast().endsWith("-try3") ? 200 : 503, 0);
-          exchange.getResponseBody().write("<CopyObjectResult/>".getBytes(UTF_8));
+          exchange.getResponseBody().write(COPY_RESULT.getBytes(UTF_8));
           exchange.close();
         },
         mocked -> {
@@ -160,13 +161,12 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             sendResponse(
                 exchange,
                 200,
-                attemptCount.incrementAndGet() == 1
-                    ? "<Error><Code>InternalError</Code></Error>"
-                    : "<CopyObjectResult/>"),
+                List.of("<Error><Code>InternalError</Code></Error>", "", COPY_RESULT)
+                    .get(attemptCount.getAndIncrement())),
         mocked ->
             mocked.copyObjects(
                 List.of(new ObjectCopy(new ObjectInfo("source", 1), new UploadNames("object/a")))));
-    assertThat(attemptCount).hasValue(2);
+    assertThat(attemptCount).hasValue(3);
   }
 
   @Test
@@ -185,7 +185,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
-  void refusesTruncatedListWithoutContinuationToken() throws IOException {
+  void refusesListWithoutContinuationTokenOrBody() throws IOException {
     runWithMockServer(
         HttpExchange::close,
         mocked -> {
@@ -193,6 +193,9 @@ class S3ObjectStoreTest extends ObjectStoreContract {
           assertThatThrownBy(() -> mocked.listObjects("truncated/"))
               .isInstanceOf(IOException.class)
               .hasMessageContaining("no continuation token");
+          assertThatThrownBy(() -> mocked.listObjects("no-body/"))
+              .isInstanceOf(IOException.class)
+              .hasMessageContaining("not a list page");
         });
   }
 
@@ -217,15 +220,12 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     server.createContext(
         "/weir",
         exchange -> {
-          exchange.sendResponseHeaders(200, 0);
-          String content =
-              exchange.getRequestURI().getQuery().contains("prefix=truncated/")
-                  ? "<IsTruncated>true</IsTruncated>"
-                  : "";
-          exchange
-              .getResponseBody()
-              .write(("<ListBucketResult>" + content + "</ListBucketResult>").getBytes(UTF_8));
-          exchange.close();
+          String query = String.valueOf(exchange.getRequestURI().getQuery());
+          String page =
+              "<ListBucketResult><Name>weir</Name>%s</ListBucketResult>"
+                  .formatted(
+                      query.contains("prefix=truncated/") ? "<IsTruncated>true</IsTruncated>" : "");
+          sendResponse(exchange, 200, query.contains("prefix=no-body/") ? "" : page);
         });
     server.start();
     String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();

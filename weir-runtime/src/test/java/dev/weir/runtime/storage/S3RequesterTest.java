@@ -40,7 +40,7 @@ class S3RequesterTest {
     volatile CompletableFuture<Boolean> uploadGate = CompletableFuture.completedFuture(true);
 
     MockEndpoint() throws IOException {
-      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024);
       server.setExecutor(Thread::startVirtualThread);
       server.createContext("/", this::handleRequest);
       server.start();
@@ -80,6 +80,18 @@ class S3RequesterTest {
       }
       assertThat(first.uploadCount).hasValue(1);
       assertThat(requester.findOutage()).isEmpty();
+    }
+  }
+
+  @Test
+  void completesUploadsThatExhaustTheConnectionPoolOfSilentEndpoint() throws Exception {
+    first.requestGate = new CompletableFuture<>();
+    try (S3Requester requester = createRequester(first, second)) {
+      for (Future<Integer> upload :
+          Stream.generate(() -> startUpload(requester, 1)).limit(600).toList()) {
+        upload.get();
+      }
+      assertThat(second.uploadCount).hasValue(600);
     }
   }
 
