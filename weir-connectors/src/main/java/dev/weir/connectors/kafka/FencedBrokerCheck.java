@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka;
 
+import dev.weir.api.JobHaltedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -45,8 +46,8 @@ final class FencedBrokerCheck {
       if (metadata == null) return false;
       if (!metadata.brokers().isEmpty() && !metadata.brokersById().containsKey(broker.id()))
         return true;
-    } catch (IOException _) {
-      // No other broker responds, so the timeout of the overdue request applies.
+    } catch (IOException | JobHaltedException _) {
+      // No other broker is usable, so the timeout of the overdue request applies.
     }
     request = null;
     nextRequestMillis = nowMillis + INTERVAL_MILLIS;

@@ -5,20 +5,33 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.servers.KafkaCluster;
 import dev.weir.servers.Polling;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +82,49 @@ class BrokerClientTest {
             () -> fetchPartition(client, broker, 0), Errors.NONE::equals, REQUEST_TIMEOUT);
       }
     }
+  }
+
+  @Test
+  void ignoresUnsupportedBrokerWhileWaitingForAnother() throws Exception {
+    try (ServerSocket silentBroker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        ServerSocket oldBroker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        BrokerClient client =
+            new BrokerClient(
+                KafkaLocation.parseLocation(
+                    "kafka://127.0.0.1:" + oldBroker.getLocalPort() + "/empty"),
+                KafkaClientConfig.EMPTY)) {
+      FutureTask<Socket> handshake = new FutureTask<>(() -> advertiseNoApis(oldBroker));
+      Thread.startVirtualThread(handshake);
+      Node broker = new Node(1, "127.0.0.1", silentBroker.getLocalPort());
+      assertThatThrownBy(
+              () ->
+                  client.executeRequest(
+                      broker,
+                      MetadataRequest.Builder.allTopics(),
+                      MetadataResponse.class,
+                      Duration.ofSeconds(5)))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("timed out");
+      handshake.get().close();
+    }
+  }
+
+  /** Accepts a connection, and answers its ApiVersions request with an empty list. */
+  private static Socket advertiseNoApis(ServerSocket server) throws IOException {
+    Socket socket = server.accept();
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    RequestHeader header = RequestHeader.parse(ByteBuffer.wrap(input.readNBytes(input.readInt())));
+    byte[] response =
+        Utils.toArray(
+            RequestUtils.serialize(
+                header.toResponseHeader().data(),
+                (short) 0,
+                new ApiVersionsResponseData(),
+                header.apiVersion()));
+    DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+    output.writeInt(response.length);
+    output.write(response);
+    return socket;
   }
 
   /** The broker responds after {@code maxWaitMillis}, because the partition is empty. */
