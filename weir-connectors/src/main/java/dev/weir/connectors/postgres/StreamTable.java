@@ -147,11 +147,13 @@ final class StreamTable {
             .formatted(unloggedTables.getFirst()));
   }
 
+  /** {@code ON CONFLICT} cannot use a deferrable key, so that counts as another key. */
   private void checkPrimaryKey(Database database) throws SQLException {
     List<String> existingKey =
         database.queryValues(
             """
-            SELECT attname FROM pg_constraint
+            SELECT attname || CASE WHEN condeferrable THEN ' DEFERRABLE' ELSE '' END
+            FROM pg_constraint
             JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
             WHERE conrelid = ?::regclass AND contype = 'p'
             """,

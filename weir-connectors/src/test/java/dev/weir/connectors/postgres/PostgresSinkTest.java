@@ -240,6 +240,8 @@ class PostgresSinkTest extends FencingContract {
     assertPreparationHalts("has rows, but its schema has no commit record");
     executeInSchema("TRUNCATE $.events; ALTER TABLE $.totals DROP CONSTRAINT totals_pkey");
     assertPreparationHalts("has the primary key []; expected [id]");
+    executeInSchema("ALTER TABLE $.totals ADD PRIMARY KEY (id) DEFERRABLE");
+    assertPreparationHalts("has the primary key [id DEFERRABLE]; expected [id]");
     executeInSchema("ALTER TABLE $.events ALTER id TYPE double precision");
     assertPreparationHalts("lacks the column \"id\" bigint");
     for (String name : List.of("weir_commits", "x".repeat(64))) {
