@@ -33,8 +33,8 @@ final class CopyRowEncoder<T> {
   /** A B-tree entry has at most 2,704 bytes; the rest is for 32 columns' headers and integers. */
   private static final int MAX_TEXT_KEY_BYTES = 2_176;
 
-  /** A row has at most 8,160 bytes, of which its header and the checkpoint take 32. */
-  private static final int MAX_ROW_BYTES = 8_128;
+  /** A row has at most 8,160 bytes, less its header, the checkpoint and an upsert's row index. */
+  private static final int MAX_ROW_BYTES = 8_120;
 
   /** The server can move any longer text out of the row. */
   private static final int MAX_INLINE_TEXT_BYTES = 24;
