@@ -1,6 +1,6 @@
 # Timers whose state is not in memory
 
-**Problem.** In the [independent check](independent-check.md), two workers had 96 MiB of state memory and empty disk caches. One checkpoint took 19.6 s,
+**Problem.** In the [independent check](independent-check.md), two workers had 96 MiB of state memory. One checkpoint took 19.6 s,
 and another had not ended after 34 s. Stack samples showed the task threads in single S3 reads, for a timer's row and for the next batch of timers.
 Only records were prefetched. A blocked thread also stops the other tasks and jobs that share it.
 
