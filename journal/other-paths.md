@@ -22,6 +22,7 @@ in memory here; `benchmarks/state/late-reads` measures late readings whose state
 
 The highest factor was 3.1 at `8b0ac06`, whose single runs were not kept, and 3.6 at `002c869`, for directory output (docs/performance.md; one run each,
 at a load average of 15 to 25). It rose because the small run fell from 17.6 to 10.6 s; each further record still costs 3,100 ns.
+A run at `e555ec4`, at a load average of 5 to 10, gave 2.8, so these differences are within the noise.
 
 ## Profiles
 
