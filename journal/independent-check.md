@@ -1,12 +1,146 @@
 # Independent check
 
+**Result.** No wrong, lost, repeated or early row, and no lost confirmed record. P1 to P4 held in every run of both checks.
+At `189a13b`, output always resumed without an operator, every job caught up under load, and the worst lag was 115 s; in
+[the first check](#the-first-check) it was 356 s. **Two documented statements about recovery did not hold**; see findings 5 and 6.
+
+## The second check
+
+### Method
+
+A new recorder and new fault scripts, not in this repository, follow [the first check's method](#method-1). They share no code with Weir, and read ZooKeeper
+with the stock client. The meter model is that of the black-box kit that was written before the engine. The differences:
+
+- Five jobs share the workers. Three meter jobs read 600,000 meters at 20,000 records/s, with intervals of 2, 3 and 10 s, and reach about 270 MB of state each.
+  The 3 s job writes to a single broker with default flush settings, and the 2 s job takes a savepoint or is rescaled every 75 s.
+  A fourth writes 1,000 records/s to PostgreSQL. The page view example reads 2,000 records/s with `--kafka-reader consumer` and `--kafka-writer producer`.
+- On the PostgreSQL machine, `weir run` writes a directory through the same power losses.
+- Event time runs 20 times as fast, so a window closes every 45 s. The retention is 16 windows, and 6.5% of the readings are spread over them.
+- While a job is stalled, each worker samples its stacks and probes the MinIO servers.
+- Nine controls falsify a row count, a row, a send, an appearance, a commit record (twice), the metadata, a last offset and a PostgreSQL snapshot. Each was reported in every run.
+
+21 machines, set up by that commit's `deploy/hosts`, which has shorter server timeouts than in the first check: 3 brokers, 4 MinIO servers, the single broker and
+PostgreSQL with two cores each; 3 ZooKeeper servers and 2 coordinators with one; 6 workers with four; and a client. Two workers had `--state-memory 96m` **to the end**.
+The machines are virtual and their speed varies. The brokers were 50 to 85% busy without faults.
+
+### Runs
+
+| Commit | Run | Records of each large job | Result |
+| --- | --- | --- | --- |
+| `b2b0cce` | One machine, to debug the recorder; 9 faults | 0.6 M | Exact |
+| `90a25a1` | Separate machines, to debug the scripts; 5 faults | 2.3 M | Exact |
+| `189a13b` | Ended after 4 minutes: one MinIO machine lost half of its CPU time to its host. Uploads took up to 22 s, and lag was 33 s before any fault and at least 76 s after two. That machine was replaced, and the same plan started again | 5.1 M | Exact |
+| `189a13b` | The full run, 24 minutes | 29.1 M | Exact |
+
+In the full run all 33,488,121 sends were confirmed and published. The five jobs' 1,526 commit records and 125 M rows were exact, as were 1,045 PostgreSQL snapshots,
+1,730 checkpoint directories, and a new job from the first of 10 savepoints. There were 9 rescales, and no recovery without a fault.
+Refused stale writes: at least 954 frames, 17 sink writes, 3 metadata writes and 1 acknowledgement.
+
+The table has the worst lag in seconds. The jobs had caught up before each fault, unless a figure has an asterisk. The 2 s job's figures include its rescales.
+
+| Fault, in order | 10 s job | 3 s job | 2 s job |
+| --- | --- | --- | --- |
+| None; the first 75 s | 15 | 9 | 10 |
+| Publishing worker paused for 21 s before its commit | 16 | 12 | 11 |
+| Worker killed just after a barrier; empty disk | 13 | 12 | 9 |
+| Standby cut from the workers | 12 | 9* | 9* |
+| Worker cut from Kafka for 55 s; its tasks moved after 16 s | 26 | 25 | 27 |
+| Power loss of a broker | 20 | 11 | 14 |
+| Power loss of the leader | 21 | 14 | 13 |
+| Power loss of a MinIO server and a worker | 21 | 20 | 26 |
+| Power loss of the single broker; PostgreSQL; a ZooKeeper server that returns empty | 13 | 27 | 9 |
+| The leader's and a worker's clock an hour ahead, and two workers' an hour behind, for 25 s | 13 | 6 | 7 |
+| Two workers' disks full for 30 s | 20 | 9 | 15 |
+| Two workers killed; a corrupt and an old disk | 29 | 22 | 27 |
+| Worker destroyed | 20 | 20 | 17 |
+| Power loss of everything but the single broker | 80 | 75 | 87 |
+| Leader paused before a save, and then its successor | 25* | 14 | 91* |
+| Leader cut from the workers; replaced after 11 s | 27 | 19 | 39* |
+| Leader unreachable for them one way; replaced after 12 s | 31 | 18 | 29 |
+| Leader cut from MinIO; replaced after 24 s | 42 | 35 | 40 |
+| Power loss of the single broker, and a one-way cut between workers | 40 | 49 | 50* |
+| Worker cut from MinIO; its tasks moved after 18 s | 45 | 50 | 41 |
+| The leader, a worker and one server of each kind cut off for 70 s | 66 | 57 | 76 |
+| A broker paused for 25 s | 20 | 11 | 33* |
+| Power loss of everything | 88 | 93 | 115 |
+
+On one machine, 16 further checks of `189a13b` covered `weir run` through 10 kills, the halts and refusals, file formats, tokens and file modes. All held.
+
+### Findings
+
+None changes a result. Of the first check's:
+
+- **1 is much smaller.** After the last power loss all jobs caught up within 150 s, with the load and the small memory still in place.
+- **2 was not seen.** None of 3,984 samples of task threads was in a remote read for a timer.
+- **3 is smaller.** All five jobs published during the partition; see finding 6.
+- **4 remains**, as documented.
+
+New:
+
+5. **With several jobs, a one-way cut between two workers excluded both** for 5 minutes; `docs/guarantees.md` says one. Each job counts broken links by itself and
+   breaks a tie by the direction of its last report. The next fault then left three of six workers, two of them with small memory.
+6. **Output resumed 22 to 45 s after the minority was cut off**; `docs/guarantees.md` says 11 to 18 s. The standby led after 5 s, Kafka had leaders after 11 s, MinIO answered
+   after 13 to 20 s, and the 10 s job had restored after 21 s. Its first checkpoint then took 22 s to align, for 31,000 rows. Task threads were idle, lookups waited
+   for MinIO, and the three servers were 40 to 98% busy and took about 100 to 500 ms for a read. Finding 5 made it worse: the new leader gave tasks to the two workers whose caches were 3 minutes old.
+7. **With cold caches, alignment is not bounded by time.** The first checkpoint after the last power loss took 29 to 36 s to align, and after a move of tasks often 4 to 8 s.
+   `docs/architecture.md` says that what is queued ahead of a barrier drains in about 100 ms.
+8. **A record can still block its task on S3.** 13 of the 3,984 samples were in `processRecord`, all reading a table's index.
+9. **A full disk logs a warning for each table**: about 2,000 lines in 30 s on two workers.
+
+### Promises
+
+| Promise | Result at `189a13b` |
+| --- | --- |
+| P1: the saved checkpoint, epoch and term never decrease; each saved checkpoint is published | Held, through two full power losses. That every task acknowledged is seen only through the rows |
+| P2: nothing is visible before it is saved; each commit record is an exact prefix; visible rows never change | Held, at the resolution of a metadata read, which each first appearance starts |
+| P3: log order for each key | Held: repeats with other values, and late readings, gave the model's rows |
+| P4: no input is dropped, skipped or partly applied | Held |
+| P5: about two intervals without faults | Held at 10 and 5 s. At 3 and 2 s it was usually 3 to 6 s, and at worst 3.0 and 4.9 intervals in the first minute |
+| P5: output resumes without an operator, and replay catches up | Held |
+| Two intervals through the loss of a worker | At a 10 s interval: 13, 16 and 20 s; 21 s with a MinIO server, and 29 s for two workers. Not at 3 and 2 s |
+| What is queued ahead of a barrier drains in about 100 ms | **Not with cold caches**; finding 7 |
+| A process of an old epoch changes nothing, and its writes are counted | Held |
+| Safety depends on no clock | Held |
+| Garbage collection keeps what checkpoints and savepoints need | Held: `state inspect`, and a job from a savepoint that was 23 minutes old |
+| A worker returns with a current, old, corrupt or empty disk, or its disk fills up; one ZooKeeper server loses its disk | Held |
+| A cut-off worker or leader is replaced, in about the documented times | Held |
+| A one-way cut between two workers excludes one | **Both were excluded**; finding 5 |
+| Output resumes 11 to 18 s after a minority is cut off | **22 to 45 s**; finding 6 |
+| A job waits through the outage of a server, says why, and resumes; so does a cluster that loses power | Held |
+| Stop, rescale and savepoints cause no gap or repeat; a confirmed savepoint is kept | Held |
+| State may exceed memory | Held |
+| Kafka output: committed rows only, in checkpoint order, and each key in one partition and in order | Held; keys on one meter in 16, the busy meters and all feeders |
+| A power loss of Kafka repeats no row | Held: 3 times on the single broker, twice on all three |
+| Directory and PostgreSQL readers see whole checkpoints, which stay | Held, through 3 power losses each |
+| Meter rules 1 to 6, heartbeats, revisions, alarms, periods; each record counted once | Held |
+| Tumbling windows and late records, in a job from a jar | Held |
+| Aborted records are not records; a new partition is read; a meter that moves is counted once | Held |
+| A deleted offset, or a recreated or compacted topic, stops the job | Held |
+| A damaged checkpoint halts the job, which resumes after a repair | Held |
+| A clock jump publishes the prefix and halts; `accept` and `reject` continue | Held |
+| Other parameters, another job's output, a changed file and a missing CSV column are refused | Held |
+| BOM, CRLF, quoting, spaces and header order change nothing | Held, on one file |
+| `weir run` resumes after a crash | Held. It exits if no broker is up yet, so the script repeated it |
+| The HTTP API needs a token, and the viewer cannot operate; stores and credentials are private; logs hold no secret | Held |
+
+### Not checked
+
+- Speed, capacity and the lag targets at their stated loads; state of more than 270 MB for a job.
+- Sliding and session windows, joins, list state, schema changes, the test harness and custom connectors.
+- Halts for a throwing record, a truncated input log, lost output rows or a ZooKeeper that lost writes; continuing in another cluster.
+- A full output disk, a paused MinIO server, SASL, AWS S3 and NFS; replicated brokers without `log.flush.interval.messages=1`.
+- Authentication and frame limits of the node ports and ZooKeeper, the values of metrics, and the dashboard.
+- Only in the first check: cancel, drain, upgrades, a paused collector, state beyond the disk cache, and plain HTTP off loopback.
+
+## The first check
+
 **Result.** No wrong, lost, repeated or early row, and no lost confirmed record. P1 to P4 held in every run.
 Output always resumed without an operator, but **replay with late readings was much too slow**, and lag reached 356 s. See the findings.
 
 The run on separate machines is of `5d9f237`. Two small fixes to the detection of cut-off workers followed it (`6de720f`, `8db8838`);
 they had only the last run on one machine.
 
-## Method
+### Method
 
 The promises were listed from the design, the meter job's contract, the README and `docs/`. The recorder, the fault scripts and the
 reference model share no code with Weir and are not in this repository. One exception: the recorder reads ZooKeeper through Weir's adapter.
@@ -20,7 +154,7 @@ reference model share no code with Weir and are not in this repository. One exce
   with the input log and the last offsets, and the order of the events with P1 and P2.
 - Controls: a changed row count, a changed send, an early appearance and a removed commit record were put into one record, and each was reported.
 
-## Runs on one machine
+### Runs on one machine
 
 Three workers, two coordinators, one broker, one ZooKeeper server, and MinIO or a directory. The load average was up to 150, so lag means nothing here.
 The faults were kills and pauses at protocol steps (most often just after a barrier), empty and corrupt disks, kills in a restore, kills of servers and of
@@ -40,7 +174,7 @@ everything, cuts from S3, rescales from 1 to 24 tasks, savepoints under a kill, 
 `weir run` was checked separately: files through 12 kills (`cc2b2bf`); a Kafka backlog of 1.2 M meters through 6 kills, and PostgreSQL through 4 kills
 and 3 server crashes (`7e1e93e`). All were exact.
 
-## The run on separate machines
+### The run on separate machines
 
 20 machines, set up by `deploy/hosts` with default security and the documented server settings: 3 brokers, 3 ZooKeeper servers, 4 MinIO servers,
 2 coordinators, 6 four-core workers, a client, and one more broker with Kafka's default flush settings. Three jobs read one topic of 600,000 meters at
@@ -70,9 +204,9 @@ Refused stale writes: at least 227 frames, 2 sink writes and 1 acknowledgement.
 From the first full power loss on, the jobs never caught up between faults, so those figures are cumulative.
 One further pause of the leader did not happen, because the script had given it no trigger file.
 
-## Findings
+### Findings
 
-None changes a result, and none was fixed.
+None changes a result, and none was fixed before the second check began.
 
 1. **Replay with late readings can stay bound by remote reads.** With default memory, 100 s after the last restart, each job with 170 MB of state replayed
    15,000 to 45,000 records/s. Workers were 70 to 85% idle with 35 to 130 range reads in flight, MinIO was 60 to 75% busy, and the disk caches stayed near 55 MB.
@@ -85,7 +219,7 @@ None changes a result, and none was fixed.
 4. **A replaced leader answers status requests with its old view**: for about a second after a pause, and for all 37 s of that partition.
    `docs/http-api.md` now says so.
 
-## Promises
+### Promises
 
 | Promise | Result |
 | --- | --- |
@@ -117,7 +251,7 @@ None changes a result, and none was fixed.
 | `weir run` resumes after a crash | Held |
 | The HTTP API needs a token, the viewer cannot operate, and there is no plain HTTP off loopback | Held |
 
-## Not checked
+### Not checked
 
 - Speed, capacity and the lag targets at their stated loads.
 - Jobs other than the meter job, so windows, joins, map and list state, schema changes, the test harness and custom connectors.
