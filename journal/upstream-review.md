@@ -1,8 +1,8 @@
 # The connectors and stores, read against upstream
 
 Sources: the source jars of Kafka 4.4.0 (`kafka-clients`, `kafka_2.13`, `kafka-storage`), ZooKeeper 3.9.7, pgjdbc 42.7.15 and the AWS SDK's
-`sdk-core` 2.59.7. The `s3` source jar was not available, so S3's rules come from its API reference as quoted in SDK issues. The PostgreSQL
-server's source was not read. Weir does not use Curator.
+`sdk-core` 2.59.7. The `s3` source jar was not available, so S3's rules come from its API reference, the API model and response handlers of
+botocore 1.29.27, and the real client's behavior against a mock server. PostgreSQL's come from its 15.20 manual and from SQL on a real server. Weir does not use Curator.
 
 ## Mismatches
 
@@ -19,6 +19,12 @@ server's source was not read. Weir does not use Curator.
 | `PGStream.setNetworkTimeout`, `QueryExecutorImpl.writeToCopy` | `socketTimeout` covers only reads | A `COPY` to a silent server blocked without limit | `PostgresSinkTest` |
 | PostgreSQL | A crash empties an unlogged table | It accepted one, and kept the commit records | The same |
 | PostgreSQL | `idle_session_timeout` (14) and `transaction_timeout` (17) end sessions | It reset only `statement_timeout` | The same; 15 has only the first |
+| S3 `CopyObject`, `ListObjectsV2` | HTTP 200 may have an empty or invalid body, which the SDK parses as an empty result | It counted as a finished copy, or as the last page | `S3ObjectStoreTest`, mock server |
+| PostgreSQL `ON CONFLICT` | A deferrable key cannot be the arbiter (SQLSTATE 55000) | It retried forever. It now refuses the table | `PostgresSinkTest` |
+| PostgreSQL | A row must fit a page, which `CREATE TABLE` does not check | With 339 text columns, a saved checkpoint could never be published. It now refuses the stream | The same |
+| PostgreSQL | Concurrent `CREATE` statements fail with 23505 or a duplicate object | A new job halted | The same |
+
+A versioned bucket keeps deleted objects; only its owner can change that, so docs/stores.md says so.
 
 The power-loss tests kill a real broker and truncate chosen logs. The tests of the first five rows failed with their fixes removed. The
 S3 replies cannot be had from MinIO on request, so a mock sends them.

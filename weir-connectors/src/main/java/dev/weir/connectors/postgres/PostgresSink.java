@@ -10,15 +10,21 @@ import dev.weir.api.sink.SinkSession;
 import dev.weir.connectors.chunk.CompressedChunkEncoder;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes each checkpoint in one SQL transaction, into one table for each stream. */
 final class PostgresSink implements Sink {
+  /** The SQLSTATEs of a duplicate catalog row, schema, table and row type. */
+  private static final Set<String> DUPLICATE_OBJECT_STATES =
+      Set.of("23505", "42P06", "42P07", "42710");
+
   private final PostgresLocation location;
   private final @Nullable String password;
 
@@ -41,14 +47,8 @@ final class PostgresSink implements Sink {
       checkEncoding(database);
       ProgressTable progress = new ProgressTable(database, location.schema());
       for (StreamTable table : tables.values()) table.checkNoForeignRows(database, progress);
-      createSchema(database);
-      Map<String, Integer> shardCounts = new HashMap<>();
-      for (Map.Entry<String, StreamTable> entry : tables.entrySet()) {
-        entry.getValue().prepareTable(database);
-        shardCounts.put(entry.getKey(), 1);
-      }
-      progress.createTables();
-      return shardCounts;
+      createMissingObjects(database, tables.values(), progress);
+      return tables.keySet().stream().collect(Collectors.toMap(name -> name, _ -> 1));
     } catch (SQLException exception) {
       throw Database.convertFailure(location, exception);
     }
@@ -93,6 +93,24 @@ final class PostgresSink implements Sink {
       tables.put(stream.name(), new StreamTable(location.schema(), stream, tables.size()));
     }
     return tables;
+  }
+
+  /** A replaced process may create the schema and the tables too, and can win once for each. */
+  private void createMissingObjects(
+      Database database, Collection<StreamTable> tables, ProgressTable progress)
+      throws SQLException {
+    for (int retryCount = 0; ; retryCount++) {
+      try {
+        createSchema(database);
+        for (StreamTable table : tables) table.prepareTable(database);
+        progress.createTables();
+        return;
+      } catch (SQLException exception) {
+        boolean isDuplicate =
+            DUPLICATE_OBJECT_STATES.contains(String.valueOf(exception.getSQLState()));
+        if (!isDuplicate || retryCount == tables.size() + 2) throw exception;
+      }
+    }
   }
 
   /** CREATE SCHEMA IF NOT EXISTS needs a privilege even if the schema exists. */

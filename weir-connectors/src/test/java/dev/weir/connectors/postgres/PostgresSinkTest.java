@@ -33,9 +33,11 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -201,6 +203,29 @@ class PostgresSinkTest extends FencingContract {
     assertThat(querySchema("SELECT count(*) FROM $.totals")).containsExactly("150000");
     assertThat(querySchema("SELECT id || text FROM $.totals WHERE text <> '1' ORDER BY id"))
         .containsExactly("0third", "149999second");
+  }
+
+  @Test
+  void createsTablesWhileAnotherProcessDoes() throws Exception {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (int round = 0; round < 10; round++) {
+        Sink newSink = createSink();
+        Callable<Map<String, Integer>> preparation =
+            () -> newSink.prepareStreams(List.of(createWideStream(1)), 1);
+        for (var result : executor.invokeAll(Collections.nCopies(4, preparation)))
+          assertThat(result.get()).containsOnlyKeys("wide");
+      }
+    }
+  }
+
+  @Test
+  void upsertsRowWithMostColumns() throws Exception {
+    RowFormat<String> format = new RowFormat<>();
+    for (int index = 0; index < 1015; index++)
+      format = format.withLong("n" + index, String::length);
+    publishTexts(
+        new OutputSchema<>("wide", format, format.columns().subList(0, 1), true), List.of("ab"));
+    assertThat(querySchema("SELECT n1014 FROM $.wide")).containsExactly("2");
   }
 
   @Test
