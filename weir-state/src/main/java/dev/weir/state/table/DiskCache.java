@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,7 @@ public final class DiskCache {
   private final SequencedSet<FileKey> unpinnedFiles = new LinkedHashSet<>();
   private final Set<FileKey> filesBeingWritten = new LinkedHashSet<>();
   private final SequencedSet<CachedFile> openFiles = new LinkedHashSet<>();
+  private final AtomicBoolean isWriteFailing = new AtomicBoolean();
   private long usedBytes;
   private long unpinnedBytes;
 
@@ -198,8 +200,11 @@ public final class DiskCache {
           }
         }
         isWritten = true;
+        isWriteFailing.set(false);
       } catch (IOException e) {
-        LOG.warn("Cannot write {}; reads will use the snapshot store: {}", file.path, e.toString());
+        if (!isWriteFailing.getAndSet(true))
+          LOG.warn(
+              "Cannot write {}; reads will use the snapshot store: {}", file.path, e.toString());
         file.deleteFile();
       } finally {
         synchronized (DiskCache.this) {
