@@ -181,6 +181,7 @@ final class JobController implements AttemptListener {
                           .toList(),
                       isOutputChecked,
                       this);
+              restarts.recordAttempt(attempt.getWorkers());
               attempt.deployTasks();
               if (requests.awaitsCheckpoint()) attempt.requestCheckpoint();
             });

@@ -31,6 +31,7 @@ final class RestartPolicy {
 
   private final Deque<String> failureMessages = new ArrayDeque<>();
   private final List<BrokenLink> brokenLinks = new ArrayList<>();
+  private List<WorkerSession> quarantinedAtStart = List.of();
   private int restartCount;
 
   /** Records a failure, and returns the message with which the job must halt, if it must. */
@@ -48,11 +49,22 @@ final class RestartPolicy {
         : Optional.empty();
   }
 
+  void recordAttempt(List<WorkerSession> workers) {
+    quarantinedAtStart = workers.stream().filter(WorkerSession::isQuarantined).toList();
+  }
+
   /**
    * Excludes a worker that has been part of two broken links, which ends the restarts that a cut
    * between live workers causes.
    */
   void recordBrokenLink(WorkerSession reporter, WorkerSession peer) {
+    for (WorkerSession worker : List.of(reporter, peer)) {
+      // Another job has excluded this end during the attempt, so the other end can stay.
+      if (worker.isQuarantined() && !quarantinedAtStart.contains(worker)) {
+        forgetWorker(worker);
+        return;
+      }
+    }
     brokenLinks.add(new BrokenLink(reporter, peer));
     WorkerSession suspect = countBrokenLinks(reporter) > countBrokenLinks(peer) ? reporter : peer;
     if (countBrokenLinks(suspect) < 2) return;

@@ -67,11 +67,15 @@ final class WorkerSession {
    * remain.
    */
   boolean isPreferred() {
-    return isResponsive && !isDraining && quarantineTickCount == 0 && !isCutOff();
+    return isResponsive && !isDraining && !isQuarantined() && !isCutOff();
   }
 
   boolean isDraining() {
     return isDraining;
+  }
+
+  boolean isQuarantined() {
+    return quarantineTickCount > 0;
   }
 
   int getQuarantineTickCount() {

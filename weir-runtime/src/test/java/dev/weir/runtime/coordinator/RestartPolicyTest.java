@@ -76,9 +76,31 @@ class RestartPolicyTest {
     assertThat(listQuarantinedNames()).isEmpty();
   }
 
+  @Test
+  void quarantinesOneEndWhenJobsReportOppositeDirections() {
+    RestartPolicy otherPolicy = new RestartPolicy();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      policy.recordAttempt(workers);
+      otherPolicy.recordAttempt(workers);
+      policy.recordBrokenLink(workers.get(0), workers.get(1));
+      otherPolicy.recordBrokenLink(workers.get(1), workers.get(0));
+    }
+    assertThat(listQuarantinedNames()).containsExactly("b");
+  }
+
+  @Test
+  void quarantinesThePeerOfAWorkerThatWasTheLastResort() {
+    workers.get(0).startQuarantine(Duration.ofMinutes(5));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      policy.recordAttempt(workers);
+      policy.recordBrokenLink(workers.get(0), workers.get(1));
+    }
+    assertThat(listQuarantinedNames()).containsExactly("a", "b");
+  }
+
   private List<String> listQuarantinedNames() {
     return workers.stream()
-        .filter(worker -> worker.getQuarantineTickCount() > 0)
+        .filter(WorkerSession::isQuarantined)
         .map(WorkerSession::getName)
         .toList();
   }
