@@ -110,5 +110,8 @@ Three cases were repeated at `8b0ac06`, after `96f925f` changed `CreditWindow`. 
 
 - `slow-task-wide` has little margin: its first checkpoint after the slowdown waits for a flush period's records of all senders. Clusters of 36 or more workers flush less often.
 - A window does not fall below 8 KiB until its channel sees a queue. Many such channels on one link that suddenly slows down can hold more than 2 s; that needs one budget for the link.
+- With empty disk caches, 6.5% late readings and a saturated store, the first checkpoint after a restore aligned in 22 to 36 s ([finding 7](independent-check.md)).
+  About 30,000 records were ahead of its barrier, which fits the initial windows and the deferred records. Not tried: a smaller initial window, and a limit of
+  deferred records that follows the measured read time. Either would bring the first commit forward; the replay needs the same reads.
 - The slow-sink run ends as its heap reaches the staging bound, so it does not show the plateau. The stopped sink does.
 - The idle case has no Kafka fetches, and nothing here ran on more than four workers.
