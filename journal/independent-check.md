@@ -1,8 +1,11 @@
 # Independent check
 
-**Result.** No wrong, lost, repeated or early row, and no lost confirmed record. P1 to P4 held in every run of both checks.
-At `189a13b`, output always resumed without an operator, every job caught up under load, and the worst lag was 115 s; in
-[the first check](#the-first-check) it was 356 s. **Two documented statements about recovery did not hold**; see findings 5 and 6.
+**Result. The last run, of `084b3f4`, failed.** A single broker without the documented flush setting lost power during a commit. Part of that checkpoint
+stayed visible without its commit record (P2), and the job never published again (P5). The waiting job then starved the others on its workers, whose lag reached 404 s.
+Neither fault is fixed in that commit; see findings 10 and 11.
+
+In every run of both checks, the rows of every visible commit record were exact, and no confirmed input was lost. The same plan at `189a13b` triggered neither fault:
+every job caught up under load, and the worst lag was 115 s, against 356 s in [the first check](#the-first-check).
 
 ## The second check
 
@@ -31,8 +34,11 @@ The machines are virtual and their speed varies. The brokers were 50 to 85% busy
 | `90a25a1` | Separate machines, to debug the scripts; 5 faults | 2.3 M | Exact |
 | `189a13b` | Ended after 4 minutes: one MinIO machine lost half of its CPU time to its host. Uploads took up to 22 s, and lag was 33 s before any fault and at least 76 s after two. That machine was replaced, and the same plan started again | 5.1 M | Exact |
 | `189a13b` | The full run, 24 minutes | 29.1 M | Exact |
+| `084b3f4` | The same plan on new machines, 25 minutes | 30.1 M | **Failed for the 3 s job**; the others were exact |
 
-In the full run all 33,488,121 sends were confirmed and published. The five jobs' 1,526 commit records and 125 M rows were exact, as were 1,045 PostgreSQL snapshots,
+### The full run of `189a13b`
+
+All 33,488,121 sends were confirmed and published. The five jobs' 1,526 commit records and 125 M rows were exact, as were 1,045 PostgreSQL snapshots,
 1,730 checkpoint directories, and a new job from the first of 10 savepoints. There were 9 rescales, and no recovery without a fault.
 Refused stale writes: at least 954 frames, 17 sink writes, 3 metadata writes and 1 acknowledgement.
 
@@ -66,51 +72,90 @@ The table has the worst lag in seconds. The jobs had caught up before each fault
 
 On one machine, 16 further checks of `189a13b` covered `weir run` through 10 kills, the halts and refusals, file formats, tokens and file modes. All held.
 
+### The full run of `084b3f4`
+
+All 34,652,636 sends were confirmed and kept. Four jobs published all of their input: 1,844 commit records and 80 M rows were exact, as were 1,150 PostgreSQL snapshots and
+1,662 checkpoint directories. The 3 s job's 109 commit records were exact, but they covered only 6.9 M of its 30.1 M records.
+
+| Fault, in order | 10 s job | 3 s job | 2 s job |
+| --- | --- | --- | --- |
+| None; the first 75 s | 13 | 8 | 8 |
+| Publishing worker paused; a worker killed; standby cut off | 14, 14, 12 | 12, 16, 5 | 11, 10, 10 |
+| Worker cut from Kafka | 27 | 26 | 29 |
+| Power loss of a broker; the leader; a MinIO server and a worker | 21, 22, 31 | 12, 11, 24 | 14, 15, 42 |
+| Power loss of the single broker, PostgreSQL and a ZooKeeper server | 15 | No output for the remaining 21 minutes | 55* |
+| Clock skew; full disks | 13, 33 | | 7, 40 |
+| A corrupt and an old disk; a worker destroyed | 63*, 84* | | 90*, 190* |
+| Power loss of everything but the single broker; the four faults of the leader | 217* | | 385* |
+| A one-way cut between workers; a worker cut from MinIO | 40*, 54 | | 157*, 91* |
+| A minority cut off for 70 s; a broker paused | 174*, 233* | | 216*, 275* |
+| Power loss of everything | 319* | | 404* |
+
+From the full disks on, these figures show finding 11 more than the fault. The minority was cut off without the earlier run's 88 s for catching up, for lack of time.
+The 10 s and 2 s jobs had not caught up when the load ended, 194 s after the last power loss. The waiting job was cancelled 79 s later, to drain the last backlog.
+The 16 checks on one machine held again.
+
 ### Findings
 
-None changes a result. Of the first check's:
+Of the first check's, at `189a13b`:
 
 - **1 is much smaller.** After the last power loss all jobs caught up within 150 s, with the load and the small memory still in place.
 - **2 was not seen.** None of 3,984 samples of task threads was in a remote read for a timer.
 - **3 is smaller.** All five jobs published during the partition; see finding 6.
 - **4 remains**, as documented.
 
-New:
+New at `189a13b`; none changes a result:
 
-5. **With several jobs, a one-way cut between two workers excluded both** for 5 minutes; `docs/guarantees.md` says one. Each job counts broken links by itself and
-   breaks a tie by the direction of its last report. The next fault then left three of six workers, two of them with small memory.
-6. **Output resumed 22 to 45 s after the minority was cut off**; `docs/guarantees.md` says 11 to 18 s. The standby led after 5 s, Kafka had leaders after 11 s, MinIO answered
+5. **With several jobs, a one-way cut between two workers excluded both** for 5 minutes; `docs/guarantees.md` promises one. Each job counts broken links by itself and
+   breaks a tie by the direction of its last report. The next fault then left three of six workers, two of them with small memory. Fixed: `084b3f4` excluded one.
+6. **Output resumed 22 to 45 s after the minority was cut off**; `docs/guarantees.md` said 11 to 18 s, and now has this range. The standby led after 5 s, Kafka had leaders after 11 s, MinIO answered
    after 13 to 20 s, and the 10 s job had restored after 21 s. Its first checkpoint then took 22 s to align, for 31,000 rows. Task threads were idle, lookups waited
    for MinIO, and the three servers were 40 to 98% busy and took about 100 to 500 ms for a read. Finding 5 made it worse: the new leader gave tasks to the two workers whose caches were 3 minutes old.
+   At `084b3f4`, under finding 11, it took 27 to 62 s.
 7. **With cold caches, alignment is not bounded by time.** The first checkpoint after the last power loss took 29 to 36 s to align, and after a move of tasks often 4 to 8 s.
    `docs/architecture.md` says that what is queued ahead of a barrier drains in about 100 ms.
 8. **A record can still block its task on S3.** 13 of the 3,984 samples were in `processRecord`, all reading a table's index.
-9. **A full disk logs a warning for each table**: about 2,000 lines in 30 s on two workers.
+9. **A full disk logs a warning for each table**: about 2,000 lines in 30 s on two workers. At `084b3f4` there were about 100.
+
+New at `084b3f4`, in code that `189a13b` has too:
+
+10. **A broker that loses its whole transaction log leaves part of a checkpoint visible, and the job waiting without end.** The single broker lost power about 0.2 s after a commit record was written. The rows and
+    that record were on disk, but only some partitions had their commit marker, and the transaction log's partition came back empty.
+    **5,683 of the checkpoint's 33,436 rows stayed visible, and its commit record never appeared.** Weir recorded the checkpoint as published, presumably because Kafka had
+    confirmed the commit. The transactional id then got a new producer id, and `HangingTransactions` handles only the current one. The status said "another producer has an open transaction"
+    through all later restarts of the job and the broker. The broker lacked `log.flush.interval.messages=1`, which `docs/kafka-output.md`
+    requires of a single broker. But that page also said that Weir aborts forgotten transactions and continues. Its remedy, to continue on another output, was not tried; from the last visible commit record, it would repeat those rows.
+11. **A job whose sink is blocked can starve the other jobs on its workers.** With no fault active, each of the three other meter jobs read about 75 records/s, and the 10 s job
+    took a checkpoint every 2 s. Task threads were idle. When the waiting job was cancelled, the 2 s job's replay rose from about 50,000 to 300,000 records/s.
+    The cause, from reading the code: changed rows may fill a third of a worker's state memory, summed over all jobs, and beyond that every store with a change stops.
+    A job with two unpublished checkpoints takes no further one, so it never releases its share. Small state memory reaches that limit sooner; any long outage of one sink should do the same.
 
 ### Promises
 
-| Promise | Result at `189a13b` |
+| Promise | Result at `189a13b` and `084b3f4` |
 | --- | --- |
-| P1: the saved checkpoint, epoch and term never decrease; each saved checkpoint is published | Held, through two full power losses. That every task acknowledged is seen only through the rows |
+| P1: the saved checkpoint, epoch and term never decrease; each saved checkpoint is published | Nothing decreased, through two full power losses in each run. **The waiting job's last saved checkpoints never became visible**; finding 10. That every task acknowledged is seen only through the rows |
 | P2: nothing is visible before it is saved; each commit record is an exact prefix; visible rows never change | Held, at the resolution of a metadata read, which each first appearance starts |
+| P2: all visible rows together are a prefix, with no gap | Held with the documented server settings. **Not on the single broker at `084b3f4`**; finding 10 |
 | P3: log order for each key | Held: repeats with other values, and late readings, gave the model's rows |
-| P4: no input is dropped, skipped or partly applied | Held |
-| P5: about two intervals without faults | Held at 10 and 5 s. At 3 and 2 s it was usually 3 to 6 s, and at worst 3.0 and 4.9 intervals in the first minute |
-| P5: output resumes without an operator, and replay catches up | Held |
-| Two intervals through the loss of a worker | At a 10 s interval: 13, 16 and 20 s; 21 s with a MinIO server, and 29 s for two workers. Not at 3 and 2 s |
+| P4: no input is dropped, skipped or partly applied | Held; the waiting job stopped its intake |
+| P5: about two intervals without faults | Held at 10 and 5 s, with at most 2.0 intervals. At 3 and 2 s it was usually 3 to 6 s, and at worst 3.0 and 4.9 intervals in the first minute |
+| P5: output resumes without an operator, and replay catches up | Held at `189a13b`. **Not at `084b3f4`**; findings 10 and 11 |
+| Two intervals through the loss of a worker | At a 10 s interval: 13 to 20 s; 21 and 31 s with a MinIO server, and 29 s for two workers. Not at 3 and 2 s, or under finding 11 |
 | What is queued ahead of a barrier drains in about 100 ms | **Not with cold caches**; finding 7 |
 | A process of an old epoch changes nothing, and its writes are counted | Held |
 | Safety depends on no clock | Held |
 | Garbage collection keeps what checkpoints and savepoints need | Held: `state inspect`, and a job from a savepoint that was 23 minutes old |
 | A worker returns with a current, old, corrupt or empty disk, or its disk fills up; one ZooKeeper server loses its disk | Held |
 | A cut-off worker or leader is replaced, in about the documented times | Held |
-| A one-way cut between two workers excludes one | **Both were excluded**; finding 5 |
-| Output resumes 11 to 18 s after a minority is cut off | **22 to 45 s**; finding 6 |
-| A job waits through the outage of a server, says why, and resumes; so does a cluster that loses power | Held |
+| A one-way cut between two workers excludes one | Held at `084b3f4`; finding 5 |
+| Output resumes while a minority is cut off | Held, after 22 to 62 s, except for the job that was already waiting; finding 6 |
+| After a power loss takes the tail of Kafka's transaction log, the job continues | **Not when the whole log is lost**; finding 10 |
+| A job waits through the outage of a server, says why, and resumes; so does a cluster that loses power | Held with the documented server settings |
 | Stop, rescale and savepoints cause no gap or repeat; a confirmed savepoint is kept | Held |
 | State may exceed memory | Held |
-| Kafka output: committed rows only, in checkpoint order, and each key in one partition and in order | Held; keys on one meter in 16, the busy meters and all feeders |
-| A power loss of Kafka repeats no row | Held: 3 times on the single broker, twice on all three |
+| Kafka output: committed rows only, in checkpoint order, and each key in one partition and in order | Held, apart from finding 10; keys on one meter in 16, the busy meters and all feeders |
+| A power loss of Kafka repeats no row | Held: in each run, 3 times on the single broker and twice on all three |
 | Directory and PostgreSQL readers see whole checkpoints, which stay | Held, through 3 power losses each |
 | Meter rules 1 to 6, heartbeats, revisions, alarms, periods; each record counted once | Held |
 | Tumbling windows and late records, in a job from a jar | Held |
