@@ -140,3 +140,8 @@ A profile on the loaded machine, in ns of each event; the total is 445, of which
 Functions on columns were not built. From the instruction counts they would save about 80 ns, a sixth, and leave the target missed. They would also need a second
 form of each usual-case function: the clock, the screen, the key, the codec and the update. The larger remainder is work that the roofline leaves out, and JIT
 compilation, which a run of 12 s does not amortize and a job that runs for weeks does.
+
+## The timer prefetch and downloads on demand cost the drain nothing
+
+`bin/benchmark drain --meters 1000000 --rounds 256`, alternating, all verified: `b2b0cce` took 135.6, 134.9 and 136.5 CPU-seconds, and `084b3f4` 136.4, 134.0 and 131.6.
+Both are above the 99 to 106 of `7e1e93e`. The machine instance and the generator differ, and neither Flink nor `7e1e93e` ran beside them, so the cause is not known.
