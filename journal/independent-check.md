@@ -145,7 +145,7 @@ New at `084b3f4`, in code that `189a13b` has too:
 | What is queued ahead of a barrier drains in about 100 ms | **Not with cold caches**; finding 7 |
 | A process of an old epoch changes nothing, and its writes are counted | Held |
 | Safety depends on no clock | Held |
-| Garbage collection keeps what checkpoints and savepoints need | Held: `state inspect`, and a job from a savepoint that was 23 minutes old |
+| Garbage collection keeps what checkpoints and savepoints need | Held: `state inspect`, and at `189a13b` a job from a savepoint that was 23 minutes old. At `084b3f4` that job read all input, but its comparison timed out |
 | A worker returns with a current, old, corrupt or empty disk, or its disk fills up; one ZooKeeper server loses its disk | Held |
 | A cut-off worker or leader is replaced, in about the documented times | Held |
 | A one-way cut between two workers excludes one | Held at `084b3f4`; finding 5 |
