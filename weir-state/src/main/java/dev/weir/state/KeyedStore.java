@@ -90,8 +90,8 @@ public interface KeyedStore extends StateRegistry, AutoCloseable {
   void advanceWatermark(long watermark);
 
   /**
-   * Returns whether changes have filled the memory budget, so that intake must wait for a
-   * checkpoint.
+   * Evicts some rows if the memory budget is full. Returns whether changes have filled the job's
+   * part of it, so that intake must wait for a checkpoint.
    */
   boolean needsCheckpoint();
 

@@ -3,7 +3,9 @@ package dev.weir.state.memory;
 import static dev.weir.state.memory.NativeMemory.HUGE_PAGE_BYTES;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -12,10 +14,21 @@ import java.util.Set;
  *
  * <p>Changed rows may fill a third of the limit. The other two thirds cover the rows of a snapshot
  * that is being uploaded and their frozen copy.
+ *
+ * <p>Half of that third is reserved for the jobs in equal shares, and any job may use the rest. A
+ * job can always fill its reserved share, so one that cannot take a checkpoint stops no other. If
+ * such a job took its bytes before the others opened their accounts, their shares exceed the third.
  */
 public final class MemoryBudget {
+  /** The changed bytes of one job's open accounts. */
+  private static final class JobChanges {
+    long byteCount;
+    volatile boolean isOverLimit;
+  }
+
   private final long limitBytes;
   private final Set<Account> accounts = new LinkedHashSet<>();
+  private final Map<String, JobChanges> changesByJobId = new HashMap<>();
 
   /** Freed huge pages. Reuse avoids page faults while a snapshot is frozen. */
   private final ArrayDeque<Long> pooledPages = new ArrayDeque<>();
@@ -44,6 +57,7 @@ public final class MemoryBudget {
     Account account = new Account(jobId, epoch);
     accounts.add(account);
     accountCount = accounts.size();
+    applyChangeLimit();
     return account;
   }
 
@@ -54,6 +68,17 @@ public final class MemoryBudget {
   /** Returns the allocated bytes of all accounts, closed ones too, and of the page pool. */
   public synchronized long getAllocatedBytes() {
     return allocatedBytes + (long) pooledPages.size() * HUGE_PAGE_BYTES;
+  }
+
+  /** Decides which jobs need a checkpoint. The unused part of a reserved share counts as taken. */
+  private void applyChangeLimit() {
+    long maxChangedBytes = limitBytes / 3;
+    long shareBytes = maxChangedBytes / 2 / Math.max(1, changesByJobId.size());
+    long takenBytes = 0;
+    for (JobChanges job : changesByJobId.values())
+      takenBytes += Math.max(job.byteCount, shareBytes);
+    for (JobChanges job : changesByJobId.values())
+      job.isOverLimit = takenBytes > maxChangedBytes && job.byteCount > shareBytes;
   }
 
   private void trimPool() {
@@ -67,6 +92,7 @@ public final class MemoryBudget {
   public final class Account {
     private final String jobId;
     private final long epoch;
+    private final JobChanges jobChanges;
     private long ownUsedBytes;
     private long ownChangedBytes;
     private long ownCopyBytes;
@@ -76,6 +102,7 @@ public final class MemoryBudget {
     private Account(String jobId, long epoch) {
       this.jobId = jobId;
       this.epoch = epoch;
+      jobChanges = changesByJobId.computeIfAbsent(jobId, _ -> new JobChanges());
     }
 
     long allocateBytes(long byteCount) {
@@ -130,8 +157,11 @@ public final class MemoryBudget {
     /** Reports the bytes that only a checkpoint can release. */
     public void setChangedBytes(long byteCount) {
       synchronized (MemoryBudget.this) {
-        if (!isClosed) changedBytes = changedBytes + byteCount - ownChangedBytes;
+        if (isClosed) return;
+        changedBytes = changedBytes + byteCount - ownChangedBytes;
+        jobChanges.byteCount += byteCount - ownChangedBytes;
         ownChangedBytes = byteCount;
+        applyChangeLimit();
       }
     }
 
@@ -162,8 +192,9 @@ public final class MemoryBudget {
       return (long) ((double) limitBytes / 16 * (double) frozenBytes / (double) totalBytes);
     }
 
+    /** Returns whether this account's job must take a checkpoint before it changes more rows. */
     public boolean hasTooManyChanges() {
-      return changedBytes > limitBytes / 3;
+      return jobChanges.isOverLimit;
     }
 
     /**
@@ -184,12 +215,14 @@ public final class MemoryBudget {
     public void closeAccount() {
       synchronized (MemoryBudget.this) {
         if (isClosed) return;
-        isClosed = true;
-        usedBytes = usedBytes - ownUsedBytes;
-        changedBytes = changedBytes - ownChangedBytes;
-        copyBytes = copyBytes - ownCopyBytes;
         accounts.remove(this);
         accountCount = accounts.size();
+        if (accounts.stream().noneMatch(other -> other.jobId.equals(jobId)))
+          changesByJobId.remove(jobId);
+        setChangedBytes(0);
+        isClosed = true;
+        usedBytes = usedBytes - ownUsedBytes;
+        copyBytes = copyBytes - ownCopyBytes;
         trimPool();
       }
     }
