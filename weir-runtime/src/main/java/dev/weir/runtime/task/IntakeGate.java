@@ -11,19 +11,23 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * behind.
  */
 public final class IntakeGate {
-  private final long stagedLimitBytes;
   private final Runnable requestListener;
 
   /** Indexed by the parity of the checkpoint: tasks stage rows for at most two at a time. */
   private final AtomicLongArray stagedByteCounts = new AtomicLongArray(2);
 
   private final AtomicLong requestedCheckpoint = new AtomicLong();
+  private volatile long stagedLimitBytes;
   private volatile long triggerNanos;
   private volatile long triggeredCheckpoint;
 
   public IntakeGate(long stagedLimitBytes, Runnable requestListener) {
     this.stagedLimitBytes = stagedLimitBytes;
     this.requestListener = requestListener;
+  }
+
+  public void setStagedLimitBytes(long byteCount) {
+    stagedLimitBytes = byteCount;
   }
 
   public void recordTrigger(long checkpoint, long nowNanos) {
@@ -57,8 +61,9 @@ public final class IntakeGate {
   /** Returns whether a task whose next barrier is {@code checkpoint} must wait for the trigger. */
   boolean isClosed(long checkpoint, boolean isStateFull) {
     if (isTriggered(checkpoint)) return false;
-    if (isStateFull) requestCheckpoint(checkpoint);
-    return isStateFull || stagedByteCounts.get((int) (checkpoint & 1)) > stagedLimitBytes;
+    boolean isFull = isStateFull || stagedByteCounts.get((int) (checkpoint & 1)) > stagedLimitBytes;
+    if (isFull) requestCheckpoint(checkpoint);
+    return isFull;
   }
 
   void requestCheckpoint(long checkpoint) {

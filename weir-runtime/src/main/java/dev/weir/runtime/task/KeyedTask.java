@@ -181,6 +181,11 @@ public final class KeyedTask<K, T, R> extends Task {
   }
 
   @Override
+  void reclaimMemory() {
+    var _ = store.needsCheckpoint();
+  }
+
+  @Override
   void releaseResources() {
     store.close();
   }

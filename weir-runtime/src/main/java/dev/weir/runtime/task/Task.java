@@ -63,6 +63,9 @@ public abstract sealed class Task permits SourceTask, KeyedTask {
   /** Sends buffered records and the current watermark. */
   abstract void flushProgress();
 
+  /** Evicts state if the worker's budget is full. Called for each wake-up before {@link #start}. */
+  void reclaimMemory() {}
+
   /** Releases the reader or store. May block. */
   abstract void releaseResources();
 
@@ -115,11 +118,17 @@ public abstract sealed class Task permits SourceTask, KeyedTask {
 
   private boolean runSlice() {
     if (isCancelled) stopTask();
-    if (isStopped) inbox.clear();
-    if (isStopped || !isStarted) return false;
+    if (isStopped) {
+      inbox.clear();
+      return false;
+    }
     long startNanos = getNanos();
     meter.beginSlice(startNanos);
     try {
+      if (!isStarted) {
+        reclaimMemory();
+        return false;
+      }
       for (int step = 0;
           step < MAX_STEPS_PER_SLICE && getNanos() - startNanos < SLICE_NANOS;
           step++) {

@@ -137,9 +137,17 @@ public final class Worker implements AutoCloseable {
         command.attempt().epoch());
     WorkerAttempt attempt = new WorkerAttempt(context, command);
     attemptsByJobId.put(command.attempt().jobId(), attempt);
+    divideStagedOutputLimit();
     lastTasksByJobId.put(
         command.attempt().jobId(), command.placement().listTasks(command.workerIndex()));
     attempt.restoreTasks();
+  }
+
+  /** A job whose sink is down fills its limit, so the limits of all jobs must fit into the heap. */
+  private void divideStagedOutputLimit() {
+    for (WorkerAttempt attempt : attemptsByJobId.values())
+      attempt.setStagedLimitBytes(
+          context.settings().stagedOutputLimitBytes() / attemptsByJobId.size());
   }
 
   private void cancelAttempt(Command.Cancel command) {
@@ -149,6 +157,7 @@ public final class Worker implements AutoCloseable {
             attempt -> {
               attempt.cancel();
               attemptsByJobId.remove(jobId);
+              divideStagedOutputLimit();
             });
     if (command.deletesLocalFiles()) {
       lastTasksByJobId.remove(jobId);

@@ -105,6 +105,10 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     return peers;
   }
 
+  void setStagedLimitBytes(long byteCount) {
+    gate.setStagedLimitBytes(byteCount);
+  }
+
   void restoreTasks() {
     checkLinks();
     loop.runBlocking(
@@ -270,6 +274,9 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     downloads.handleTick();
     linkWaitTickCount++;
     checkLinks();
+    // A restore may wait for the input without end, while other jobs need its stores' memory.
+    if (parts != null && (phase == Phase.RESTORING || phase == Phase.RESTORED))
+      getParts().tasks().getTasks().forEach(Task::wakeUp);
     if (phase != Phase.RUNNING) return;
     int flushPhase = tickCount++ % Math.max(MIN_FLUSH_TICKS, peers.size() / PEERS_PER_FLUSH_TICK);
     if (flushPhase == 0) getParts().tasks().getTasks().forEach(Task::requestFlush);

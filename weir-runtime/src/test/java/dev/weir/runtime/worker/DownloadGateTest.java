@@ -51,6 +51,16 @@ class DownloadGateTest {
   }
 
   @Test
+  void limitsThePauseOfARestoreThatDoesNotEnd() {
+    for (int tick = 1; tick < Timeouts.countTicks(Duration.ofMinutes(2)); tick++) gate.handleTick();
+    assertThat(pauses).isNotEmpty();
+    gate.handleTick();
+    assertThat(pauses).isEmpty();
+    gate.recordStart(10_000);
+    assertThat(pauses).as("during the replay").isNotEmpty();
+  }
+
+  @Test
   void endsItsPausesWithTheAttempt() {
     gate.recordStart(10_000);
     gate.recordTrigger();

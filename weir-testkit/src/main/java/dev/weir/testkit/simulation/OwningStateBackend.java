@@ -4,6 +4,7 @@ import dev.weir.state.DownloadPause;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StoreSpec;
+import dev.weir.state.TieredStateBackend;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -15,12 +16,16 @@ import java.util.Objects;
 
 /** Closes its stores with itself, because a simulated crash does not free their native memory. */
 final class OwningStateBackend implements StateBackend {
-  private final StateBackend backend;
+  private final TieredStateBackend backend;
   private final Map<KeyedStore, StoreSpec> openStores = new LinkedHashMap<>();
   private final Map<String, Long> latestEpochsByJobId = new HashMap<>();
 
-  OwningStateBackend(StateBackend backend) {
+  OwningStateBackend(TieredStateBackend backend) {
     this.backend = backend;
+  }
+
+  long getNativeByteCount() {
+    return backend.getNativeByteCount();
   }
 
   /** Returns the open stores of epochs that this backend has seen a successor of. */

@@ -142,6 +142,14 @@ public final class SimulatedCluster implements AutoCloseable {
         .toList();
   }
 
+  /** Returns the native memory that the stores of all live workers hold. */
+  public long getNativeByteCount() {
+    return nodes.stream()
+        .flatMap(node -> Stream.ofNullable(node.stateBackend))
+        .mapToLong(OwningStateBackend::getNativeByteCount)
+        .sum();
+  }
+
   /** Starts every machine; workers build their pipelines with {@code loader}. */
   public void startNodes(JobLoader loader) {
     jobLoader = loader;
