@@ -9,7 +9,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -20,15 +23,20 @@ final class ColdReader {
   /** Further lookups share a job with their neighbors, which often need the same block. */
   private static final int MAX_JOBS_PER_LOAD = 16;
 
+  /** Each waiting record may hold this much heap. Larger results are only in the caches. */
+  private static final int MAX_RETAINED_VALUE_BYTES = 2048;
+
   private record MissingEntry(int treeId, EntryKey key) {}
 
   /** The result of a lookup; {@code valueLength} is -1 if the key has no value. */
   @SuppressWarnings("ArrayRecordComponent")
-  record LoadedEntry(EntryKey key, byte[] value, int valueLength) {}
+  record LoadedEntry(int treeId, EntryKey key, byte[] value, int valueLength) {}
 
   private final SnapshotWriter writer;
   private final Executor executor;
   private final List<MissingEntry> missingEntries = new ArrayList<>();
+  private final Queue<BackgroundRead<List<LoadedEntry>>> completedLoads =
+      new ConcurrentLinkedQueue<>();
   private @Nullable RunLookup lookup;
 
   ColdReader(SnapshotWriter writer, Executor executor) {
@@ -91,6 +99,26 @@ final class ColdReader {
     return new BackgroundRead<>(getDurableSequence(), startLookups());
   }
 
+  /**
+   * Returns a future that completes once {@link #pollLoadedEntries} has the result of {@code load}.
+   */
+  CompletableFuture<?> retainResult(BackgroundRead<List<LoadedEntry>> load) {
+    return load.future()
+        .thenAccept(
+            entries -> {
+              if (entries.stream().mapToLong(LoadedEntry::valueLength).sum()
+                  <= MAX_RETAINED_VALUE_BYTES) completedLoads.add(load);
+            });
+  }
+
+  /** Returns the next retained result, which is empty if it is stale, or null if there is none. */
+  @Nullable List<LoadedEntry> pollLoadedEntries() {
+    BackgroundRead<List<LoadedEntry>> load = completedLoads.poll();
+    return load == null
+        ? null
+        : Objects.requireNonNullElse(load.findResult(getDurableSequence()), List.of());
+  }
+
   private CompletableFuture<List<LoadedEntry>> startLookups() {
     List<CompletableFuture<List<LoadedEntry>>> jobs =
         missingEntries.stream()
@@ -106,6 +134,6 @@ final class ColdReader {
   private LoadedEntry loadEntry(MissingEntry entry) {
     RunLookup result = new RunLookup(writer.getReader());
     lookUpEntry(result, entry.treeId(), entry.key(), true);
-    return new LoadedEntry(entry.key(), result.getValue(), result.getValueLength());
+    return new LoadedEntry(entry.treeId(), entry.key(), result.getValue(), result.getValueLength());
   }
 }

@@ -87,14 +87,24 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
     }
   }
 
+  /** Adds the runs' current entry, unless it belongs to another tree or its key has a row. */
+  void addLoadedEntry(ColdReader.LoadedEntry entry) {
+    if (entry.treeId() == treeId && findRowAddress(entry.key()) == 0)
+      activeTable.writeRow(NO_ROW, entry.key(), entry.value(), 0, entry.valueLength());
+  }
+
   /** Sets {@link #entryKey}, and returns the address of its row, or 0. */
   private long findRowAddress(long time) {
-    writes.applyWrites(activeTable);
     entryKey.setTimeKey(time, selection.getKey());
-    int row = activeTable.findRow(entryKey);
+    return findRowAddress(entryKey);
+  }
+
+  private long findRowAddress(EntryKey key) {
+    writes.applyWrites(activeTable);
+    int row = activeTable.findRow(key);
     if (row != NO_ROW) return activeTable.getAddress(row);
     if (frozenTable == null) return 0;
-    row = frozenTable.findRow(entryKey);
+    row = frozenTable.findRow(key);
     return row == NO_ROW ? 0 : frozenTable.getAddress(row);
   }
 

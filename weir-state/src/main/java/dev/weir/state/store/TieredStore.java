@@ -163,6 +163,17 @@ public final class TieredStore implements KeyedStore {
   private void prepareSelection() {
     if (keyTable.hasGrown()) reclaimMemory();
     var _ = coldReader.loadMissingEntries();
+    List<ColdReader.LoadedEntry> entries;
+    while ((entries = coldReader.pollLoadedEntries()) != null)
+      entries.forEach(this::addLoadedEntry);
+  }
+
+  /**
+   * Makes {@code entry} a row, because its index or block may be evicted before its record runs.
+   */
+  private void addLoadedEntry(ColdReader.LoadedEntry entry) {
+    if (entry.treeId() == Run.KEY_TREE) keyTree.addLoadedEntry(entry);
+    else timeMaps.forEach(timeMap -> timeMap.addLoadedEntry(entry));
   }
 
   private void reclaimMemory() {
@@ -191,8 +202,8 @@ public final class TieredStore implements KeyedStore {
   @Override
   public @Nullable CompletableFuture<?> takePendingLoad() {
     selection.prefetchRow();
-    BackgroundRead<?> load = coldReader.loadMissingEntries();
-    return load == null ? null : load.future();
+    BackgroundRead<List<ColdReader.LoadedEntry>> load = coldReader.loadMissingEntries();
+    return load == null ? null : coldReader.retainResult(load);
   }
 
   @Override
