@@ -66,6 +66,15 @@ final class CommitLog {
     }
   }
 
+  /** Waits for the marker of the record at {@code recordOffset}, and checks that it is a commit. */
+  void confirmCommit(long recordOffset) throws IOException {
+    if (reader.readValues(partition, recordOffset, recordOffset + 1, 1).isEmpty()) {
+      throw new IOException(
+          "Kafka has aborted the commit record at offset %d of topic %s"
+              .formatted(recordOffset, partition.topic()));
+    }
+  }
+
   /** Returns a partition of {@code topics} that has a committed record, if there is one. */
   Optional<TopicPartition> findPartitionWithRows(Collection<OutputTopic> topics)
       throws IOException {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -29,6 +30,9 @@ import org.apache.kafka.common.utils.Utils;
 
 /** Reads offsets and a few records as a {@code read_committed} consumer sees them. */
 final class CommittedRecordReader {
+  /** A transaction's last batch is followed by its marker, which the coordinator may repeat. */
+  static final int TAIL_OFFSET_COUNT = 8;
+
   /** The last version that identifies topics by name. */
   private static final short MAX_FETCH_VERSION = 12;
 
@@ -68,6 +72,24 @@ final class CommittedRecordReader {
     listOffsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP, isolation)
         .forEach((partition, result) -> offsets.put(partition, result.offset()));
     return offsets;
+  }
+
+  /** Returns when no partition has an open transaction before its entry in {@code minOffsets}. */
+  void awaitStableOffsets(Map<TopicPartition, Long> minOffsets) throws IOException {
+    Map<TopicPartition, Long> pendingOffsets = new HashMap<>(minOffsets);
+    client.executeWithRetries(
+        "confirm a commit",
+        () -> {
+          Map<TopicPartition, Long> offsets =
+              readEndOffsets(List.copyOf(pendingOffsets.keySet()), IsolationLevel.READ_COMMITTED);
+          pendingOffsets
+              .entrySet()
+              .removeIf(
+                  entry -> Objects.requireNonNull(offsets.get(entry.getKey())) >= entry.getValue());
+          if (pendingOffsets.isEmpty()) return offsets;
+          throw new ConcurrentTransactionsException(
+              "a transaction is open in " + pendingOffsets.keySet().iterator().next());
+        });
   }
 
   /** Returns each partition's high watermark and current leader epoch. */
@@ -130,28 +152,47 @@ final class CommittedRecordReader {
     return values;
   }
 
+  /** Returns the first record of the batch at {@code offset}, whatever its transaction's state. */
+  Record readUncommittedRecord(TopicPartition partition, long offset) throws IOException {
+    return FetchResponse.recordsOrFail(
+            fetchBatches(partition, offset, IsolationLevel.READ_UNCOMMITTED))
+        .records()
+        .iterator()
+        .next();
+  }
+
+  /** Is like {@link #scanBatches}, but ignores the offsets that retention has deleted. */
+  boolean containsBatch(
+      TopicPartition partition, long startOffset, long endOffset, BatchMatcher matcher)
+      throws IOException {
+    return startOffset < endOffset
+        && scanBatches(
+            partition, Math.max(startOffset, readStartOffset(partition)), endOffset, matcher);
+  }
+
   /**
    * Visits the data batches that overlap {@code startOffset} up to, but excluding, {@code
    * endOffset}, and returns whether {@code matcher} has accepted one, which ends the scan. It waits
    * for open transactions in that range to end.
    */
-  boolean scanBatches(
+  private boolean scanBatches(
       TopicPartition partition, long startOffset, long endOffset, BatchMatcher matcher)
       throws IOException {
     for (long offset = startOffset; offset < endOffset; ) {
-      FetchResponseData.PartitionData fetched = fetchBatches(partition, offset);
+      FetchResponseData.PartitionData fetched =
+          fetchBatches(partition, offset, IsolationLevel.READ_COMMITTED);
       List<AbortedTransaction> abortedTransactions =
           new ArrayList<>(Objects.requireNonNullElse(fetched.abortedTransactions(), List.of()));
       for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
         if (batch.baseOffset() >= endOffset) return false;
         batch.ensureValid();
         if (batch.isControlBatch()) {
-          abortedTransactions.removeIf(transaction -> containsBatch(transaction, batch));
+          abortedTransactions.removeIf(transaction -> isInTransaction(batch, transaction));
         } else {
           boolean isAborted =
               batch.isTransactional()
                   && abortedTransactions.stream()
-                      .anyMatch(transaction -> containsBatch(transaction, batch));
+                      .anyMatch(transaction -> isInTransaction(batch, transaction));
           if (matcher.matchesBatch(batch, isAborted)) return true;
         }
         offset = batch.nextOffset();
@@ -161,14 +202,14 @@ final class CommittedRecordReader {
   }
 
   /** Valid until the transaction's marker, which is the producer's next control batch. */
-  private static boolean containsBatch(AbortedTransaction transaction, RecordBatch batch) {
+  private static boolean isInTransaction(RecordBatch batch, AbortedTransaction transaction) {
     return transaction.producerId() == batch.producerId()
         && transaction.firstOffset() <= batch.baseOffset();
   }
 
   /** Returns at least one batch. */
-  private FetchResponseData.PartitionData fetchBatches(TopicPartition partition, long offset)
-      throws IOException {
+  private FetchResponseData.PartitionData fetchBatches(
+      TopicPartition partition, long offset, IsolationLevel isolation) throws IOException {
     FetchRequest.PartitionData position =
         new FetchRequest.PartitionData(
             Uuid.ZERO_UUID,
@@ -179,7 +220,7 @@ final class CommittedRecordReader {
     FetchRequest.Builder request =
         FetchRequest.Builder.forConsumer(
                 MAX_FETCH_VERSION, MAX_FETCH_WAIT_MILLIS, 1, Map.of(partition, position))
-            .isolationLevel(IsolationLevel.READ_COMMITTED);
+            .isolationLevel(isolation);
     return client.executeWithRetries(
         "read %s at offset %d".formatted(partition, offset),
         () ->
@@ -192,8 +233,7 @@ final class CommittedRecordReader {
                 .filter(
                     fetched -> FetchResponse.recordsOrFail(fetched).batches().iterator().hasNext())
                 .findFirst()
-                .orElseThrow(
-                    () -> new IOException("another producer has an open transaction there")));
+                .orElseThrow(() -> new IOException("a transaction is open there")));
   }
 
   private Map<TopicPartition, ListOffsetsPartitionResponse> listOffsets(

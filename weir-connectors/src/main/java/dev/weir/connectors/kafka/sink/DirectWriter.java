@@ -12,7 +12,6 @@ final class DirectWriter implements TransactionalWriter {
   private final TransactionCoordinatorClient coordinator;
   private final Map<String, OutputTopic> topicsByStream;
   private final BatchSender sender;
-  private final String transactionalId;
 
   /** {@code coordinator} has a producer epoch that no transaction has used. */
   DirectWriter(
@@ -22,7 +21,6 @@ final class DirectWriter implements TransactionalWriter {
     this.coordinator = coordinator;
     this.topicsByStream = topicsByStream;
     sender = new BatchSender(settings.location(), settings.clientConfig());
-    transactionalId = settings.getTransactionalId();
   }
 
   @Override
@@ -50,7 +48,11 @@ final class DirectWriter implements TransactionalWriter {
   @Override
   public void commitTransaction() throws IOException {
     coordinator.commitTransaction();
-    coordinator.incrementEpoch();
+  }
+
+  @Override
+  public void advanceEpoch() throws IOException {
+    coordinator.advanceEpoch();
   }
 
   @Override
@@ -59,6 +61,7 @@ final class DirectWriter implements TransactionalWriter {
   }
 
   private TransactionHandle getHandle() {
-    return new TransactionHandle(transactionalId, coordinator.getProducer(), topicsByStream);
+    return new TransactionHandle(
+        coordinator.getTransactionalId(), coordinator.getProducer(), topicsByStream);
   }
 }

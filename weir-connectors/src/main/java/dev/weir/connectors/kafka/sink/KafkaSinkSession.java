@@ -12,6 +12,7 @@ import dev.weir.connectors.json.CommitRecordJson;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -97,15 +98,11 @@ final class KafkaSinkSession implements SinkSession {
       SessionContext context)
       throws IOException {
     TransactionCoordinatorClient coordinator =
-        new TransactionCoordinatorClient(
-            client, settings.getTransactionalId(), settings.transactionTimeout());
-    coordinator.incrementEpoch();
-    HangingTransactions.abortTransactions(
-        client, coordinator, OutputTopic.listPartitions(topics.values()));
+        new TransactionRecovery(client, settings, OutputTopic.listPartitions(topics.values()))
+            .settleTransactions();
     return switch (settings.writerType()) {
       case DIRECT -> new DirectWriter(settings, coordinator, topics);
-      case PRODUCER ->
-          new ProducerWriter(settings, coordinator.getTimeoutMillis(), topics, context);
+      case PRODUCER -> new ProducerWriter(settings, coordinator, topics, context);
     };
   }
 
@@ -154,7 +151,13 @@ final class KafkaSinkSession implements SinkSession {
           "The Kafka session is closed, or its previous transaction did not complete");
     }
     canBeginTransaction = false;
-    lossDetector.checkNoUnrecordedRows();
+    Optional<String> unrecordedRows = lossDetector.findUnrecordedRows();
+    if (unrecordedRows.isPresent()) {
+      // A write proves that the last commit record was not read from a deposed leader.
+      writer.beginTransaction(List.of(COMMITS_SHARD));
+      var _ = writeCommitRecord(commit, Map.of());
+      throw new JobHaltedException(unrecordedRows.get());
+    }
     writer.beginTransaction(
         Stream.concat(rowCounts.keySet().stream(), Stream.of(COMMITS_SHARD)).toList());
     return new Transaction(commit, rowCounts);
@@ -165,6 +168,19 @@ final class KafkaSinkSession implements SinkSession {
     canBeginTransaction = false;
     writer.close();
     client.close();
+  }
+
+  /** Returns the record's offset, after checking that it directly follows the last known commit. */
+  private long writeCommitRecord(CommitRecord commit, Map<String, RowPosition> positions)
+      throws IOException {
+    ArrayDeque<byte[]> chunks = new ArrayDeque<>();
+    chunks.add(
+        ChunkBuilder.encodeValue(
+            CommitRecordJson.encodeCommit(
+                commit, generator -> RowPosition.writePositions(positions, generator))));
+    long recordOffset = writer.writeChunks(COMMITS_SHARD, chunks::poll);
+    commitLog.checkNoCommitBetween(knownEndOffset, recordOffset);
+    return recordOffset;
   }
 
   private final class Transaction implements SinkTransaction {
@@ -210,16 +226,13 @@ final class KafkaSinkSession implements SinkSession {
             "Cannot commit checkpoint %d after a failed write or an earlier commit"
                 .formatted(commit.checkpoint()));
       }
-      Map<String, RowPosition> positions =
-          lossDetector.prepareCommit(commit.checkpoint(), rowCounts);
-      ArrayDeque<byte[]> chunks = new ArrayDeque<>();
-      chunks.add(
-          ChunkBuilder.encodeValue(
-              CommitRecordJson.encodeCommit(
-                  commit, generator -> RowPosition.writePositions(positions, generator))));
-      long recordOffset = writer.writeChunks(COMMITS_SHARD, chunks::poll);
-      commitLog.checkNoCommitBetween(knownEndOffset, recordOffset);
+      long recordOffset =
+          writeCommitRecord(commit, lossDetector.prepareCommit(commit.checkpoint(), rowCounts));
       writer.commitTransaction();
+      // The coordinator's decision is not synced to disk; only the partitions can confirm it.
+      lossDetector.awaitMarkers();
+      commitLog.confirmCommit(recordOffset);
+      writer.advanceEpoch();
       knownEndOffset = recordOffset + OFFSETS_PER_COMMIT;
       canBeginTransaction = true;
     }

@@ -7,7 +7,6 @@ import dev.weir.api.sink.Shard;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +40,7 @@ final class ProducerWriter implements TransactionalWriter {
   private static final int BLOCK_TIMEOUT_MILLIS = 30_000;
 
   private final SinkSettings settings;
+  private final String transactionalId;
   private final int transactionTimeoutMillis;
   private final Map<String, OutputTopic> topicsByStream;
   private final SessionContext context;
@@ -48,15 +48,16 @@ final class ProducerWriter implements TransactionalWriter {
 
   ProducerWriter(
       SinkSettings settings,
-      int transactionTimeoutMillis,
+      TransactionCoordinatorClient coordinator,
       Map<String, OutputTopic> topicsByStream,
       SessionContext context)
       throws IOException {
     this.settings = settings;
-    this.transactionTimeoutMillis = transactionTimeoutMillis;
+    transactionalId = coordinator.getTransactionalId();
+    transactionTimeoutMillis = coordinator.getTimeoutMillis();
     this.topicsByStream = topicsByStream;
     this.context = context;
-    producer = openProducer(settings, transactionTimeoutMillis, topicsByStream.values());
+    producer = openProducer();
   }
 
   @Override
@@ -64,8 +65,7 @@ final class ProducerWriter implements TransactionalWriter {
     try {
       producer.beginTransaction();
     } catch (KafkaException | IllegalStateException exception) {
-      throw KafkaErrors.translateFailure(
-          "begin a transaction of " + settings.getTransactionalId(), exception);
+      throw KafkaErrors.translateFailure("begin a transaction of " + transactionalId, exception);
     }
   }
 
@@ -131,11 +131,14 @@ final class ProducerWriter implements TransactionalWriter {
     try {
       producer.commitTransaction();
     } catch (KafkaException | IllegalStateException exception) {
-      throw KafkaErrors.translateFailure(
-          "commit a transaction of " + settings.getTransactionalId(), exception);
+      throw KafkaErrors.translateFailure("commit a transaction of " + transactionalId, exception);
     }
+  }
+
+  @Override
+  public void advanceEpoch() throws IOException {
     close();
-    producer = openProducer(settings, transactionTimeoutMillis, topicsByStream.values());
+    producer = openProducer();
     context.checkEpoch(); // The new producer has fenced all others, the current epoch's included.
   }
 
@@ -144,19 +147,16 @@ final class ProducerWriter implements TransactionalWriter {
     closeProducer(producer);
   }
 
-  private static KafkaProducer<byte[], byte[]> openProducer(
-      SinkSettings settings, int transactionTimeoutMillis, Collection<OutputTopic> topics)
-      throws IOException {
+  private KafkaProducer<byte[], byte[]> openProducer() throws IOException {
     int maxMessageBytes =
-        topics.stream().mapToInt(OutputTopic::maxMessageBytes).min().orElseThrow();
-    KafkaProducer<byte[], byte[]> producer =
+        topicsByStream.values().stream().mapToInt(OutputTopic::maxMessageBytes).min().orElseThrow();
+    KafkaProducer<byte[], byte[]> newProducer =
         settings
             .clientConfig()
             .createClient(
                 settings.location(),
                 properties -> {
-                  properties.put(
-                      ProducerConfig.TRANSACTIONAL_ID_CONFIG, settings.getTransactionalId());
+                  properties.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
                   properties.put(
                       ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, transactionTimeoutMillis);
                   properties.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, BLOCK_TIMEOUT_MILLIS);
@@ -175,12 +175,12 @@ final class ProducerWriter implements TransactionalWriter {
                       properties, new ByteArraySerializer(), new ByteArraySerializer());
                 });
     try {
-      producer.initTransactions();
-      return producer;
+      newProducer.initTransactions();
+      return newProducer;
     } catch (KafkaException exception) {
-      closeProducer(producer);
+      closeProducer(newProducer);
       throw KafkaErrors.translateFailure(
-          "initialize transactional id " + settings.getTransactionalId(), exception);
+          "initialize transactional id " + transactionalId, exception);
     }
   }
 

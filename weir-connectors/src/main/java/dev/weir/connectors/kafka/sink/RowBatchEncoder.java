@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * JSON, and the header {@code checkpoint} is the checkpoint number in decimal.
  */
 final class RowBatchEncoder<T> implements ChunkEncoder<T> {
+  static final String CHECKPOINT_HEADER = "checkpoint";
+
   private static final int USUAL_KEY_LENGTH_SIZE = 1;
 
   private final ChunkBuilder builder = new ChunkBuilder();
@@ -26,7 +28,7 @@ final class RowBatchEncoder<T> implements ChunkEncoder<T> {
     keyColumn = stream.keyColumns().isEmpty() ? null : stream.keyColumns().getFirst();
     ByteArrayOutput output = new ByteArrayOutput(32);
     Varints.writeVarint(/* headerCount */ 1, output);
-    writeText("checkpoint", output);
+    writeText(CHECKPOINT_HEADER, output);
     writeText(Long.toString(checkpoint), output);
     headers = output.toByteArray();
   }

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.slf4j.Logger;
@@ -31,9 +32,6 @@ final class RowLossDetector {
 
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(250);
 
-  /** A transaction's last batch is followed by its marker, which the coordinator may repeat. */
-  private static final int TAIL_OFFSET_COUNT = 8;
-
   private final RetryingClient client;
   private final CommittedRecordReader reader;
   private final Map<String, OutputTopic> topicsByStream;
@@ -41,7 +39,7 @@ final class RowLossDetector {
   private long checkpoint;
   private Map<String, RowPosition> positions = Map.of();
 
-  /** The positions of the last commit record, until {@link #checkNoUnrecordedRows} has passed. */
+  /** The positions of the last commit record, until {@link #findUnrecordedRows} finds none. */
   private Map<String, RowPosition> recordedPositions = Map.of();
 
   /** {@code topicsByStream} may include the commits topic, which is ignored. */
@@ -65,27 +63,28 @@ final class RowLossDetector {
   }
 
   /**
-   * Checks, before a session's first transaction, that no rows were committed after the last commit
-   * record. Publishing would repeat them. It throws {@link IOException} and does not halt, because
-   * the record may have been read from a deposed leader.
+   * Describes rows that were committed after the last commit record, which publishing would repeat.
+   * Only the call before a session's first transaction can find any.
    */
-  void checkNoUnrecordedRows() throws IOException {
+  Optional<String> findUnrecordedRows() throws IOException {
     for (TopicPartition partition : partitions) {
       RowPosition recorded = recordedPositions.get(partition.toString());
       if (recorded == null) continue;
       long endOffset = Objects.requireNonNull(positions.get(partition.toString())).endOffset();
-      long startOffset = Math.max(recorded.endOffset(), endOffset - TAIL_OFFSET_COUNT);
-      if (containsBatch(
+      long startOffset =
+          Math.max(recorded.endOffset(), endOffset - CommittedRecordReader.TAIL_OFFSET_COUNT);
+      if (reader.containsBatch(
           partition,
           startOffset,
           endOffset,
           (batch, isAborted) -> batch.isTransactional() && !isAborted)) {
-        throw new IOException(
+        return Optional.of(
             "Kafka partition %s has committed rows after offset=%d, where checkpoint %d ends, so a later commit record was lost or another producer writes there. Restore the commit record, or continue on another --output."
                 .formatted(partition, recorded.endOffset(), checkpoint));
       }
     }
     recordedPositions = Map.of();
+    return Optional.empty();
   }
 
   /**
@@ -110,6 +109,18 @@ final class RowLossDetector {
     }
     checkpoint = nextCheckpoint;
     return positions;
+  }
+
+  /** Returns when every partition has ended the transaction of {@link #prepareCommit}. */
+  void awaitMarkers() throws IOException {
+    reader.awaitStableOffsets(
+        partitions.stream()
+            .collect(
+                Collectors.toMap(
+                    partition -> partition,
+                    partition ->
+                        Objects.requireNonNull(positions.get(partition.toString()))
+                            .rowEndOffset())));
   }
 
   private TopicPartition getPartition(Shard shard) {
@@ -179,7 +190,7 @@ final class RowLossDetector {
         // If the marker and the coordinator's decision were lost, an abort marker has the same
         // offset.
         if (expected.endOffset() > expected.rowEndOffset()
-            && containsBatch(
+            && reader.containsBatch(
                 partition,
                 expected.rowEndOffset() - 1,
                 expected.rowEndOffset(),
@@ -191,21 +202,6 @@ final class RowLossDetector {
       }
     }
     return Optional.empty();
-  }
-
-  /** Ignores the offsets that retention has deleted. */
-  private boolean containsBatch(
-      TopicPartition partition,
-      long startOffset,
-      long endOffset,
-      CommittedRecordReader.BatchMatcher matcher)
-      throws IOException {
-    return startOffset < endOffset
-        && reader.scanBatches(
-            partition,
-            Math.max(startOffset, reader.readStartOffset(partition)),
-            endOffset,
-            matcher);
   }
 
   private String describeLoss(TopicPartition partition, long offset, long expectedOffset) {

@@ -22,10 +22,12 @@ import org.apache.kafka.common.requests.InitProducerIdResponse;
  *
  * <p>Invariant: a producer epoch is used for at most one transaction. A delayed or repeated request
  * therefore cannot affect a later transaction, and a transaction that the broker has aborted cannot
- * continue, because the abort raises the epoch.
+ * continue, because the abort raises the epoch. The epoch after a transaction's stays unused: a
+ * coordinator that has lost the commit sends abort markers with it.
  */
 final class TransactionCoordinatorClient {
   private static final int MIN_NEGOTIATED_TIMEOUT_MILLIS = 1_000;
+  private static final int EPOCHS_PER_TRANSACTION = 2;
 
   private final RetryingClient client;
   private final String transactionalId;
@@ -39,11 +41,15 @@ final class TransactionCoordinatorClient {
     timeoutMillis = Math.toIntExact(maxTimeout.toMillis());
   }
 
+  String getTransactionalId() {
+    return transactionalId;
+  }
+
   ProducerIdentity getProducer() {
     return producer;
   }
 
-  /** Returns the transaction timeout that the broker accepted in {@link #incrementEpoch}. */
+  /** Returns the transaction timeout that the broker accepted in {@link #advanceEpoch}. */
   int getTimeoutMillis() {
     return timeoutMillis;
   }
@@ -52,11 +58,13 @@ final class TransactionCoordinatorClient {
    * Obtains a new producer epoch, and returns when the previous transaction has ended in all of its
    * partitions. The first call fences all other producers; a later one fails if this one is fenced.
    */
-  void incrementEpoch() throws IOException {
-    InitProducerIdResponseData response =
-        client.executeWithRetries(
-            "initialize transactional id " + transactionalId, this::requestProducerEpoch);
-    producer = new ProducerIdentity(response.producerId(), response.producerEpoch());
+  void advanceEpoch() throws IOException {
+    for (int step = 0; step < EPOCHS_PER_TRANSACTION; step++) {
+      InitProducerIdResponseData response =
+          client.executeWithRetries(
+              "initialize transactional id " + transactionalId, this::requestProducerEpoch);
+      producer = new ProducerIdentity(response.producerId(), response.producerEpoch());
+    }
   }
 
   /** Begins a transaction. Brokers accept its batches only for {@code partitions}. */
@@ -67,7 +75,7 @@ final class TransactionCoordinatorClient {
             transactionalId, producer.id(), producer.epoch(), partitions));
   }
 
-  /** Commits the transaction. It is idempotent until the next {@link #incrementEpoch}. */
+  /** Commits the transaction. It is idempotent until the next {@link #advanceEpoch}. */
   void commitTransaction() throws IOException {
     endTransaction(true);
   }

@@ -30,8 +30,11 @@ interface TransactionalWriter extends AutoCloseable {
    */
   Optional<byte[]> getSharedHandle();
 
-  /** Commits, and returns when the transaction is visible in all of its partitions. */
+  /** Returns when the coordinator has decided to commit, which precedes the partitions' markers. */
   void commitTransaction() throws IOException;
+
+  /** Obtains the producer epoch of the next transaction. It follows each commit. */
+  void advanceEpoch() throws IOException;
 
   /** Returns at once. The next session, or the broker's timeout, aborts an open transaction. */
   @Override

@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.sink;
 
+import static dev.weir.connectors.kafka.sink.BrokerLogs.TRANSACTION_LOG;
 import static dev.weir.connectors.kafka.sink.TestOutput.SHARD_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,14 +10,10 @@ import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,10 +24,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** One broker that loses the tails of some logs and keeps others, as it may in a power loss. */
 @Timeout(180)
 class KafkaSinkPowerLossTest {
-  private static final String TRANSACTION_LOG = "__transaction_state";
-
   private static KafkaCluster cluster;
 
+  private final BrokerLogs logs = new BrokerLogs(cluster.getBroker(0));
   private final TestOutput output =
       new TestOutput(cluster.getBootstrapServers(), cluster.getBootstrapServers(), "direct");
 
@@ -57,9 +53,9 @@ class KafkaSinkPowerLossTest {
   void abortsRowsOfTransactionThatCoordinatorHasLost() throws IOException {
     try (SinkSession session = output.openSession(1)) {
       output.publishCheckpoint(session, 1);
-      Map<Path, Long> logSizes = readLogSizes(TRANSACTION_LOG);
+      Map<Path, Long> logSizes = logs.readLogSizes(TRANSACTION_LOG);
       output.writeCheckpoint(session, 2, SHARD_COUNT);
-      restartWithLogSizes(logSizes);
+      logs.restartWithLogSizes(logSizes);
     }
     output.publishInNewSession(2);
     output.assertPublished(1, 2);
@@ -68,10 +64,10 @@ class KafkaSinkPowerLossTest {
   @Test
   void continuesAfterCoordinatorHasLostProducerEpochs() throws IOException {
     try (SinkSession session = output.openSession(1)) {
-      Map<Path, Long> logSizes = readLogSizes(TRANSACTION_LOG);
+      Map<Path, Long> logSizes = logs.readLogSizes(TRANSACTION_LOG);
       for (int checkpoint = 1; checkpoint <= 5; checkpoint++)
         output.publishCheckpoint(session, checkpoint);
-      restartWithLogSizes(logSizes);
+      logs.restartWithLogSizes(logSizes);
     }
     output.publishInNewSession(6);
     output.assertPublished(1, 2, 3, 4, 5, 6);
@@ -81,9 +77,9 @@ class KafkaSinkPowerLossTest {
   void refusesCommitAfterPartitionHasLostAcceptedRows() throws IOException {
     try (SinkSession session = output.openSession(1)) {
       output.publishCheckpoint(session, 1);
-      Map<Path, Long> logSizes = readLogSizes(output.prefix + ".rows-0");
+      Map<Path, Long> logSizes = logs.readLogSizes(output.prefix + ".rows-0");
       SinkTransaction transaction = output.writeCheckpoint(session, 2, SHARD_COUNT);
-      restartWithLogSizes(logSizes);
+      logs.restartWithLogSizes(logSizes);
       assertThatThrownBy(transaction::commitTransaction)
           .isInstanceOf(IOException.class)
           .hasMessageContaining("has 0 of the 907 rows");
@@ -96,58 +92,51 @@ class KafkaSinkPowerLossTest {
   void repeatsNoRowsWhoseCommitRecordWasLost() throws IOException {
     try (SinkSession session = output.openSession(1)) {
       output.publishCheckpoint(session, 1);
-      Map<Path, Long> logSizes = readLogSizes(output.prefix + ".commits");
+      Map<Path, Long> logSizes = logs.readLogSizes(output.prefix + ".commits");
       output.publishCheckpoint(session, 2);
-      restartWithLogSizes(logSizes);
+      logs.restartWithLogSizes(logSizes);
     }
-    try (SinkSession session = output.openSession(1)) {
-      assertThat(session.getLastCommit()).contains(TestOutput.createCommit(1));
-      assertThatThrownBy(() -> output.publishCheckpoint(session, 2))
-          .isInstanceOf(IOException.class)
-          .hasMessageContaining("a later commit record was lost");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      try (SinkSession session = output.openSession(1)) {
+        assertThat(session.getLastCommit()).contains(TestOutput.createCommit(1));
+        assertThatThrownBy(() -> output.publishCheckpoint(session, 2))
+            .isInstanceOf(JobHaltedException.class)
+            .hasMessageContaining("a later commit record was lost");
+      }
     }
   }
 
   @Test
-  void haltsWhenPartitionAbortsRowsOfVisibleCommitRecord() throws IOException {
-    try (SinkSession session = output.openSession(1)) {
-      SinkTransaction transaction = output.writeCheckpoint(session, 1, SHARD_COUNT);
-      Map<Path, Long> logSizes = readLogSizes(TRANSACTION_LOG, output.prefix + ".rows-0");
-      transaction.commitTransaction();
-      restartWithLogSizes(logSizes);
+  void commitsRowsOfVisibleCommitRecord() throws IOException {
+    loseCommitDecisionAndOneMarker();
+    output.publishInNewSession(2);
+    output.assertPublished(1, 2);
+  }
+
+  @Test
+  void haltsWhenPartitionAbortsRowsOfVisibleCommitRecord() throws Exception {
+    loseCommitDecisionAndOneMarker();
+    // The coordinator aborts the transaction, as it does after the transaction timeout.
+    try (Admin admin =
+        Admin.create(
+            Map.of(
+                "bootstrap.servers",
+                cluster.getBootstrapServers(),
+                "enable.metrics.push",
+                false))) {
+      admin.fenceProducers(List.of("weir-" + output.prefix)).all().get();
     }
     assertThatThrownBy(() -> output.openSession(1))
         .isInstanceOf(JobHaltedException.class)
         .hasMessageContaining("partition=0 has aborted the rows of checkpoint 1");
   }
 
-  /** Returns the size of each segment of the partitions whose names start with a given prefix. */
-  private static Map<Path, Long> readLogSizes(String... prefixes) throws IOException {
-    Path dataDirectory = cluster.getBroker(0).getDataDirectory();
-    Map<Path, Long> sizes = new HashMap<>();
-    try (Stream<Path> files = Files.walk(dataDirectory)) {
-      for (Path file : files.toList()) {
-        String name = dataDirectory.relativize(file).toString();
-        if (name.endsWith(".log") && Stream.of(prefixes).anyMatch(name::startsWith))
-          sizes.put(file, Files.size(file));
-      }
+  private void loseCommitDecisionAndOneMarker() throws IOException {
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = output.writeCheckpoint(session, 1, SHARD_COUNT);
+      Map<Path, Long> logSizes = logs.readLogSizes(TRANSACTION_LOG, output.prefix + ".rows-0");
+      transaction.commitTransaction();
+      logs.restartWithLogSizes(logSizes);
     }
-    assertThat(sizes).isNotEmpty();
-    return sizes;
-  }
-
-  /** Also drops the recovery points, so that the broker rebuilds its indexes from the logs. */
-  private static void restartWithLogSizes(Map<Path, Long> sizes) throws IOException {
-    cluster.getBroker(0).kill();
-    for (Map.Entry<Path, Long> size : sizes.entrySet()) {
-      try (FileChannel segment = FileChannel.open(size.getKey(), StandardOpenOption.WRITE)) {
-        segment.truncate(size.getValue());
-      }
-    }
-    for (String name :
-        List.of("recovery-point-offset-checkpoint", "replication-offset-checkpoint")) {
-      Files.deleteIfExists(cluster.getBroker(0).getDataDirectory().resolve(name));
-    }
-    cluster.getBroker(0).restart();
   }
 }

@@ -133,7 +133,7 @@ class KafkaSinkTest {
     try (RetryingClient client = new RetryingClient(location, KafkaClientConfig.EMPTY)) {
       TransactionCoordinatorClient coordinator =
           new TransactionCoordinatorClient(client, "weir-" + output.prefix, Duration.ofMinutes(1));
-      while (coordinator.getProducer().epoch() < Short.MAX_VALUE - 4) coordinator.incrementEpoch();
+      while (coordinator.getProducer().epoch() < Short.MAX_VALUE - 4) coordinator.advanceEpoch();
       firstProducerId = coordinator.getProducer().id();
     }
     try (SinkSession session = output.openSession(1)) {

@@ -73,12 +73,17 @@ final class TestOutput {
                   shard -> shard,
                   _ -> CHUNK_ROW_COUNTS.stream().mapToLong(Integer::longValue).sum()));
 
-  final String prefix = "output-" + UUID.randomUUID();
+  final String prefix;
   final Map<String, String> flags = new HashMap<>(Map.of("output-partitions", "" + SHARD_COUNT));
   private final String sinkServers;
   private final String readerServers;
 
   TestOutput(String sinkServers, String readerServers, String writer) {
+    this("output-" + UUID.randomUUID(), sinkServers, readerServers, writer);
+  }
+
+  TestOutput(String prefix, String sinkServers, String readerServers, String writer) {
+    this.prefix = prefix;
     this.sinkServers = sinkServers;
     this.readerServers = readerServers;
     flags.put("kafka-writer", writer);

@@ -1,0 +1,141 @@
+package dev.weir.connectors.kafka.sink;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.connectors.json.CommitRecordJson;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarker;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarkerTopic;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
+import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
+import org.apache.kafka.common.utils.Utils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A transaction that lacks its marker in at least one partition. It is examined and ended through
+ * the partitions alone, without the transaction coordinator.
+ */
+final class OpenTransaction {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenTransaction.class);
+
+  private final RetryingClient client;
+  private final CommittedRecordReader reader;
+  private final ProducerIdentity producer;
+  private final List<PartitionProducer> openPartitions;
+
+  /** The partitions whose last marker may be this transaction's. */
+  private final List<TopicPartition> endedPartitions;
+
+  private OpenTransaction(
+      RetryingClient client, ProducerIdentity producer, List<PartitionProducer> producers) {
+    this.client = client;
+    this.producer = producer;
+    reader = new CommittedRecordReader(client);
+    openPartitions =
+        producers.stream()
+            .filter(entry -> entry.hasOpenTransaction() && entry.getIdentity().equals(producer))
+            .toList();
+    // With transaction.version 2, a marker has a higher epoch than its batches.
+    endedPartitions =
+        producers.stream()
+            .filter(
+                entry ->
+                    !entry.hasOpenTransaction()
+                        && entry.state().producerId() == producer.id()
+                        && entry.state().producerEpoch() >= producer.epoch())
+            .map(PartitionProducer::partition)
+            .toList();
+  }
+
+  static List<OpenTransaction> listTransactions(
+      RetryingClient client, List<PartitionProducer> producers) {
+    return producers.stream()
+        .filter(PartitionProducer::hasOpenTransaction)
+        .map(PartitionProducer::getIdentity)
+        .distinct()
+        .map(producer -> new OpenTransaction(client, producer, producers))
+        .toList();
+  }
+
+  long getProducerId() {
+    return producer.id();
+  }
+
+  /** Returns whether its first record in a partition is one of Weir's rows or commit records. */
+  boolean isWrittenByWeir() throws IOException {
+    PartitionProducer entry = openPartitions.getFirst();
+    Record record =
+        reader.readUncommittedRecord(entry.partition(), entry.state().currentTxnStartOffset());
+    if (Arrays.stream(record.headers())
+        .anyMatch(header -> header.key().equals(RowBatchEncoder.CHECKPOINT_HEADER))) {
+      return true;
+    }
+    if (!record.hasValue()) return false;
+    try {
+      var _ = CommitRecordJson.decodeCommit(Utils.toArray(record.value()));
+      return true;
+    } catch (JobHaltedException _) {
+      return false;
+    }
+  }
+
+  /** Returns whether another partition has committed it, so that consumers may have read rows. */
+  boolean isPartlyCommitted() throws IOException {
+    for (var end : reader.readLogEnds(endedPartitions).entrySet()) {
+      long endOffset = end.getValue().offset();
+      if (reader.containsBatch(
+          end.getKey(),
+          endOffset - CommittedRecordReader.TAIL_OFFSET_COUNT,
+          endOffset,
+          (batch, isAborted) ->
+              !isAborted
+                  && batch.producerId() == producer.id()
+                  && batch.producerEpoch() == producer.epoch())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Writes the missing markers. They cannot end another transaction, because they have this one's
+   * epoch or the next, which no transaction uses. An abort has the next, to fence the writer.
+   */
+  void writeMarkers(boolean isCommitted) throws IOException {
+    String action =
+        "%s the transaction of producer_id=%d epoch=%d, which Kafka's transaction log has lost"
+            .formatted(isCommitted ? "commit" : "abort", producer.id(), producer.epoch());
+    LOG.warn("Writing markers to {} partitions to {}", openPartitions.size(), action);
+    for (PartitionProducer entry : openPartitions) {
+      WritableTxnMarker marker =
+          new WritableTxnMarker()
+              .setProducerId(producer.id())
+              .setProducerEpoch((short) (producer.epoch() + (isCommitted ? 0 : 1)))
+              .setCoordinatorEpoch(Math.max(0, entry.state().coordinatorEpoch()))
+              .setTransactionResult(isCommitted)
+              .setTopics(
+                  List.of(
+                      new WritableTxnMarkerTopic()
+                          .setName(entry.partition().topic())
+                          .setPartitionIndexes(List.of(entry.partition().partition()))));
+      try {
+        client.executeWithRetries(
+            action,
+            () ->
+                client.executeRequest(
+                    client.findLeader(entry.partition()),
+                    new WriteTxnMarkersRequest.Builder(
+                        new WriteTxnMarkersRequestData().setMarkers(List.of(marker))),
+                    WriteTxnMarkersResponse.class));
+      } catch (JobHaltedException exception) {
+        // A missing permission must not halt a job whose transaction has ended meanwhile.
+        throw new IOException(exception.getMessage(), exception.getCause());
+      }
+    }
+  }
+}
