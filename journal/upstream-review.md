@@ -31,7 +31,7 @@ S3 replies cannot be had from MinIO on request, so a mock sends them.
 
 **Left:** if the transaction log ends inside a transaction and the partitions have seen later epochs, the coordinator's abort marker is
 refused and the transactional id stays in `PrepareAbort`. That is from reading the source, not from a test. The job waits; only a new id would help.
-`log.flush.interval.messages=1` on the brokers prevents it.
+`log.flush.interval.messages=1` on the brokers prevents it. It was [fixed later](kafka-power-loss.md).
 
 ## Compared and found equal
 
