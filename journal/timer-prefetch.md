@@ -27,6 +27,16 @@ The commands are `benchmarks/state/run timers --memory-mib 4 --keys 50000`, and 
 - Rejected without building: a count of prefetched timers. Timers that delete other timers would make it too high, and the task would block again.
   Looking at the next timer is exact.
 
+## Records
+
+The second check found 13 of 3,984 samples of task threads in a record's read of a table index. A deferred record's load only filled the caches.
+Its results now become rows at the next selection of a key, under the same rule for stale results. In `RecordPrefetchTest`, 500 deferred records made
+976 remote reads on the task thread before, and none after. The check's samples were not repeated for this change alone.
+Results above 2 KiB for one record are dropped, because a back-pressured task could hold those of 2,048 records on the heap.
+
+With all state in memory, `benchmarks/state/run access` took 86, 99 and 97 ns a record before (5th percentile), and 90, 88 and 97 ns with this change and the
+[reserved shares](blocked-jobs.md). Each pair ran at the same time, at a load average near 20.
+
 ## Left
 
 A timer's reads of a `TimeMapState`, or of a map above 512 bytes, still block if their table is not on the local disk: `prefetchState` has no counterpart for timers.
