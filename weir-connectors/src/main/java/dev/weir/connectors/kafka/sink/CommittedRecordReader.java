@@ -18,6 +18,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartit
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -39,10 +40,10 @@ final class CommittedRecordReader {
   private static final int MAX_FETCH_BYTES = 1 << 20;
   private static final int MAX_FETCH_WAIT_MILLIS = 100;
 
-  /** A condition on a batch whose transaction, if it has one, has ended. */
+  /** A condition on a batch; {@code isVisible} says whether a consumer returns its records. */
   @FunctionalInterface
   interface BatchMatcher {
-    boolean matchesBatch(RecordBatch batch, boolean isAborted);
+    boolean matchesBatch(RecordBatch batch, boolean isVisible);
   }
 
   private final RetryingClient client;
@@ -138,8 +139,9 @@ final class CommittedRecordReader {
         partition,
         startOffset,
         endOffset,
-        (batch, isAborted) -> {
-          if (isAborted) return false;
+        IsolationLevel.READ_COMMITTED,
+        (batch, isVisible) -> {
+          if (!isVisible) return false;
           for (Record record : batch) {
             if (record.offset() >= startOffset
                 && record.offset() < endOffset
@@ -161,26 +163,53 @@ final class CommittedRecordReader {
         .next();
   }
 
-  /** Is like {@link #scanBatches}, but ignores the offsets that retention has deleted. */
-  boolean containsBatch(
-      TopicPartition partition, long startOffset, long endOffset, BatchMatcher matcher)
+  /** Returns the producer of the last committed batch. It does not wait for open transactions. */
+  Optional<ProducerIdentity> findLastCommitter(TopicPartition partition, long endOffset)
       throws IOException {
-    return startOffset < endOffset
-        && scanBatches(
-            partition, Math.max(startOffset, readStartOffset(partition)), endOffset, matcher);
+    long logStartOffset = endOffset == 0 ? 0 : readStartOffset(partition);
+    List<ProducerIdentity> committers = new ArrayList<>();
+    long startOffset = endOffset;
+    for (long offsetCount = TAIL_OFFSET_COUNT;
+        committers.isEmpty() && startOffset > logStartOffset;
+        offsetCount *= 4) {
+      startOffset = Math.max(logStartOffset, endOffset - offsetCount);
+      Map<Long, Short> openEpochsByProducerId = new HashMap<>();
+      scanBatches(
+          partition,
+          startOffset,
+          endOffset,
+          IsolationLevel.READ_UNCOMMITTED,
+          (batch, _) -> {
+            if (!batch.isControlBatch()) {
+              openEpochsByProducerId.put(batch.producerId(), batch.producerEpoch());
+              return false;
+            }
+            Short epoch = openEpochsByProducerId.remove(batch.producerId());
+            if (epoch != null
+                && ControlRecordType.parse(batch.iterator().next().key())
+                    == ControlRecordType.COMMIT) {
+              committers.add(new ProducerIdentity(batch.producerId(), epoch));
+            }
+            return false;
+          });
+    }
+    return committers.reversed().stream().findFirst();
   }
 
   /**
-   * Visits the data batches that overlap {@code startOffset} up to, but excluding, {@code
-   * endOffset}, and returns whether {@code matcher} has accepted one, which ends the scan. It waits
-   * for open transactions in that range to end.
+   * Visits the batches that overlap {@code startOffset} up to, but excluding, {@code endOffset},
+   * and returns whether {@code matcher} has accepted one, which ends the scan. With {@code
+   * READ_COMMITTED} it waits for open transactions in that range to end.
    */
-  private boolean scanBatches(
-      TopicPartition partition, long startOffset, long endOffset, BatchMatcher matcher)
+  boolean scanBatches(
+      TopicPartition partition,
+      long startOffset,
+      long endOffset,
+      IsolationLevel isolation,
+      BatchMatcher matcher)
       throws IOException {
     for (long offset = startOffset; offset < endOffset; ) {
-      FetchResponseData.PartitionData fetched =
-          fetchBatches(partition, offset, IsolationLevel.READ_COMMITTED);
+      FetchResponseData.PartitionData fetched = fetchBatches(partition, offset, isolation);
       List<AbortedTransaction> abortedTransactions =
           new ArrayList<>(Objects.requireNonNullElse(fetched.abortedTransactions(), List.of()));
       for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
@@ -188,13 +217,12 @@ final class CommittedRecordReader {
         batch.ensureValid();
         if (batch.isControlBatch()) {
           abortedTransactions.removeIf(transaction -> isInTransaction(batch, transaction));
-        } else {
-          boolean isAborted =
-              batch.isTransactional()
-                  && abortedTransactions.stream()
-                      .anyMatch(transaction -> isInTransaction(batch, transaction));
-          if (matcher.matchesBatch(batch, isAborted)) return true;
         }
+        boolean isAborted =
+            batch.isTransactional()
+                && abortedTransactions.stream()
+                    .anyMatch(transaction -> isInTransaction(batch, transaction));
+        if (matcher.matchesBatch(batch, !batch.isControlBatch() && !isAborted)) return true;
         offset = batch.nextOffset();
       }
     }

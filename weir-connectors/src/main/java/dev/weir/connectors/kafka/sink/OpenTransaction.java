@@ -4,7 +4,10 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.connectors.json.CommitRecordJson;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarker;
@@ -28,38 +31,32 @@ final class OpenTransaction {
   private final ProducerIdentity producer;
   private final List<PartitionProducer> openPartitions;
 
-  /** The partitions whose last marker may be this transaction's. */
+  /** The partitions that may have this transaction's marker. */
   private final List<TopicPartition> endedPartitions;
 
-  private OpenTransaction(
-      RetryingClient client, ProducerIdentity producer, List<PartitionProducer> producers) {
+  OpenTransaction(
+      RetryingClient client,
+      ProducerIdentity producer,
+      List<TopicPartition> partitions,
+      List<PartitionProducer> producers) {
     this.client = client;
     this.producer = producer;
     reader = new CommittedRecordReader(client);
+    List<PartitionProducer> entries =
+        producers.stream().filter(entry -> entry.state().producerId() == producer.id()).toList();
     openPartitions =
-        producers.stream()
+        entries.stream()
             .filter(entry -> entry.hasOpenTransaction() && entry.getIdentity().equals(producer))
             .toList();
-    // With transaction.version 2, a marker has a higher epoch than its batches.
-    endedPartitions =
-        producers.stream()
-            .filter(
-                entry ->
-                    !entry.hasOpenTransaction()
-                        && entry.state().producerId() == producer.id()
-                        && entry.state().producerEpoch() >= producer.epoch())
-            .map(PartitionProducer::partition)
-            .toList();
-  }
-
-  static List<OpenTransaction> listTransactions(
-      RetryingClient client, List<PartitionProducer> producers) {
-    return producers.stream()
-        .filter(PartitionProducer::hasOpenTransaction)
-        .map(PartitionProducer::getIdentity)
-        .distinct()
-        .map(producer -> new OpenTransaction(client, producer, producers))
-        .toList();
+    // Partitions expire an idle producer id, in the order of its last use.
+    boolean mayHaveExpired =
+        entries.stream().noneMatch(entry -> entry.state().producerEpoch() < producer.epoch());
+    Set<TopicPartition> candidates = new LinkedHashSet<>(mayHaveExpired ? partitions : List.of());
+    for (PartitionProducer entry : entries) {
+      if (entry.hasOpenTransaction()) candidates.remove(entry.partition());
+      else if (entry.state().producerEpoch() >= producer.epoch()) candidates.add(entry.partition());
+    }
+    endedPartitions = List.copyOf(candidates);
   }
 
   long getProducerId() {
@@ -69,8 +66,9 @@ final class OpenTransaction {
   /** Returns whether its first record in a partition is one of Weir's rows or commit records. */
   boolean isWrittenByWeir() throws IOException {
     PartitionProducer entry = openPartitions.getFirst();
-    Record record =
-        reader.readUncommittedRecord(entry.partition(), entry.state().currentTxnStartOffset());
+    long offset = entry.state().currentTxnStartOffset();
+    if (offset < reader.readStartOffset(entry.partition())) return false;
+    Record record = reader.readUncommittedRecord(entry.partition(), offset);
     if (Arrays.stream(record.headers())
         .anyMatch(header -> header.key().equals(RowBatchEncoder.CHECKPOINT_HEADER))) {
       return true;
@@ -87,15 +85,9 @@ final class OpenTransaction {
   /** Returns whether another partition has committed it, so that consumers may have read rows. */
   boolean isPartlyCommitted() throws IOException {
     for (var end : reader.readLogEnds(endedPartitions).entrySet()) {
-      long endOffset = end.getValue().offset();
-      if (reader.containsBatch(
-          end.getKey(),
-          endOffset - CommittedRecordReader.TAIL_OFFSET_COUNT,
-          endOffset,
-          (batch, isAborted) ->
-              !isAborted
-                  && batch.producerId() == producer.id()
-                  && batch.producerEpoch() == producer.epoch())) {
+      if (reader
+          .findLastCommitter(end.getKey(), end.getValue().offset())
+          .equals(Optional.of(producer))) {
         return true;
       }
     }

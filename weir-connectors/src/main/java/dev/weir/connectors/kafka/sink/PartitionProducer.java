@@ -3,7 +3,6 @@ package dev.weir.connectors.kafka.sink;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersRequestData.TopicRequest;
@@ -21,11 +20,21 @@ record PartitionProducer(TopicPartition partition, ProducerState state) {
     return state.currentTxnStartOffset() >= 0;
   }
 
-  static OptionalInt findMaxEpoch(List<PartitionProducer> producers, long producerId) {
+  /** Returns -1 if no partition knows {@code producerId}. */
+  static int findMaxEpoch(List<PartitionProducer> producers, long producerId) {
     return producers.stream()
         .filter(entry -> entry.state.producerId() == producerId)
         .mapToInt(entry -> entry.state.producerEpoch())
-        .max();
+        .max()
+        .orElse(-1);
+  }
+
+  static List<TopicPartition> listOpenPartitions(
+      List<PartitionProducer> producers, long producerId) {
+    return producers.stream()
+        .filter(entry -> entry.state().producerId() == producerId && entry.hasOpenTransaction())
+        .map(PartitionProducer::partition)
+        .toList();
   }
 
   static List<PartitionProducer> describeProducers(

@@ -40,8 +40,7 @@ final class ProducerWriter implements TransactionalWriter {
   private static final int BLOCK_TIMEOUT_MILLIS = 30_000;
 
   private final SinkSettings settings;
-  private final String transactionalId;
-  private final int transactionTimeoutMillis;
+  private final TransactionCoordinatorClient coordinator;
   private final Map<String, OutputTopic> topicsByStream;
   private final SessionContext context;
   private volatile KafkaProducer<byte[], byte[]> producer;
@@ -53,8 +52,7 @@ final class ProducerWriter implements TransactionalWriter {
       SessionContext context)
       throws IOException {
     this.settings = settings;
-    transactionalId = coordinator.getTransactionalId();
-    transactionTimeoutMillis = coordinator.getTimeoutMillis();
+    this.coordinator = coordinator;
     this.topicsByStream = topicsByStream;
     this.context = context;
     producer = openProducer();
@@ -65,7 +63,8 @@ final class ProducerWriter implements TransactionalWriter {
     try {
       producer.beginTransaction();
     } catch (KafkaException | IllegalStateException exception) {
-      throw KafkaErrors.translateFailure("begin a transaction of " + transactionalId, exception);
+      throw KafkaErrors.translateFailure(
+          "begin a transaction of " + coordinator.getTransactionalId(), exception);
     }
   }
 
@@ -131,13 +130,15 @@ final class ProducerWriter implements TransactionalWriter {
     try {
       producer.commitTransaction();
     } catch (KafkaException | IllegalStateException exception) {
-      throw KafkaErrors.translateFailure("commit a transaction of " + transactionalId, exception);
+      throw KafkaErrors.translateFailure(
+          "commit a transaction of " + coordinator.getTransactionalId(), exception);
     }
   }
 
   @Override
   public void advanceEpoch() throws IOException {
     close();
+    coordinator.fenceProducers(); // The new producer would otherwise use the very next epoch.
     producer = openProducer();
     context.checkEpoch(); // The new producer has fenced all others, the current epoch's included.
   }
@@ -156,9 +157,10 @@ final class ProducerWriter implements TransactionalWriter {
             .createClient(
                 settings.location(),
                 properties -> {
-                  properties.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
                   properties.put(
-                      ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, transactionTimeoutMillis);
+                      ProducerConfig.TRANSACTIONAL_ID_CONFIG, coordinator.getTransactionalId());
+                  properties.put(
+                      ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, coordinator.getTimeoutMillis());
                   properties.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, BLOCK_TIMEOUT_MILLIS);
                   properties.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, BLOCK_TIMEOUT_MILLIS);
                   properties.put(
@@ -180,7 +182,7 @@ final class ProducerWriter implements TransactionalWriter {
     } catch (KafkaException exception) {
       closeProducer(newProducer);
       throw KafkaErrors.translateFailure(
-          "initialize transactional id " + transactionalId, exception);
+          "initialize transactional id " + coordinator.getTransactionalId(), exception);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.slf4j.Logger;
@@ -73,11 +74,11 @@ final class RowLossDetector {
       long endOffset = Objects.requireNonNull(positions.get(partition.toString())).endOffset();
       long startOffset =
           Math.max(recorded.endOffset(), endOffset - CommittedRecordReader.TAIL_OFFSET_COUNT);
-      if (reader.containsBatch(
+      if (containsBatch(
           partition,
           startOffset,
           endOffset,
-          (batch, isAborted) -> batch.isTransactional() && !isAborted)) {
+          (batch, isVisible) -> batch.isTransactional() && isVisible)) {
         return Optional.of(
             "Kafka partition %s has committed rows after offset=%d, where checkpoint %d ends, so a later commit record was lost or another producer writes there. Restore the commit record, or continue on another --output."
                 .formatted(partition, recorded.endOffset(), checkpoint));
@@ -190,11 +191,11 @@ final class RowLossDetector {
         // If the marker and the coordinator's decision were lost, an abort marker has the same
         // offset.
         if (expected.endOffset() > expected.rowEndOffset()
-            && reader.containsBatch(
+            && containsBatch(
                 partition,
                 expected.rowEndOffset() - 1,
                 expected.rowEndOffset(),
-                (_, isAborted) -> isAborted)) {
+                (batch, isVisible) -> !isVisible && !batch.isControlBatch())) {
           return Optional.of(
               "topic %s partition=%d has aborted the rows of checkpoint %d"
                   .formatted(partition.topic(), partition.partition(), checkpoint));
@@ -202,6 +203,22 @@ final class RowLossDetector {
       }
     }
     return Optional.empty();
+  }
+
+  /** Ignores the offsets that retention has deleted. */
+  private boolean containsBatch(
+      TopicPartition partition,
+      long startOffset,
+      long endOffset,
+      CommittedRecordReader.BatchMatcher matcher)
+      throws IOException {
+    return startOffset < endOffset
+        && reader.scanBatches(
+            partition,
+            Math.max(startOffset, reader.readStartOffset(partition)),
+            endOffset,
+            IsolationLevel.READ_COMMITTED,
+            matcher);
   }
 
   private String describeLoss(TopicPartition partition, long offset, long expectedOffset) {

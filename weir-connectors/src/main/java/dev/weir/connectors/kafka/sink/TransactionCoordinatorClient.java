@@ -28,12 +28,13 @@ import org.apache.kafka.common.requests.InitProducerIdResponse;
 final class TransactionCoordinatorClient {
   private static final int MIN_NEGOTIATED_TIMEOUT_MILLIS = 1_000;
   private static final int EPOCHS_PER_TRANSACTION = 2;
+  private static final ProducerIdentity NO_PRODUCER =
+      new ProducerIdentity(RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH);
 
   private final RetryingClient client;
   private final String transactionalId;
   private int timeoutMillis;
-  private ProducerIdentity producer =
-      new ProducerIdentity(RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH);
+  private ProducerIdentity producer = NO_PRODUCER;
 
   TransactionCoordinatorClient(RetryingClient client, String transactionalId, Duration maxTimeout) {
     this.client = client;
@@ -54,9 +55,15 @@ final class TransactionCoordinatorClient {
     return timeoutMillis;
   }
 
+  /** Is like {@link #advanceEpoch}, but fences whichever producer has the current epoch. */
+  void fenceProducers() throws IOException {
+    producer = NO_PRODUCER;
+    advanceEpoch();
+  }
+
   /**
-   * Obtains a new producer epoch, and returns when the previous transaction has ended in all of its
-   * partitions. The first call fences all other producers; a later one fails if this one is fenced.
+   * Obtains a new producer epoch, once the coordinator has completed the previous transaction. It
+   * fails if this producer is fenced.
    */
   void advanceEpoch() throws IOException {
     for (int step = 0; step < EPOCHS_PER_TRANSACTION; step++) {

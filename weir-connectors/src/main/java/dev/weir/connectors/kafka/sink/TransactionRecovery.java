@@ -30,84 +30,86 @@ final class TransactionRecovery {
 
   /** Returns a client with an unused epoch, above all that the partitions have seen. */
   TransactionCoordinatorClient settleTransactions() throws IOException {
-    TransactionCoordinatorClient coordinator = fenceWriters(chooseTransactionalId());
-    List<PartitionProducer> producers = PartitionProducer.describeProducers(client, partitions);
-    for (OpenTransaction transaction : OpenTransaction.listTransactions(client, producers)) {
-      if (transaction.getProducerId() == coordinator.getProducer().id()) {
-        completeCommit(transaction);
-      } else if (transaction.isWrittenByWeir()) {
-        Optional<String> owner = ids.findOwner(transaction.getProducerId(), producers);
-        if (owner.isEmpty()) {
-          transaction.writeMarkers(transaction.isPartlyCommitted());
-        } else {
-          completeCommit(transaction);
-          fenceWriters(owner.get());
-        }
+    List<PartitionProducer> producers = describeProducers();
+    TransactionState state = ids.chooseId(producers);
+    // Fencing aborts an ongoing transaction.
+    if (TransactionalIds.isOngoing(state)) completeCommits(producers, state.producerId());
+    TransactionCoordinatorClient coordinator = fenceWriters(state.transactionalId());
+    producers = describeProducers();
+    endOwnTransactions(coordinator, producers);
+    for (OpenTransaction transaction : listTransactions(producers)) {
+      long producerId = transaction.getProducerId();
+      if (producerId == coordinator.getProducer().id() || !transaction.isWrittenByWeir()) continue;
+      Optional<String> owner = ids.findOwner(producerId, producers);
+      if (owner.isEmpty()) {
+        transaction.writeMarkers(transaction.isPartlyCommitted());
+      } else {
+        completeCommits(producers, producerId);
+        endOwnTransactions(fenceWriters(owner.get()), describeProducers());
       }
     }
-    abortOwnTransactions(coordinator, producers);
     return coordinator;
   }
 
-  /** Returns an id that can be fenced without aborting the rest of a committed transaction. */
-  private String chooseTransactionalId() throws IOException {
-    List<PartitionProducer> producers = PartitionProducer.describeProducers(client, partitions);
-    TransactionState state = ids.chooseId(producers);
-    if (TransactionalIds.isOngoing(state)) {
-      for (OpenTransaction transaction : OpenTransaction.listTransactions(client, producers)) {
-        if (transaction.getProducerId() == state.producerId()) completeCommit(transaction);
-      }
-    }
-    return state.transactionalId();
+  private List<PartitionProducer> describeProducers() throws IOException {
+    return PartitionProducer.describeProducers(client, partitions);
+  }
+
+  private List<OpenTransaction> listTransactions(List<PartitionProducer> producers) {
+    return producers.stream()
+        .filter(PartitionProducer::hasOpenTransaction)
+        .map(PartitionProducer::getIdentity)
+        .distinct()
+        .map(producer -> new OpenTransaction(client, producer, partitions, producers))
+        .toList();
   }
 
   private TransactionCoordinatorClient fenceWriters(String transactionalId) throws IOException {
     TransactionCoordinatorClient coordinator =
         new TransactionCoordinatorClient(client, transactionalId, settings.transactionTimeout());
-    coordinator.advanceEpoch();
+    coordinator.fenceProducers();
     return coordinator;
   }
 
-  private static void completeCommit(OpenTransaction transaction) throws IOException {
-    if (transaction.isPartlyCommitted()) transaction.writeMarkers(/* isCommitted= */ true);
+  private void completeCommits(List<PartitionProducer> producers, long producerId)
+      throws IOException {
+    for (OpenTransaction transaction : listTransactions(producers)) {
+      if (transaction.getProducerId() == producerId && transaction.isPartlyCommitted()) {
+        transaction.writeMarkers(/* isCommitted= */ true);
+      }
+    }
   }
 
   /**
    * A marker ends all open batches of its producer id, whatever their epoch, so the next commit
-   * would expose them. Unlike writing markers, this needs no permission on the cluster.
+   * would expose them. Unlike writing markers, an abort through the coordinator needs no permission
+   * on the cluster.
    */
-  private void abortOwnTransactions(
+  private void endOwnTransactions(
       TransactionCoordinatorClient coordinator, List<PartitionProducer> producers)
       throws IOException {
     long producerId = coordinator.getProducer().id();
+    completeCommits(producers, producerId);
     // A partition refuses a marker of an earlier epoch, which would block the transactional id.
-    int maxEpoch = PartitionProducer.findMaxEpoch(producers, producerId).orElse(-1);
+    int maxEpoch = PartitionProducer.findMaxEpoch(producers, producerId);
     while (coordinator.getProducer().epoch() <= maxEpoch + 1) {
       coordinator.advanceEpoch();
       if (coordinator.getProducer().id() != producerId) {
         throw new IOException("Kafka has replaced producer_id=%d".formatted(producerId));
       }
     }
-    List<TopicPartition> openPartitions = listOpenPartitions(producers, producerId);
+    List<TopicPartition> openPartitions =
+        PartitionProducer.listOpenPartitions(producers, producerId);
     if (openPartitions.isEmpty()) return;
     coordinator.addPartitions(openPartitions);
     coordinator.abortTransaction();
     coordinator.advanceEpoch();
     // A coordinator that has restarted meanwhile may have skipped the markers.
-    openPartitions =
-        listOpenPartitions(PartitionProducer.describeProducers(client, partitions), producerId);
+    openPartitions = PartitionProducer.listOpenPartitions(describeProducers(), producerId);
     if (!openPartitions.isEmpty()) {
       throw new IOException(
           "Kafka has not aborted the transaction of producer_id=%d in %s"
               .formatted(producerId, openPartitions.getFirst()));
     }
-  }
-
-  private static List<TopicPartition> listOpenPartitions(
-      List<PartitionProducer> producers, long producerId) {
-    return producers.stream()
-        .filter(entry -> entry.state().producerId() == producerId && entry.hasOpenTransaction())
-        .map(PartitionProducer::partition)
-        .toList();
   }
 }

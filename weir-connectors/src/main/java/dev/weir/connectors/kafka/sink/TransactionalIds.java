@@ -5,8 +5,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
@@ -27,10 +25,6 @@ final class TransactionalIds {
   /** A broker restart releases a blocked id once the partitions have expired its producer id. */
   private static final int ID_COUNT = 32;
 
-  private static final String ONGOING = "Ongoing";
-  private static final Set<String> INCOMPLETE_STATES =
-      Set.of(ONGOING, "PrepareCommit", "PrepareAbort");
-
   private final RetryingClient client;
   private final List<String> ids;
 
@@ -43,7 +37,7 @@ final class TransactionalIds {
   }
 
   static boolean isOngoing(TransactionState state) {
-    return state.transactionState().equals(ONGOING);
+    return state.transactionState().equals("Ongoing");
   }
 
   /** Returns the state of the first id that is not blocked. */
@@ -92,12 +86,16 @@ final class TransactionalIds {
   }
 
   private static boolean isBlocked(TransactionState state, List<PartitionProducer> producers) {
-    if (!INCOMPLETE_STATES.contains(state.transactionState())) return false;
-    OptionalInt maxEpoch = PartitionProducer.findMaxEpoch(producers, state.producerId());
-    if (maxEpoch.isPresent()) return maxEpoch.getAsInt() > state.producerEpoch();
+    int maxEpoch = PartitionProducer.findMaxEpoch(producers, state.producerId());
+    // The markers that abort an ongoing transaction have the next epoch.
+    if (isOngoing(state)) return maxEpoch > state.producerEpoch() + 1;
+    if (!state.transactionState().startsWith("Prepare")) return false;
     // The id stays blocked after the partitions have expired its producer id.
-    return System.currentTimeMillis() - state.transactionStartTimeMs()
-        > state.transactionTimeoutMs();
+    boolean isOverdue =
+        System.currentTimeMillis() - state.transactionStartTimeMs() > state.transactionTimeoutMs();
+    return maxEpoch > state.producerEpoch()
+        || (isOverdue
+            && PartitionProducer.listOpenPartitions(producers, state.producerId()).isEmpty());
   }
 
   /** Fails unless exactly one of {@code brokers} coordinates each id that the principal may use. */

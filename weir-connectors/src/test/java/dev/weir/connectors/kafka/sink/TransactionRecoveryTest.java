@@ -143,16 +143,36 @@ class TransactionRecoveryTest {
   void completesPartialCommitAfterLossOfWholeTransactionLog(String writer) throws Exception {
     TestOutput output = createOutput("partial-" + writer, writer);
     output.publishInNewSession(1);
-    Map<Path, Long> sizes = new HashMap<>(Map.of(getTransactionLog("weir-" + output.prefix), 0L));
-    for (Path segment : listSegments(output).subList(1, SHARD_COUNT + 1)) {
-      sizes.put(segment, computeTruncatedSize(segment, 1));
-    }
-    logs.restartWithLogSizes(sizes);
+    loseTransactionLogAndMarkers(output);
     try (SinkSession session = output.openSession(1)) {
       assertThat(session.getLastCommit()).contains(TestOutput.createCommit(1));
       output.publishCheckpoint(session, 2);
     }
     output.assertPublished(1, 2);
+  }
+
+  @Test
+  void completesPartialCommitAfterProducerIdHasExpired() throws Exception {
+    TestOutput output = createOutput("expired", "direct");
+    output.publishInNewSession(1);
+    loseTransactionLogAndMarkers(output);
+    expireProducerIds(output);
+    output.publishInNewSession(2);
+    output.assertPublished(1, 2);
+  }
+
+  @Test
+  void keepsFirstIdAfterLossOfLastDecision() throws Exception {
+    TestOutput output = createOutput("decision", "producer");
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = output.writeCheckpoint(session, 1, SHARD_COUNT);
+      Map<Path, Long> sizes = logs.readLogSizes(TRANSACTION_LOG);
+      transaction.commitTransaction();
+      logs.restartWithLogSizes(sizes);
+    }
+    output.publishInNewSession(2);
+    output.assertPublished(1, 2);
+    assertThat(readState("weir-" + output.prefix)).isEqualTo(TransactionState.EMPTY);
   }
 
   @Test
@@ -193,19 +213,34 @@ class TransactionRecoveryTest {
     waitUntil(() -> readState(firstId) == TransactionState.PREPARE_ABORT);
     output.publishInNewSession(3);
     expireProducerIds(output);
-    try (SinkSession session = output.openSession(1)) {
-      output.publishCheckpoint(session, 4);
-      output.writeCheckpoint(session, 5, SHARD_COUNT);
+    try (SinkSession staleSession = output.openSession(1)) {
+      output.publishCheckpoint(staleSession, 4);
+      assertThat(readState(firstId)).isEqualTo(TransactionState.PREPARE_ABORT);
+      // After a kill, the broker would rebuild the expired producer ids from its logs.
+      ProcessHandle.of(cluster.getBroker(0).getPid()).orElseThrow().destroy();
+      var _ = cluster.getBroker(0).waitForExit();
+      cluster.getBroker(0).restart();
+      waitUntil(() -> readState(firstId) == TransactionState.COMPLETE_ABORT);
+      output.publishInNewSession(5);
+      loseTransactionLogAndMarkers(output);
+
+      // The first id has not fenced the fallback, whose forgotten rows now follow the partial
+      // commit.
+      Map<Path, Long> sizes = logs.readLogSizes(TRANSACTION_LOG);
+      output.writeCheckpoint(staleSession, 5, SHARD_COUNT);
+      logs.restartWithLogSizes(sizes);
     }
-    assertThat(readState(firstId)).isEqualTo(TransactionState.PREPARE_ABORT);
-    // After a kill, the broker would rebuild the expired producer ids from its logs.
-    ProcessHandle.of(cluster.getBroker(0).getPid()).orElseThrow().destroy();
-    var _ = cluster.getBroker(0).waitForExit();
-    cluster.getBroker(0).restart();
-    waitUntil(() -> readState(firstId) == TransactionState.COMPLETE_ABORT);
-    output.publishInNewSession(5);
-    assertThat(readState(firstId + "#1")).isEqualTo(TransactionState.EMPTY);
-    output.assertPublished(1, 2, 3, 4, 5);
+    output.publishInNewSession(6);
+    output.assertPublished(1, 2, 3, 4, 5, 6);
+  }
+
+  /** Only the first partition of rows keeps the last transaction's marker. */
+  private static void loseTransactionLogAndMarkers(TestOutput output) throws IOException {
+    Map<Path, Long> sizes = new HashMap<>(Map.of(getTransactionLog("weir-" + output.prefix), 0L));
+    for (Path segment : listSegments(output).subList(1, SHARD_COUNT + 1)) {
+      sizes.put(segment, computeTruncatedSize(segment, 1));
+    }
+    logs.restartWithLogSizes(sizes);
   }
 
   private static TestOutput createOutput(String prefix, String writer) throws IOException {
@@ -247,12 +282,12 @@ class TransactionRecoveryTest {
 
   private static void expireProducerIds(TestOutput output) throws Exception {
     alterProducerIdExpiration(AlterConfigOp.OpType.SET);
-    TopicPartition commits = new TopicPartition(output.prefix + ".commits", 0);
+    TopicPartition partition = new TopicPartition(output.prefix + ".rows", 0);
     waitUntil(
         () ->
             admin
-                .describeProducers(List.of(commits))
-                .partitionResult(commits)
+                .describeProducers(List.of(partition))
+                .partitionResult(partition)
                 .get()
                 .activeProducers()
                 .isEmpty());

@@ -16,12 +16,14 @@ import dev.weir.connectors.kafka.sink.RequestProxy.Fault;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +34,27 @@ abstract class TransactionScenarios {
   abstract RequestProxy getProxy();
 
   abstract Admin getAdmin();
+
+  @ForBothWriters
+  void leavesUnusedEpochBetweenTransactions(String writer) throws Exception {
+    TestOutput output = prepareOutput(writer);
+    TopicPartition partition = new TopicPartition(output.prefix + ".commits", 0);
+    List<Integer> epochs = new ArrayList<>();
+    try (SinkSession session = output.openSession(1)) {
+      for (int checkpoint = 1; checkpoint <= 2; checkpoint++) {
+        output.publishCheckpoint(session, checkpoint);
+        epochs.add(
+            getAdmin()
+                .describeProducers(List.of(partition))
+                .partitionResult(partition)
+                .get()
+                .activeProducers()
+                .getFirst()
+                .producerEpoch());
+      }
+    }
+    assertThat(epochs.getLast()).isGreaterThan(epochs.getFirst() + 1);
+  }
 
   @ForBothWriters
   void exposesEachCheckpointOnlyAtItsCommit(String writer) throws IOException {
