@@ -12,6 +12,11 @@
   <artifactId>weir-connectors</artifactId>
   <description>Sources and sinks.</description>
 
+  <properties>
+    <!-- The tests mostly wait for servers to restart. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.weir</groupId>
