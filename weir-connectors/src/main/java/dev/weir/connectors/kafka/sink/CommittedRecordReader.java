@@ -185,7 +185,9 @@ final class CommittedRecordReader {
               return false;
             }
             Short epoch = openEpochsByProducerId.remove(batch.producerId());
+            // Compaction can leave a control batch without its marker.
             if (epoch != null
+                && batch.iterator().hasNext()
                 && ControlRecordType.parse(batch.iterator().next().key())
                     == ControlRecordType.COMMIT) {
               committers.add(new ProducerIdentity(batch.producerId(), epoch));

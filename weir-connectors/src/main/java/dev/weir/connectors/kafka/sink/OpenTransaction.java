@@ -65,10 +65,16 @@ final class OpenTransaction {
 
   /** Returns whether its first record in a partition is one of Weir's rows or commit records. */
   boolean isWrittenByWeir() throws IOException {
-    PartitionProducer entry = openPartitions.getFirst();
-    long offset = entry.state().currentTxnStartOffset();
-    if (offset < reader.readStartOffset(entry.partition())) return false;
-    Record record = reader.readUncommittedRecord(entry.partition(), offset);
+    for (PartitionProducer entry : openPartitions) {
+      long offset = entry.state().currentTxnStartOffset();
+      if (offset >= reader.readStartOffset(entry.partition())) {
+        return isWeirRecord(reader.readUncommittedRecord(entry.partition(), offset));
+      }
+    }
+    return false;
+  }
+
+  private static boolean isWeirRecord(Record record) {
     if (Arrays.stream(record.headers())
         .anyMatch(header -> header.key().equals(RowBatchEncoder.CHECKPOINT_HEADER))) {
       return true;

@@ -104,6 +104,7 @@ class KafkaSinkPowerLossTest {
             .hasMessageContaining("a later commit record was lost");
       }
     }
+    assertThat(output.readTopic("rows")).hasSize(2 * SHARD_COUNT * 907);
   }
 
   @Test

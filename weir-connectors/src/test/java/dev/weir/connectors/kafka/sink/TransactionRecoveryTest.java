@@ -257,14 +257,20 @@ class TransactionRecoveryTest {
     while (published < lastCheckpoint) output.publishCheckpoint(session, ++published);
   }
 
-  /** Returns the segments of the rows, and then that of the commit records. */
-  private static List<Path> listSegments(TestOutput output) {
-    List<Path> segments = new ArrayList<>();
+  /** Returns the partitions of the rows, and then that of the commit records. */
+  private static List<TopicPartition> listPartitions(TestOutput output) {
+    List<TopicPartition> partitions = new ArrayList<>();
     for (int index = 0; index < SHARD_COUNT; index++) {
-      segments.add(logs.getSegment(output.prefix + ".rows", index));
+      partitions.add(new TopicPartition(output.prefix + ".rows", index));
     }
-    segments.add(logs.getSegment(output.prefix + ".commits", 0));
-    return segments;
+    partitions.add(new TopicPartition(output.prefix + ".commits", 0));
+    return partitions;
+  }
+
+  private static List<Path> listSegments(TestOutput output) {
+    return listPartitions(output).stream()
+        .map(partition -> logs.getSegment(partition.topic(), partition.partition()))
+        .toList();
   }
 
   private static Path getTransactionLog(String transactionalId) {
@@ -282,15 +288,11 @@ class TransactionRecoveryTest {
 
   private static void expireProducerIds(TestOutput output) throws Exception {
     alterProducerIdExpiration(AlterConfigOp.OpType.SET);
-    TopicPartition partition = new TopicPartition(output.prefix + ".rows", 0);
     waitUntil(
         () ->
-            admin
-                .describeProducers(List.of(partition))
-                .partitionResult(partition)
-                .get()
-                .activeProducers()
-                .isEmpty());
+            admin.describeProducers(listPartitions(output)).all().get().values().stream()
+                .flatMap(partition -> partition.activeProducers().stream())
+                .allMatch(producer -> producer.currentTransactionStartOffset().isPresent()));
     alterProducerIdExpiration(AlterConfigOp.OpType.DELETE);
   }
 
