@@ -57,4 +57,5 @@ Each of the first four was reproduced on a real broker.
 ## Left
 
 If the log ends inside the partly committed transaction itself, and its timeout passes before a session opens, Kafka aborts the rest. The job then halts.
+So it does if that power loss falls between a new session's inspection and its fencing.
 The third option would repair that, at the price of the commit record's contract.

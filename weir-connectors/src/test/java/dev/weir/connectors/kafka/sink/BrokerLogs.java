@@ -6,6 +6,7 @@ import dev.weir.servers.ServerProcess;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
@@ -21,23 +21,22 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 record BrokerLogs(ServerProcess broker) {
   static final String TRANSACTION_LOG = "__transaction_state";
 
-  /** Returns the only segment of a small partition. */
+  /** A small partition has only this segment. */
+  private static final String SEGMENT_NAME = "0".repeat(20) + ".log";
+
   Path getSegment(String topic, int partitionIndex) {
-    return broker
-        .getDataDirectory()
-        .resolve(topic + "-" + partitionIndex)
-        .resolve("0".repeat(20) + ".log");
+    return broker.getDataDirectory().resolve(topic + "-" + partitionIndex).resolve(SEGMENT_NAME);
   }
 
   /** Returns the size of each segment of the partitions whose names start with a given prefix. */
   Map<Path, Long> readLogSizes(String... prefixes) throws IOException {
-    Path dataDirectory = broker.getDataDirectory();
     Map<Path, Long> sizes = new HashMap<>();
-    try (Stream<Path> files = Files.walk(dataDirectory)) {
-      for (Path file : files.toList()) {
-        String name = dataDirectory.relativize(file).toString();
-        if (name.endsWith(".log") && Stream.of(prefixes).anyMatch(name::startsWith))
-          sizes.put(file, Files.size(file));
+    String glob = "{" + String.join(",", prefixes) + "}*";
+    try (DirectoryStream<Path> partitions =
+        Files.newDirectoryStream(broker.getDataDirectory(), glob)) {
+      for (Path partition : partitions) {
+        Path segment = partition.resolve(SEGMENT_NAME);
+        sizes.put(segment, Files.size(segment));
       }
     }
     assertThat(sizes).isNotEmpty();
