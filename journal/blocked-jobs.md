@@ -57,4 +57,7 @@ the others discard their output. **The machine was overloaded** (load average 13
 
 The rows without a change are from reading the code.
 
-**Left.** A job keeps what it staged under an earlier, larger limit. Three or more jobs that each start after the previous one has filled its limit, and then block too, can still fill the heap.
+A review then calculated that two jobs that block one after the other could hold 9/8 of the heap, because the first keeps what it staged under its larger limit.
+Saved output is in the snapshot store too, so its copies are now dropped when the limit is divided; that case needs 5/8.
+
+**Left.** A blocked job keeps its unsaved output. If jobs start and fill their limits one after another, the k-th keeps 1/4k of the heap: about 0.8 in all for ten jobs.

@@ -81,6 +81,14 @@ public final class StagedOutput {
         .removeIf(name -> ObjectNames.parseCheckpoint(name).orElseThrow() <= publishedCheckpoint);
   }
 
+  /** Drops all objects from memory if they exceed {@code maxByteCount}. The store has them too. */
+  public void releaseCopiesAbove(long maxByteCount) {
+    if (unpublishedObjects.values().stream().mapToLong(bytes -> bytes.length).sum()
+        > maxByteCount) {
+      unpublishedObjects.clear();
+    }
+  }
+
   /** Returns the chunks of {@code parts}, which are loaded one part at a time. */
   ChunkIterator openChunks(List<StagedPart> parts) {
     Iterator<StagedPart> remainingParts = parts.iterator();

@@ -143,7 +143,7 @@ public final class Worker implements AutoCloseable {
     attempt.restoreTasks();
   }
 
-  /** A job whose sink is down fills its limit, so the jobs share one. Staged output stays. */
+  /** A job whose sink is down fills its limit, so the jobs share one. */
   private void divideStagedOutputLimit() {
     for (WorkerAttempt attempt : attemptsByJobId.values())
       attempt.setStagedLimitBytes(

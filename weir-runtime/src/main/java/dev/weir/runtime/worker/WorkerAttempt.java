@@ -107,6 +107,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   void setStagedLimitBytes(long byteCount) {
     gate.setStagedLimitBytes(byteCount);
+    stagedOutput.releaseCopiesAbove(byteCount);
   }
 
   void restoreTasks() {
