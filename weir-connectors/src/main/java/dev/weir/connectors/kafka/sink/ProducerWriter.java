@@ -4,6 +4,7 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.SessionContext;
 import dev.weir.api.sink.Shard;
+import dev.weir.connectors.kafka.Watchdog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -38,6 +40,7 @@ final class ProducerWriter implements TransactionalWriter {
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int BUFFER_BYTES = 64 << 20;
   private static final int BLOCK_TIMEOUT_MILLIS = 30_000;
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(25);
 
   private final SinkSettings settings;
   private final TransactionCoordinatorClient coordinator;
@@ -83,23 +86,27 @@ final class ProducerWriter implements TransactionalWriter {
       for (byte[] chunk = checkedChunks.readChunk();
           chunk != null;
           chunk = checkedChunks.readChunk()) {
-        for (Record record : ChunkFormat.getBatch(chunk).records()) {
-          lastResult =
-              producer.send(
-                  new ProducerRecord<>(
-                      topic.name(),
-                      shard.index(),
-                      Utils.toNullableArray(record.key()),
-                      Utils.toArray(record.value()),
-                      Arrays.asList(record.headers())),
-                  callback);
-          // A failed send can block for the whole timeout, so the next one must not start.
-          if (firstFailure.get() != null) throw new ExecutionException(firstFailure.get());
+        try (Watchdog _ = startWatchdog(firstFailure)) {
+          for (Record record : ChunkFormat.getBatch(chunk).records()) {
+            lastResult =
+                producer.send(
+                    new ProducerRecord<>(
+                        topic.name(),
+                        shard.index(),
+                        Utils.toNullableArray(record.key()),
+                        Utils.toArray(record.value()),
+                        Arrays.asList(record.headers())),
+                    callback);
+            // A failed send can block for the whole timeout, so the next one must not start.
+            if (firstFailure.get() != null) throw new ExecutionException(firstFailure.get());
+          }
         }
       }
-      long lastOffset = lastResult == null ? -1 : lastResult.get().offset();
-      if (firstFailure.get() != null) throw new ExecutionException(firstFailure.get());
-      return lastOffset;
+      try (Watchdog _ = startWatchdog(firstFailure)) {
+        long lastOffset = lastResult == null ? -1 : lastResult.get().offset();
+        if (firstFailure.get() != null) throw new ExecutionException(firstFailure.get());
+        return lastOffset;
+      }
     } catch (KafkaException
         | IllegalStateException
         | ExecutionException
@@ -146,6 +153,19 @@ final class ProducerWriter implements TransactionalWriter {
   @Override
   public void close() {
     closeProducer(producer);
+  }
+
+  /** Closing the producer ends its waits for metadata, buffer space and acknowledgements. */
+  private Watchdog startWatchdog(AtomicReference<@Nullable Exception> firstFailure) {
+    KafkaProducer<byte[], byte[]> current = producer;
+    return new Watchdog(
+        PROGRESS_TIMEOUT,
+        () -> {
+          firstFailure.compareAndSet(
+              null,
+              new TimeoutException("no progress for %d s".formatted(PROGRESS_TIMEOUT.toSeconds())));
+          closeProducer(current);
+        });
   }
 
   private KafkaProducer<byte[], byte[]> openProducer() throws IOException {

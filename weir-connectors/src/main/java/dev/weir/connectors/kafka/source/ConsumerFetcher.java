@@ -5,6 +5,7 @@ import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.MonotonicTime;
+import dev.weir.connectors.kafka.Watchdog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +29,8 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fetches through the stock {@link KafkaConsumer}.
@@ -36,6 +39,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * its metadata, records are held back until the topic's identity was verified again.
  */
 final class ConsumerFetcher extends Fetcher {
+  private static final Logger LOG = LoggerFactory.getLogger(ConsumerFetcher.class);
   private static final Duration BACKLOG_POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration IDLE_POLL_TIMEOUT = Duration.ofSeconds(1);
 
@@ -52,13 +56,21 @@ final class ConsumerFetcher extends Fetcher {
   }
 
   private final KafkaLocation location;
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final KafkaClientConfig config;
   private final BrokerClient client;
   private final TopicInspector inspector;
   private final Map<TopicPartition, PartitionQueue> queuesByPartition = new HashMap<>();
   private final Map<PartitionQueue, Long> activityMillisByQueue = new HashMap<>();
+
+  /** When a probe first found records that the consumer has not returned. */
+  private final Map<PartitionQueue, Long> stallMillisByQueue = new HashMap<>();
+
   private ConsumerRecords<byte[], byte[]> heldRecords = ConsumerRecords.empty();
   private boolean isVerified;
+  private volatile KafkaConsumer<byte[], byte[]> consumer;
+
+  /** Doubles with each replacement of the consumer, so that a slow fetch completes in the end. */
+  private long stallTimeoutMillis = 15_000;
 
   ConsumerFetcher(
       KafkaLocation location,
@@ -68,6 +80,7 @@ final class ConsumerFetcher extends Fetcher {
       throws IOException {
     super(positions, dataListener);
     this.location = location;
+    this.config = config;
     client = new BrokerClient(location, config);
     inspector = new TopicInspector(client, location);
     try {
@@ -79,10 +92,15 @@ final class ConsumerFetcher extends Fetcher {
     for (PartitionQueue queue : queues) {
       int partition = queue.getFetchPosition().getPartition();
       queuesByPartition.put(new TopicPartition(location.name(), partition), queue);
-      activityMillisByQueue.put(queue, MonotonicTime.INSTANCE.milliseconds());
     }
+    assignPartitions();
+  }
+
+  private void assignPartitions() {
     consumer.assign(queuesByPartition.keySet());
-    for (KafkaPosition position : positions) {
+    for (PartitionQueue queue : queues) {
+      recordActivity(queue);
+      KafkaPosition position = queue.getFetchPosition().toPosition();
       Optional<Integer> leaderEpoch =
           Optional.of(position.leaderEpoch()).filter(epoch -> epoch != KafkaPosition.NO_EPOCH);
       consumer.seek(
@@ -152,7 +170,7 @@ final class ConsumerFetcher extends Fetcher {
       (isActive ? activePartitions : pausedPartitions).add(entry.getKey());
       hasBacklog |= isActive && entry.getValue().hasBacklog();
     }
-    try {
+    try (Watchdog _ = new Watchdog(IDLE_POLL_TIMEOUT.multipliedBy(2), this::wakeUp)) {
       consumer.pause(pausedPartitions);
       consumer.resume(activePartitions);
       heldRecords = consumer.poll(hasBacklog ? BACKLOG_POLL_TIMEOUT : IDLE_POLL_TIMEOUT);
@@ -175,7 +193,7 @@ final class ConsumerFetcher extends Fetcher {
             new ConsumerChunk(heldRecords.records(entry.getKey()), next.offset(), leaderEpoch),
             next.offset(),
             leaderEpoch);
-        activityMillisByQueue.put(queue, MonotonicTime.INSTANCE.milliseconds());
+        recordActivity(queue);
         queue.clearFailure();
         isChanged = true;
       }
@@ -192,26 +210,61 @@ final class ConsumerFetcher extends Fetcher {
   private void probeIdlePartitions() throws IOException {
     long nowMillis = MonotonicTime.INSTANCE.milliseconds();
     List<PartitionQueue> idleQueues = new ArrayList<>();
-    activityMillisByQueue.forEach(
-        (queue, activityMillis) -> {
-          if (isFetchable(queue) && nowMillis - activityMillis >= PROBE_INTERVAL_MILLIS) {
-            idleQueues.add(queue);
-          }
-        });
+    for (PartitionQueue queue : queues) {
+      if (!isFetchable(queue)) {
+        recordActivity(queue);
+      } else if (nowMillis - Objects.requireNonNull(activityMillisByQueue.get(queue))
+          >= PROBE_INTERVAL_MILLIS) {
+        idleQueues.add(queue);
+      }
+    }
     if (idleQueues.isEmpty()) {
       return;
     }
     TopicMetadata metadata = inspector.verifyTopic(listUnfinishedPositions());
     List<Integer> partitions =
         idleQueues.stream().map(queue -> queue.getFetchPosition().getPartition()).toList();
+    idleQueues.forEach(queue -> activityMillisByQueue.put(queue, nowMillis));
+    Map<Integer, Long> endOffsets;
     try {
-      inspector.listOffsets(metadata, partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
-      idleQueues.forEach(PartitionQueue::clearFailure);
+      endOffsets = inspector.listOffsets(metadata, partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
     } catch (IOException exception) {
       idleQueues.forEach(queue -> recordFailure(queue, exception.getMessage()));
+      idleQueues.forEach(this::recordActivity);
+      return;
     }
-    idleQueues.forEach(
-        queue -> activityMillisByQueue.put(queue, MonotonicTime.INSTANCE.milliseconds()));
+    boolean isStalled = false;
+    for (PartitionQueue queue : idleQueues) {
+      queue.clearFailure();
+      KafkaPosition position = queue.getFetchPosition().toPosition();
+      if (endOffsets.getOrDefault(position.partition(), 0L) <= position.offset()) {
+        recordActivity(queue);
+      } else {
+        isStalled |=
+            nowMillis - stallMillisByQueue.computeIfAbsent(queue, _ -> nowMillis)
+                >= stallTimeoutMillis;
+      }
+    }
+    if (isStalled) {
+      replaceConsumer();
+    }
+  }
+
+  private void recordActivity(PartitionQueue queue) {
+    activityMillisByQueue.put(queue, MonotonicTime.INSTANCE.milliseconds());
+    stallMillisByQueue.remove(queue);
+  }
+
+  private void replaceConsumer() throws IOException {
+    LOG.warn(
+        "Replacing the consumer of {}, which has not fetched available records for {} ms",
+        location,
+        stallTimeoutMillis);
+    KafkaConsumer<byte[], byte[]> stalledConsumer = consumer;
+    consumer = config.createClient(location, this::createConsumer);
+    stalledConsumer.close(CloseOptions.timeout(Duration.ZERO));
+    assignPartitions();
+    stallTimeoutMillis *= 2;
   }
 
   private JobHaltedException translateFailure(KafkaException failure) throws IOException {

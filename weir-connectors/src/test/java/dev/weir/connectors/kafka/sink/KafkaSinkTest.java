@@ -332,7 +332,10 @@ class KafkaSinkTest {
           });
       proxy.setDiscardingRequests(true);
       for (Future<Void> call : executor.invokeAll(calls)) {
-        assertThatThrownBy(call::get).cause().isExactlyInstanceOf(IOException.class);
+        assertThatThrownBy(call::get)
+            .cause()
+            .isExactlyInstanceOf(IOException.class)
+            .hasMessageFindingMatch("(within|no progress for) \\d+ s");
       }
     } finally {
       proxy.setDiscardingRequests(false);

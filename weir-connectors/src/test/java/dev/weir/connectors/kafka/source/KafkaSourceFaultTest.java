@@ -12,6 +12,7 @@ import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.Source;
 import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,6 +119,31 @@ final class KafkaSourceFaultTest {
     for (ReaderDriver driver : boundedDrivers) {
       assertThat(driver.readToEnd(0)).isEqualTo(replicatedRecords.subList(0, 100));
       assertThat(driver.readToEnd(1)).isEqualTo(unreplicatedRecords.subList(0, 100));
+    }
+  }
+
+  /** A long fetch stalls the consumer here, as a backoff does after its wall clock is set back. */
+  @Test
+  void replacesStalledConsumer(@TempDir Path directory) throws Exception {
+    topic.createTopic(new NewTopic(topic.name, Map.of(0, List.of(0, 1, 2))));
+    List<String> expectedRecords = topic.appendValues(0, generateValues("before", 1_000));
+    Path config =
+        Files.writeString(
+            directory.resolve("client.properties"),
+            "fetch.min.bytes=1000\nfetch.max.wait.ms=3600000\nrequest.timeout.ms=7200000\n");
+    String location = "kafka://" + cluster.getBootstrapServers() + "/" + topic.name;
+    List<ReaderDriver> drivers =
+        openDrivers(
+            readerName ->
+                TestTopic.createSource(location, readerName, "kafka-config", config.toString()),
+            List.of());
+    for (ReaderDriver driver : drivers) {
+      driver.readToOffset(0, 1_000);
+    }
+    Files.writeString(config, "");
+    expectedRecords.addAll(topic.appendValues(0, generateValues("after", 1)));
+    for (ReaderDriver driver : drivers) {
+      assertThat(driver.readToOffset(0, 1_001)).isEqualTo(expectedRecords);
     }
   }
 
