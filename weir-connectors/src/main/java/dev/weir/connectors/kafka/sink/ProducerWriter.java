@@ -4,7 +4,6 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.SessionContext;
 import dev.weir.api.sink.Shard;
-import dev.weir.connectors.kafka.Watchdog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -12,8 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.producer.Callback;
@@ -22,7 +24,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -40,7 +42,8 @@ final class ProducerWriter implements TransactionalWriter {
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int BUFFER_BYTES = 64 << 20;
   private static final int BLOCK_TIMEOUT_MILLIS = 30_000;
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(25);
+  private static final int DELIVERY_TIMEOUT_MILLIS = 35_000;
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
   private final SinkSettings settings;
   private final TransactionCoordinatorClient coordinator;
@@ -77,39 +80,23 @@ final class ProducerWriter implements TransactionalWriter {
     // The resizer detects a row above the topic's limit, with the same message for both writers.
     ChunkIterator checkedChunks = new ChunkResizer(chunks, topic);
     AtomicReference<@Nullable Exception> firstFailure = new AtomicReference<>();
-    Callback callback =
-        (_, failure) -> {
-          if (failure != null) firstFailure.compareAndSet(null, failure);
-        };
+    KafkaProducer<byte[], byte[]> current = producer;
+    TopicPartition partition = topic.getPartition(shard.index());
     try {
       Future<RecordMetadata> lastResult = null;
       for (byte[] chunk = checkedChunks.readChunk();
           chunk != null;
           chunk = checkedChunks.readChunk()) {
-        try (Watchdog _ = startWatchdog(firstFailure)) {
-          for (Record record : ChunkFormat.getBatch(chunk).records()) {
-            lastResult =
-                producer.send(
-                    new ProducerRecord<>(
-                        topic.name(),
-                        shard.index(),
-                        Utils.toNullableArray(record.key()),
-                        Utils.toArray(record.value()),
-                        Arrays.asList(record.headers())),
-                    callback);
-            // A failed send can block for the whole timeout, so the next one must not start.
-            if (firstFailure.get() != null) throw new ExecutionException(firstFailure.get());
-          }
-        }
+        Iterable<Record> records = ChunkFormat.getBatch(chunk).records();
+        lastResult = callWithTimeout(() -> sendRecords(current, partition, records, firstFailure));
       }
-      try (Watchdog _ = startWatchdog(firstFailure)) {
-        long lastOffset = lastResult == null ? -1 : lastResult.get().offset();
-        if (firstFailure.get() != null) throw new ExecutionException(firstFailure.get());
-        return lastOffset;
-      }
+      long lastOffset = lastResult == null ? -1 : callWithTimeout(lastResult::get).offset();
+      if (firstFailure.get() != null) throw new ExecutionException(firstFailure.get());
+      return lastOffset;
     } catch (KafkaException
         | IllegalStateException
         | ExecutionException
+        | TimeoutException
         | InterruptedException exception) {
       Throwable failure = Objects.requireNonNullElse(firstFailure.get(), exception);
       if (failure instanceof RecordTooLargeException) {
@@ -118,7 +105,7 @@ final class ProducerWriter implements TransactionalWriter {
                 .formatted(topic.name(), failure.getMessage()),
             failure);
       }
-      throw KafkaErrors.translateFailure("write to " + topic.getPartition(shard.index()), failure);
+      throw KafkaErrors.translateFailure("write to " + partition, failure);
     }
   }
 
@@ -155,17 +142,46 @@ final class ProducerWriter implements TransactionalWriter {
     closeProducer(producer);
   }
 
-  /** Closing the producer ends its waits for metadata, buffer space and acknowledgements. */
-  private Watchdog startWatchdog(AtomicReference<@Nullable Exception> firstFailure) {
-    KafkaProducer<byte[], byte[]> current = producer;
-    return new Watchdog(
-        PROGRESS_TIMEOUT,
-        () -> {
-          firstFailure.compareAndSet(
-              null,
-              new TimeoutException("no progress for %d s".formatted(PROGRESS_TIMEOUT.toSeconds())));
-          closeProducer(current);
-        });
+  /** Returns the result of the last of {@code records}, of which there is at least one. */
+  private static Future<RecordMetadata> sendRecords(
+      KafkaProducer<byte[], byte[]> producer,
+      TopicPartition partition,
+      Iterable<Record> records,
+      AtomicReference<@Nullable Exception> firstFailure)
+      throws ExecutionException {
+    Callback callback =
+        (_, failure) -> {
+          if (failure != null) firstFailure.compareAndSet(null, failure);
+        };
+    Future<RecordMetadata> lastResult = null;
+    for (Record record : records) {
+      lastResult =
+          producer.send(
+              new ProducerRecord<>(
+                  partition.topic(),
+                  partition.partition(),
+                  Utils.toNullableArray(record.key()),
+                  Utils.toArray(record.value()),
+                  Arrays.asList(record.headers())),
+              callback);
+      // A failed send can block for the whole timeout, so the next one must not start.
+      if (firstFailure.get() != null) throw new ExecutionException(firstFailure.get());
+    }
+    return Objects.requireNonNull(lastResult);
+  }
+
+  /** The producer's own timeouts use the wall clock, and stall while that clock is set back. */
+  private static <R> R callWithTimeout(Callable<R> call)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    FutureTask<R> task = new FutureTask<>(call);
+    Thread.startVirtualThread(task);
+    try {
+      return task.get(BLOCK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException _) {
+      throw new TimeoutException("no progress for %d s".formatted(BLOCK_TIMEOUT_MILLIS / 1000));
+    } finally {
+      task.cancel(true);
+    }
   }
 
   private KafkaProducer<byte[], byte[]> openProducer() throws IOException {
@@ -182,7 +198,8 @@ final class ProducerWriter implements TransactionalWriter {
                   properties.put(
                       ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, coordinator.getTimeoutMillis());
                   properties.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, BLOCK_TIMEOUT_MILLIS);
-                  properties.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, BLOCK_TIMEOUT_MILLIS);
+                  properties.put(
+                      ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, DELIVERY_TIMEOUT_MILLIS);
                   properties.put(
                       ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG,
                       (int) RetryingClient.REQUEST_TIMEOUT.toMillis());
@@ -206,11 +223,12 @@ final class ProducerWriter implements TransactionalWriter {
     }
   }
 
+  /** Closing joins the producer's thread, which may be in a stalled wait. */
   private static void closeProducer(KafkaProducer<?, ?> producer) {
     try {
-      producer.close(Duration.ZERO);
-    } catch (InterruptException exception) {
-      Thread.currentThread().interrupt(); // The producer has released its resources nevertheless.
+      var _ = Thread.startVirtualThread(() -> producer.close(Duration.ZERO)).join(CLOSE_TIMEOUT);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 }

@@ -5,7 +5,6 @@ import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.MonotonicTime;
-import dev.weir.connectors.kafka.Watchdog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -29,6 +30,7 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +47,8 @@ final class ConsumerFetcher extends Fetcher {
 
   /** The consumer hides outages, so the leader of a partition this long idle is probed. */
   private static final long PROBE_INTERVAL_MILLIS = 2_000;
+
+  private static final long MIN_STALL_TIMEOUT_MILLIS = 15_000;
 
   /** The consumer reports its metadata updates to a deserializer that listens for them. */
   private final class ListeningDeserializer extends ByteArrayDeserializer
@@ -69,8 +73,12 @@ final class ConsumerFetcher extends Fetcher {
   private boolean isVerified;
   private volatile KafkaConsumer<byte[], byte[]> consumer;
 
-  /** Doubles with each replacement of the consumer, so that a slow fetch completes in the end. */
-  private long stallTimeoutMillis = 15_000;
+  /**
+   * Doubles until {@link #stalledQueue} gets records, so that a slow fetch completes in the end.
+   */
+  private long stallTimeoutMillis = MIN_STALL_TIMEOUT_MILLIS;
+
+  private @Nullable PartitionQueue stalledQueue;
 
   ConsumerFetcher(
       KafkaLocation location,
@@ -170,15 +178,22 @@ final class ConsumerFetcher extends Fetcher {
       (isActive ? activePartitions : pausedPartitions).add(entry.getKey());
       hasBacklog |= isActive && entry.getValue().hasBacklog();
     }
-    try (Watchdog _ = new Watchdog(IDLE_POLL_TIMEOUT.multipliedBy(2), this::wakeUp)) {
+    // The poll's own timeout uses the wall clock, and stalls while that clock is set back.
+    CompletableFuture<Boolean> timeout =
+        new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    var _ = timeout.thenRun(this::wakeUp);
+    try {
       consumer.pause(pausedPartitions);
       consumer.resume(activePartitions);
       heldRecords = consumer.poll(hasBacklog ? BACKLOG_POLL_TIMEOUT : IDLE_POLL_TIMEOUT);
     } catch (WakeupException _) {
-      // A queue has room again, or the fetcher is closing.
+      // A queue has room again, the poll is overdue, or the fetcher is closing.
     } catch (KafkaException exception) {
       inspector.describeTopic(listUnfinishedPositions()); // A recreated topic is the real cause.
       throw translateFailure(exception);
+    } finally {
+      timeout.cancel(false);
     }
   }
 
@@ -193,6 +208,9 @@ final class ConsumerFetcher extends Fetcher {
             new ConsumerChunk(heldRecords.records(entry.getKey()), next.offset(), leaderEpoch),
             next.offset(),
             leaderEpoch);
+        if (queue.equals(stalledQueue)) {
+          stallTimeoutMillis = MIN_STALL_TIMEOUT_MILLIS;
+        }
         recordActivity(queue);
         queue.clearFailure();
         isChanged = true;
@@ -233,20 +251,17 @@ final class ConsumerFetcher extends Fetcher {
       idleQueues.forEach(this::recordActivity);
       return;
     }
-    boolean isStalled = false;
+    idleQueues.forEach(PartitionQueue::clearFailure);
     for (PartitionQueue queue : idleQueues) {
-      queue.clearFailure();
       KafkaPosition position = queue.getFetchPosition().toPosition();
       if (endOffsets.getOrDefault(position.partition(), 0L) <= position.offset()) {
         recordActivity(queue);
-      } else {
-        isStalled |=
-            nowMillis - stallMillisByQueue.computeIfAbsent(queue, _ -> nowMillis)
-                >= stallTimeoutMillis;
+      } else if (nowMillis - stallMillisByQueue.computeIfAbsent(queue, _ -> nowMillis)
+          >= stallTimeoutMillis) {
+        stalledQueue = queue;
+        replaceConsumer();
+        return;
       }
-    }
-    if (isStalled) {
-      replaceConsumer();
     }
   }
 
