@@ -1,17 +1,153 @@
 # Independent check
 
+**Result. At `aa1ce04`, P1 to P4 held, and output always resumed without an operator.** In 27 minutes of faults on 21 machines, no row was wrong, lost, repeated
+or early, no confirmed input was lost, and no job halted. The worst lag was 121 s, after a power loss of everything.
+
+P5's two intervals hold without faults at a 10 s interval, but not always at 2 or 3 s, or through every loss of a worker. This check reproduced findings 10 and 11
+of [the second](#the-second-check), and found two more faults, of which one lost rows. All four are fixed in that commit.
+
+## The third check
+
+### Method
+
+The recorder, model, load, machines and limits are [the second check's](#method-1). Its fault plan was rebuilt from its logs. They do not give the duration of the leader's
+three cuts, which now last 40, 40 and 45 of their 45 s. The plan had hit findings 10 and 11 by chance, so these faults were added:
+
+- A script watches the single broker's log segments and stops the broker at one stage of a commit: the commit record is written, a fifth of the row partitions
+  have their marker, or the commit record has its marker. A power loss follows four times, first after less than a minute of load, and `kill -9` once.
+- After the fourth, the broker stays down for 150 s, and a worker is killed 70 s into that outage.
+- At `aa1ce04` only, all workers' clocks go back an hour three times, in ten steps over one checkpoint interval of the page view job, and stay there for 60 to 87 s.
+  The broker's pause follows the third time. The last power loss comes 20 s later for that.
+
+The verdict distinguishes wrong, lost and repeated rows, rows without a commit record, a halt, and a wait without end. The machines are virtual, and their speed varies.
+
+### Runs on one machine
+
+Each job is a `weir run` with its own broker, which is killed at one of those stages. Its transaction log then loses nothing, its last batch, half or all of it.
+The 28 fixed cases cover both writers, a simultaneous kill of Weir, and `log.flush.interval.messages=1`. A random job gets eight kills, also between commits and
+while rows are written, with up to nine batches, half or all of the log lost. A third of those jobs get a second kill during each repair, and one has three brokers.
+The machine was loaded.
+
+| Commit | Cases | Kills | Result |
+| --- | --- | --- | --- |
+| `81f0739` | 21 of the fixed | 21 | **5 lost rows, 8 left rows without a commit record**, and 1 more waited for all 120 s allowed; 7 were exact and continued |
+| `81f0739` | Three brokers with the documented settings, nothing lost | 8 | Exact |
+| `c5dcbc4` | Fixed; 12 random jobs | 32; 120 | Exact, but **two jobs waited** for all 120 s: an open transaction of a fallback id was fenced and never aborted |
+| `9e1790a` | 18 random jobs | 190 | Exact. One ended early, because the script started it before its broker listened |
+| `d14d969` | Fixed; 18 random jobs | 32; 192 | Exact; four further commits within 51 s |
+| `aa1ce04` | The same | 32; 192 | Exact; within 43 s |
+
+For finding 11, the whole load ran through a 150 s outage of the single broker, with a worker killed after 90 s. At `81f0739` the lag of the 2 s and 10 s jobs
+was normal until that kill, and then rose to 79 and 90 s. At `bf5fad1` it was at most 8 and 12 s. The second check's 16 further checks held at `d14d969` and `aa1ce04`.
+
+### Runs on separate machines
+
+| | `d14d969` | `aa1ce04` |
+| --- | --- | --- |
+| Confirmed sends, all published | 37,200,028 | 37,673,533 |
+| Exact commit records, and rows | 1,600; 138 M | 1,719; 141 M |
+| Exact PostgreSQL snapshots, and checkpoint directories | 1,168; 1,579 | 1,195; 1,613 |
+| A new job from the first of 11 savepoints | Exact | Exact |
+| Refused stale frames, sink writes, metadata writes and acknowledgements, at least | 4,122; 18; 1; 2 | 942; 13; 8; 3 |
+| All jobs caught up under load, after the last power loss | 164 s | 162 s |
+| Controls reported | 9 of 9 | 9 of 9 |
+
+Each run had 10 rescales, and no recovery without a fault. **Each of the single broker's seven power losses took its whole transaction log**, in both runs.
+
+At `d14d969` the verdict script failed, because an input topic held 21 records twice. The recorder's stock idempotent producer had raised its epoch during a full
+power loss and sent two batches again: all replicas had the same bytes under producer epochs 0 and 1. Weir does not write that topic, and its rows were exact for that log.
+The script was not changed, and passed at `aa1ce04`.
+
+The table has the worst lag in seconds at `d14d969` / `aa1ce04`. With an asterisk, the job had not caught up before the fault. The 2 s job's figures include its rescales.
+
+| Fault, in order | 10 s job | 3 s job | 2 s job |
+| --- | --- | --- | --- |
+| None; the first 40 / 59 s | 13 / 14 | 6 / 8 | 8 / 7 |
+| Power loss of the single broker, with 20 of 97 markers written | 13 / 13 | 31 / 33 | 7 / 5 |
+| Publishing worker paused for 21 s before its commit | 16 / 15 | 30* / 12 | 11 / 11 |
+| The single broker killed between markers; a worker killed just after a barrier, with an empty disk | 20 / 12 | 22 / 29 | 13 / 8 |
+| Standby cut from the workers | 12 / 9 | 8 / 9 | 7 / 9 |
+| Worker cut from Kafka for 55 s | 24 / 25 | 25 / 26 | 26 / 27 |
+| Power loss of a broker | 21 / 14 | 14 / 10 | 20 / 13 |
+| Power loss of the single broker, with the commit record visible; of the leader | 20 / 15 | 33 / 34 | 25 / 11 |
+| Power loss of a MinIO server and a worker | 20 / 16 | 22 / 15 | 27 / 14 |
+| Power loss of the single broker; PostgreSQL; a ZooKeeper server that returns empty | 13 / 17 | 30 / 30 | 9 / 16* |
+| Clocks an hour ahead and behind; finding 13 | 14 / 12 | 6 / 5 | 8 / 5 |
+| Two workers' disks full | 16 / 13 | 16 / 10 | 14 / 19 |
+| Power loss of the single broker before the first marker; a corrupt and an old disk | 21 / 19 | 36 / 40 | 28* / 21* |
+| Worker destroyed | 18 / 19 | 12 / 15 | 17 / 18 |
+| Power loss of everything but the single broker | 89 / 97 | 75 / 80* | 109* / 104* |
+| Leader paused before a save, and then its successor | 30 / 21 | 12 / 10 | 71* / 82* |
+| Leader cut from the workers; replaced after 11 s | 37 / 26 | 17 / 19 | 45* / 20 |
+| Leader unreachable for them one way; replaced after 12 s | 24 / 30 | 17 / 19 | 32* / 23 |
+| Leader cut from MinIO; replaced after 24 s | 41 / 36 | 32 / 28 | 38* / 32 |
+| Power loss of the single broker, and a one-way cut between workers | 34 / 41 | 45 / 55 | 36* / 34 |
+| Worker cut from MinIO | 40 / 42 | 39 / 40 | 34 / 34 |
+| The single broker down for 150 s: the first 70 s | 14 / 12 | 76 / 74 | 16 / 16 |
+| The rest, after a worker was killed | 20 / 29 | 180* / 175* | 18 / 17 |
+| The leader, a worker and one server of each kind cut off for 70 s | 39 / 41 | 132* / 88* | 35 / 40 |
+| A broker paused for 25 s | 34 / 17 | 14 / 12 | 30* / 19* |
+| Power loss of everything | 122 / 103 | 95 / 106 | 118 / 121 |
+
+### Findings
+
+Of the second check's:
+
+- **7 remains, and was larger**: after the last power loss, the first checkpoint took up to 65 and 57 s to align. `docs/architecture.md` states that limit.
+- **8 is smaller.** 7 of 6,472 and 3 of 5,796 samples of task threads were in a remote read.
+- **10 was wider than recorded, and is fixed.** With any tail of the log lost between the first and the last marker, rows were aborted under a visible commit record,
+  or stayed visible without one. See [the repair](kafka-power-loss.md).
+- **11 is fixed.** The guess that any long outage of a sink would cause it was not confirmed: 90 s of outage changed no other job's lag until a recovery followed.
+
+New:
+
+12. **At `81f0739`, `kill -9` of a single broker could lose rows, with nothing lost from its disk and with the documented flush setting.** A starting broker finds no
+    leader for its own partitions, skips their commit markers as "likely deleted already", and can still record the transaction as complete. Weir then aborted the open rows
+    and halted. It happened in 6 of 9 kills between markers. Three brokers logged the same line, but lost nothing in 8 kills. Fixed in `c5dcbc4`.
+13. **At `d14d969`, `--kafka-writer producer` stalled when the worker's clock went back an hour.** The page view job's publisher waited in `ProducerWriter.writeChunks` for 69 s,
+    until an unrelated fault restarted it. Inferred: the stock producer's timeouts use the wall clock, so it would have waited for the hour. See [the fix](wall-clock.md).
+    At `aa1ce04`, one of the three series of clock steps caused the stall; the write timed out after 30 s and was repeated, for a lag of 35 s. With the broker's pause, lag was 30 s.
+
+### Promises
+
+These differ from [the second check's table](#promises-1), or are new. All of its other promises held again at `aa1ce04`.
+
+| Promise | Result at `aa1ce04` |
+| --- | --- |
+| P1: the saved checkpoint, epoch and term never decrease; each saved checkpoint is published | Held |
+| P2: all visible rows together are a prefix, with no gap; Kafka rows are committed and in order | Held. After a broker fails between markers, only part of that checkpoint is visible until the repair, as documented |
+| P5: about two intervals without faults | Held at 10 and 5 s, with at most 1.4 and 2.1 intervals. **At 3 and 2 s, 2.7 and 3.7 intervals** in the first minute |
+| P5: output resumes without an operator, and replay catches up | Held |
+| Two intervals through the loss of a worker | At a 10 s interval, 12 to 19 s. **29 s with one more worker excluded and one job blocked. Not at 3 and 2 s** |
+| What is queued ahead of a barrier drains in about 100 ms | **Not with cold caches**, as documented; finding 7 |
+| A lost Kafka transaction is completed if a partition has committed it, and otherwise published again; no row is repeated | Held: three were completed and two published again, and all on one machine |
+| A transaction log that ends inside an earlier transaction does not block the job | Held, on one machine |
+| A job that waits for its sink does not stop the others, says why, and resumes | Held |
+| Publication is repeated after about 30 s without progress | Held; not at `d14d969`, finding 13 |
+| Garbage collection keeps what checkpoints and savepoints need | Held: `state inspect`, and a job from a savepoint that was 26 minutes old |
+| A one-way cut between two workers excludes one | Held |
+| Output resumes while a minority is cut off | Held, after 16 to 38 s |
+
+### Not checked
+
+All that [the second check](#not-checked-1) left out, and:
+
+- The repair with ACLs, other broker versions, compacted or unsynced output topics, or after retention or the transaction timeout has passed.
+- The replacement of a stalled `KafkaConsumer`: the job kept reading through the clock steps, but no replacement was observed.
+- A job that starts while another is blocked, and the heap that a blocked job holds.
+
+## The second check
+
 **Result. The last run, of `084b3f4`, failed.** A single broker without the documented flush setting lost power during a commit. Part of that checkpoint
 stayed visible without its commit record (P2), and the job never published again (P5). The waiting job then starved the others on its workers, whose lag reached 404 s.
 Neither fault is fixed in that commit; see findings 10 and 11.
 
-In every run of both checks, the rows of every visible commit record were exact, and no confirmed input was lost. The same plan at `189a13b` triggered neither fault:
+In every run of the first two checks, the rows of every visible commit record were exact, and no confirmed input was lost. The same plan at `189a13b` triggered neither fault:
 every job caught up under load, and the worst lag was 115 s, against 356 s in [the first check](#the-first-check).
-
-## The second check
 
 ### Method
 
-A new recorder and new fault scripts, not in this repository, follow [the first check's method](#method-1). They share no code with Weir, and read ZooKeeper
+A new recorder and new fault scripts, not in this repository, follow [the first check's method](#method-2). They share no code with Weir, and read ZooKeeper
 with the stock client. The meter model is that of the black-box kit that was written before the engine. The differences:
 
 - Five jobs share the workers. Three meter jobs read 600,000 meters at 20,000 records/s, with intervals of 2, 3 and 10 s, and reach about 270 MB of state each.
