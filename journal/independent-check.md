@@ -30,7 +30,7 @@ The machine was loaded.
 
 | Commit | Cases | Kills | Result |
 | --- | --- | --- | --- |
-| `81f0739` | 21 of the fixed | 21 | **5 lost rows, 8 left rows without a commit record**, and 1 more waited for all 120 s allowed; 7 were exact and continued |
+| `81f0739` | 21 of the fixed | 21 | **6 lost rows, 8 left rows without a commit record**, and 1 more waited for all 120 s allowed; 6 were exact and continued |
 | `81f0739` | Three brokers with the documented settings, nothing lost | 8 | Exact |
 | `c5dcbc4` | Fixed; 12 random jobs | 32; 120 | Exact, but **two jobs waited** for all 120 s: an open transaction of a fallback id was fenced and never aborted |
 | `9e1790a` | 18 random jobs | 190 | Exact. One ended early, because the script started it before its broker listened |
