@@ -17,7 +17,6 @@ import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.sink.TestOutput.Row;
 import dev.weir.servers.KafkaCluster;
-import dev.weir.servers.Ports;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,19 +64,14 @@ class KafkaSinkTest {
   @BeforeAll
   static void startBroker(@TempDir Path directory) throws IOException {
     proxy = new RequestProxy();
-    int port = Ports.findFreePort();
     cluster =
-        KafkaCluster.createBuilder(directory)
-            .setFirstPort(port)
-            .addListener("PROXIED", "PLAINTEXT")
-            .addProperties(
-                Map.of(
-                    "advertised.listeners",
-                        "PLAINTEXT://127.0.0.1:%d,PROXIED://%s".formatted(port, proxy.getAddress()),
-                    "transaction.max.timeout.ms", "600000", // Below the sink's default timeout.
-                    "transaction.abort.timed.out.transaction.cleanup.interval.ms", "100"))
-            .start();
-    proxy.startForwarding(cluster.getBootstrapServers("PROXIED"));
+        proxy.startBroker(
+            directory,
+            Map.of(
+                "transaction.max.timeout.ms",
+                "600000", // Below the sink's default timeout.
+                "transaction.abort.timed.out.transaction.cleanup.interval.ms",
+                "100"));
     admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()));
   }
 

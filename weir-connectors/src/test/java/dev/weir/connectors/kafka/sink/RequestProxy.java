@@ -1,5 +1,7 @@
 package dev.weir.connectors.kafka.sink;
 
+import dev.weir.servers.KafkaCluster;
+import dev.weir.servers.Ports;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -7,6 +9,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -33,11 +37,28 @@ final class RequestProxy implements AutoCloseable {
 
   RequestProxy() throws IOException {}
 
+  /** Starts a broker that advertises this proxy as the address of its listener {@code PROXIED}. */
+  KafkaCluster startBroker(Path directory, Map<String, String> properties) throws IOException {
+    int port = Ports.findFreePort();
+    KafkaCluster cluster =
+        KafkaCluster.createBuilder(directory)
+            .setFirstPort(port)
+            .addListener("PROXIED", "PLAINTEXT")
+            .addProperties(
+                Map.of(
+                    "advertised.listeners",
+                    "PLAINTEXT://127.0.0.1:%d,PROXIED://%s".formatted(port, getAddress())))
+            .addProperties(properties)
+            .start();
+    startForwarding(cluster.getBootstrapServers("PROXIED"));
+    return cluster;
+  }
+
   String getAddress() {
     return "127.0.0.1:" + server.getLocalPort();
   }
 
-  void startForwarding(String brokerAddress) {
+  private void startForwarding(String brokerAddress) {
     brokerPort = Integer.parseInt(brokerAddress.substring(brokerAddress.indexOf(':') + 1));
     Thread.ofPlatform()
         .daemon()

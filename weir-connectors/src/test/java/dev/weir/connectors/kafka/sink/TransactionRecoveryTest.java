@@ -12,7 +12,6 @@ import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.kafka.sink.RequestProxy.Fault;
 import dev.weir.servers.KafkaCluster;
-import dev.weir.servers.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,27 +60,20 @@ class TransactionRecoveryTest {
   @BeforeAll
   static void startBroker(@TempDir Path directory) throws IOException {
     proxy = new RequestProxy();
-    int port = Ports.findFreePort();
     cluster =
-        KafkaCluster.createBuilder(directory)
-            .setFirstPort(port)
-            .addListener("PROXIED", "PLAINTEXT")
-            .addProperties(
-                Map.of(
-                    "advertised.listeners",
-                    "PLAINTEXT://127.0.0.1:%d,PROXIED://%s".formatted(port, proxy.getAddress()),
-                    "inter.broker.listener.name",
-                    "PROXIED",
-                    "transaction.state.log.num.partitions",
-                    "" + TRANSACTION_LOG_PARTITION_COUNT,
-                    "producer.id.expiration.check.interval.ms",
-                    "100",
-                    "broker.heartbeat.interval.ms",
-                    "250",
-                    "broker.session.timeout.ms",
-                    "2000"))
-            .start();
-    proxy.startForwarding(cluster.getBootstrapServers("PROXIED"));
+        proxy.startBroker(
+            directory,
+            Map.of(
+                "inter.broker.listener.name",
+                "PROXIED",
+                "transaction.state.log.num.partitions",
+                "" + TRANSACTION_LOG_PARTITION_COUNT,
+                "producer.id.expiration.check.interval.ms",
+                "100",
+                "broker.heartbeat.interval.ms",
+                "250",
+                "broker.session.timeout.ms",
+                "2000"));
     logs = new BrokerLogs(cluster.getBroker(0));
     admin =
         Admin.create(
