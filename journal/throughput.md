@@ -145,3 +145,7 @@ compilation, which a run of 12 s does not amortize and a job that runs for weeks
 
 `bin/benchmark drain --meters 1000000 --rounds 256`, alternating, all verified: `b2b0cce` took 135.6, 134.9 and 136.5 CPU-seconds, and `084b3f4` 136.4, 134.0 and 131.6.
 Both are above the 99 to 106 of `7e1e93e`. The machine instance and the generator differ, and neither Flink nor `7e1e93e` ran beside them, so the cause is not known.
+
+They later ran beside each other on the independent generator's input, on an idle machine: `7e1e93e` took 117, 104 and 108 CPU-seconds, `aa1ce04` 126, 109 and 109,
+and Flink 253, 228 and 214. So the code explains little of that gap, although `aa1ce04` was 1 to 7% slower in each pair. The earlier comparison had 106, 106 and 99 against
+Flink's 224, 223 and 226, and 2.14 times its events per second; this one has 1.92 times.
