@@ -118,13 +118,7 @@ class KafkaSinkPowerLossTest {
   void haltsWhenPartitionAbortsRowsOfVisibleCommitRecord() throws Exception {
     loseCommitDecisionAndOneMarker();
     // The coordinator aborts the transaction, as it does after the transaction timeout.
-    try (Admin admin =
-        Admin.create(
-            Map.of(
-                "bootstrap.servers",
-                cluster.getBootstrapServers(),
-                "enable.metrics.push",
-                false))) {
+    try (Admin admin = TestOutput.createAdmin(cluster)) {
       admin.fenceProducers(List.of("weir-" + output.prefix)).all().get();
     }
     assertThatThrownBy(() -> output.openSession(1))

@@ -72,7 +72,7 @@ class KafkaSinkTest {
                 "600000", // Below the sink's default timeout.
                 "transaction.abort.timed.out.transaction.cleanup.interval.ms",
                 "100"));
-    admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()));
+    admin = TestOutput.createAdmin(cluster);
   }
 
   @AfterAll

@@ -18,6 +18,7 @@ import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.json.CommitRecordJson;
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
+import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -87,6 +88,11 @@ final class TestOutput {
     this.sinkServers = sinkServers;
     this.readerServers = readerServers;
     flags.put("kafka-writer", writer);
+  }
+
+  static Admin createAdmin(KafkaCluster cluster) {
+    return Admin.create(
+        Map.of("bootstrap.servers", cluster.getBootstrapServers(), "enable.metrics.push", false));
   }
 
   Sink createSink() {

@@ -75,10 +75,7 @@ class TransactionRecoveryTest {
                 "broker.session.timeout.ms",
                 "2000"));
     logs = new BrokerLogs(cluster.getBroker(0));
-    admin =
-        Admin.create(
-            Map.of(
-                "bootstrap.servers", cluster.getBootstrapServers(), "enable.metrics.push", false));
+    admin = TestOutput.createAdmin(cluster);
   }
 
   @AfterAll
