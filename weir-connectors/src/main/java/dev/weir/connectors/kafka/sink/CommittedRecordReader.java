@@ -163,17 +163,17 @@ final class CommittedRecordReader {
         .next();
   }
 
-  /** Returns the producer of the last committed batch. It does not wait for open transactions. */
-  Optional<ProducerIdentity> findLastCommitter(TopicPartition partition, long endOffset)
+  /** Returns the last batch of a committed transaction. It does not wait for open ones. */
+  Optional<RecordBatch> findLastCommittedBatch(TopicPartition partition, long endOffset)
       throws IOException {
     long logStartOffset = endOffset == 0 ? 0 : readStartOffset(partition);
-    List<ProducerIdentity> committers = new ArrayList<>();
+    List<RecordBatch> committedBatches = new ArrayList<>();
     long startOffset = endOffset;
     for (long offsetCount = TAIL_OFFSET_COUNT;
-        committers.isEmpty() && startOffset > logStartOffset;
+        committedBatches.isEmpty() && startOffset > logStartOffset;
         offsetCount *= 4) {
       startOffset = Math.max(logStartOffset, endOffset - offsetCount);
-      Map<Long, Short> openEpochsByProducerId = new HashMap<>();
+      Map<Long, RecordBatch> openBatchesByProducerId = new HashMap<>();
       scanBatches(
           partition,
           startOffset,
@@ -181,21 +181,21 @@ final class CommittedRecordReader {
           IsolationLevel.READ_UNCOMMITTED,
           (batch, _) -> {
             if (!batch.isControlBatch()) {
-              openEpochsByProducerId.put(batch.producerId(), batch.producerEpoch());
+              openBatchesByProducerId.put(batch.producerId(), batch);
               return false;
             }
-            Short epoch = openEpochsByProducerId.remove(batch.producerId());
+            RecordBatch lastBatch = openBatchesByProducerId.remove(batch.producerId());
             // Compaction can leave a control batch without its marker.
-            if (epoch != null
+            if (lastBatch != null
                 && batch.iterator().hasNext()
                 && ControlRecordType.parse(batch.iterator().next().key())
                     == ControlRecordType.COMMIT) {
-              committers.add(new ProducerIdentity(batch.producerId(), epoch));
+              committedBatches.add(lastBatch);
             }
             return false;
           });
     }
-    return committers.reversed().stream().findFirst();
+    return committedBatches.reversed().stream().findFirst();
   }
 
   /**

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -73,14 +74,22 @@ final class KafkaSinkSession implements SinkSession {
       Map<String, OutputTopic> topics =
           new OutputTopics(settings.location(), client)
               .describeTopics(context.getStreams(), JobHaltedException::new);
-      writer = openWriter(settings, client, topics, context);
+      TransactionCoordinatorClient coordinator =
+          new TransactionRecovery(client, settings, OutputTopic.listPartitions(topics.values()))
+              .settleTransactions();
+      // A session of the first id does not fence an idle writer of a fallback id.
+      OptionalLong checkedProducerId =
+          coordinator.getTransactionalId().equals(settings.getTransactionalId())
+              ? OptionalLong.of(coordinator.getProducer().id())
+              : OptionalLong.empty();
+      writer = openWriter(settings, coordinator, topics, context);
       context.checkEpoch();
       KafkaSinkSession session =
           new KafkaSinkSession(
               client,
               writer,
               new CommitLog(client, settings.getCommitsTopicName()),
-              new RowLossDetector(client, topics));
+              new RowLossDetector(client, topics, checkedProducerId));
       session.checkLastCommit(context, topics.values());
       session.checkPublishedRows(context, settings.acceptedLossCheckpoint());
       return session;
@@ -93,13 +102,10 @@ final class KafkaSinkSession implements SinkSession {
 
   private static TransactionalWriter openWriter(
       SinkSettings settings,
-      RetryingClient client,
+      TransactionCoordinatorClient coordinator,
       Map<String, OutputTopic> topics,
       SessionContext context)
       throws IOException {
-    TransactionCoordinatorClient coordinator =
-        new TransactionRecovery(client, settings, OutputTopic.listPartitions(topics.values()))
-            .settleTransactions();
     return switch (settings.writerType()) {
       case DIRECT -> new DirectWriter(settings, coordinator, topics);
       case PRODUCER -> new ProducerWriter(settings, coordinator, topics, context);

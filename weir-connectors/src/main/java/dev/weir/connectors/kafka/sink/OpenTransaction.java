@@ -92,7 +92,8 @@ final class OpenTransaction {
   boolean isPartlyCommitted() throws IOException {
     for (var end : reader.readLogEnds(endedPartitions).entrySet()) {
       if (reader
-          .findLastCommitter(end.getKey(), end.getValue().offset())
+          .findLastCommittedBatch(end.getKey(), end.getValue().offset())
+          .map(batch -> new ProducerIdentity(batch.producerId(), batch.producerEpoch()))
           .equals(Optional.of(producer))) {
         return true;
       }

@@ -9,12 +9,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,14 +43,22 @@ final class RowLossDetector {
   private final CommittedRecordReader reader;
   private final Map<String, OutputTopic> topicsByStream;
   private final List<TopicPartition> partitions;
+  private final OptionalLong checkedProducerId;
   private long checkpoint;
   private Map<String, RowPosition> positions = Map.of();
 
   /** The positions of the last commit record, until {@link #findUnrecordedRows} finds none. */
-  private Map<String, RowPosition> recordedPositions = Map.of();
+  private @Nullable Map<String, RowPosition> recordedPositions;
 
-  /** {@code topicsByStream} may include the commits topic, which is ignored. */
-  RowLossDetector(RetryingClient client, Map<String, OutputTopic> topicsByStream) {
+  /**
+   * {@code topicsByStream} may include the commits topic, which is ignored. The aborted rows of
+   * {@code checkedProducerId} are not searched, because {@link #findUnrecordedRows} preceded them.
+   */
+  RowLossDetector(
+      RetryingClient client,
+      Map<String, OutputTopic> topicsByStream,
+      OptionalLong checkedProducerId) {
+    this.checkedProducerId = checkedProducerId;
     this.client = client;
     this.reader = new CommittedRecordReader(client);
     this.topicsByStream = topicsByStream;
@@ -68,24 +82,46 @@ final class RowLossDetector {
    * Only the call before a session's first transaction can find any.
    */
   Optional<String> findUnrecordedRows() throws IOException {
+    Map<String, RowPosition> lastPositions = recordedPositions;
+    if (lastPositions == null) return Optional.empty();
     for (TopicPartition partition : partitions) {
-      RowPosition recorded = recordedPositions.get(partition.toString());
-      if (recorded == null) continue;
+      RowPosition recorded = lastPositions.get(partition.toString());
       long endOffset = Objects.requireNonNull(positions.get(partition.toString())).endOffset();
-      long startOffset =
-          Math.max(recorded.endOffset(), endOffset - CommittedRecordReader.TAIL_OFFSET_COUNT);
-      if (containsBatch(
-          partition,
-          startOffset,
-          endOffset,
-          (batch, isVisible) -> batch.isTransactional() && isVisible)) {
+      if (recorded != null
+          && !containsBatch(
+              partition,
+              Math.max(recorded.endOffset(), endOffset - CommittedRecordReader.TAIL_OFFSET_COUNT),
+              endOffset,
+              (batch, isVisible) ->
+                  batch.isTransactional()
+                      && (isVisible
+                          || !checkedProducerId.equals(OptionalLong.of(batch.producerId()))))) {
+        continue;
+      }
+      Optional<RecordBatch> unrecordedBatch =
+          reader
+              .findLastCommittedBatch(partition, endOffset)
+              .filter(
+                  batch ->
+                      recorded == null
+                          ? hasLaterCheckpoint(batch)
+                          : batch.lastOffset() >= recorded.endOffset());
+      if (unrecordedBatch.isPresent()) {
         return Optional.of(
-            "Kafka partition %s has committed rows after offset=%d, where checkpoint %d ends, so a later commit record was lost or another producer writes there. Restore the commit record, or continue on another --output."
-                .formatted(partition, recorded.endOffset(), checkpoint));
+            "Kafka partition %s has committed rows at offset=%d, after the end of checkpoint %d, so a later commit record was lost or another producer writes there. Restore the commit record, or continue on another --output."
+                .formatted(partition, unrecordedBatch.get().lastOffset(), checkpoint));
       }
     }
-    recordedPositions = Map.of();
+    recordedPositions = null;
     return Optional.empty();
+  }
+
+  private boolean hasLaterCheckpoint(RecordBatch batch) {
+    return StreamSupport.stream(batch.spliterator(), false)
+        .limit(1)
+        .flatMap(record -> Stream.of(record.headers()))
+        .filter(header -> header.key().equals(RowBatchEncoder.CHECKPOINT_HEADER))
+        .anyMatch(header -> Long.parseLong(Utils.utf8(header.value())) > checkpoint);
   }
 
   /**

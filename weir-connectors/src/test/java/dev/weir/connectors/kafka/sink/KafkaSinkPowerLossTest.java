@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.servers.KafkaCluster;
@@ -14,6 +15,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,21 +95,59 @@ class KafkaSinkPowerLossTest {
 
   @Test
   void repeatsNoRowsWhoseCommitRecordWasLost() throws IOException {
+    loseSecondCommitRecord();
+    assertSecondCheckpointHalts();
+    assertThat(output.readTopic("rows")).hasSize(2 * SHARD_COUNT * 907);
+  }
+
+  @Test
+  void repeatsNoRowsThatPrecedeAbortedRowsOfAnotherProducer() throws IOException {
+    loseSecondCommitRecord();
+    Map<String, Object> properties =
+        Map.of(
+            "bootstrap.servers",
+            cluster.getBootstrapServers(),
+            "transactional.id",
+            "weir-" + output.prefix + "#1",
+            "enable.metrics.push",
+            false);
+    try (var producer =
+        new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      for (int index = 0; index < 20 * SHARD_COUNT; index++) {
+        var _ =
+            producer.send(
+                new ProducerRecord<>(
+                    output.prefix + ".rows", index % SHARD_COUNT, "key", "aborted"));
+      }
+      producer.flush();
+      producer.abortTransaction();
+    }
+    assertSecondCheckpointHalts();
+  }
+
+  @Test
+  void repeatsNoRowsInPartitionAddedSinceLastCommitRecord() throws Exception {
+    try (Admin admin = TestOutput.createAdmin(cluster)) {
+      output.publishInNewSession(1);
+      admin
+          .createPartitions(
+              Map.of(output.prefix + ".rows", NewPartitions.increaseTo(SHARD_COUNT + 1)))
+          .all()
+          .get();
+    }
+    TestOutput.waitUntil(() -> output.prepareStreams().get("rows") > SHARD_COUNT);
     try (SinkSession session = output.openSession(1)) {
-      output.publishCheckpoint(session, 1);
       Map<Path, Long> logSizes = logs.readLogSizes(output.prefix + ".commits");
-      output.publishCheckpoint(session, 2);
+      Shard addedShard = new Shard("rows", SHARD_COUNT);
+      SinkTransaction transaction =
+          session.beginTransaction(TestOutput.createCommit(2), Map.of(addedShard, 907L));
+      transaction.writeShard(addedShard, output.stageShard(2, SHARD_COUNT));
+      transaction.commitTransaction();
       logs.restartWithLogSizes(logSizes);
     }
-    for (int attempt = 0; attempt < 2; attempt++) {
-      try (SinkSession session = output.openSession(1)) {
-        assertThat(session.getLastCommit()).contains(TestOutput.createCommit(1));
-        assertThatThrownBy(() -> output.publishCheckpoint(session, 2))
-            .isInstanceOf(JobHaltedException.class)
-            .hasMessageContaining("a later commit record was lost");
-      }
-    }
-    assertThat(output.readTopic("rows")).hasSize(2 * SHARD_COUNT * 907);
+    assertSecondCheckpointHalts();
   }
 
   @Test
@@ -124,6 +167,26 @@ class KafkaSinkPowerLossTest {
     assertThatThrownBy(() -> output.openSession(1))
         .isInstanceOf(JobHaltedException.class)
         .hasMessageContaining("partition=0 has aborted the rows of checkpoint 1");
+  }
+
+  private void loseSecondCommitRecord() throws IOException {
+    try (SinkSession session = output.openSession(1)) {
+      output.publishCheckpoint(session, 1);
+      Map<Path, Long> logSizes = logs.readLogSizes(output.prefix + ".commits");
+      output.publishCheckpoint(session, 2);
+      logs.restartWithLogSizes(logSizes);
+    }
+  }
+
+  private void assertSecondCheckpointHalts() throws IOException {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      try (SinkSession session = output.openSession(1)) {
+        assertThat(session.getLastCommit()).contains(TestOutput.createCommit(1));
+        assertThatThrownBy(() -> output.publishCheckpoint(session, 2))
+            .isInstanceOf(JobHaltedException.class)
+            .hasMessageContaining("a later commit record was lost");
+      }
+    }
   }
 
   private void loseCommitDecisionAndOneMarker() throws IOException {
