@@ -6,6 +6,9 @@ or early, no confirmed input was lost, and no job halted. The worst lag was 121 
 P5's two intervals hold without faults at a 10 s interval, but not always at 2 or 3 s, or through every loss of a worker. This check reproduced findings 10 and 11
 of [the second](#the-second-check), and found two more faults, of which one lost rows. All four are fixed in that commit.
 
+**One fix followed the check:** `9e53793`, for [rows without a commit record](kafka-power-loss.md#what-the-review-of-the-first-version-found). It has not run on separate machines.
+Its author repeated 16 of the fixed cases on one machine, and all were exact.
+
 ## The third check
 
 ### Method

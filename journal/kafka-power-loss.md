@@ -44,6 +44,10 @@ Each of the first four was reproduced on a real broker.
 - With version 1, the stock producer took consecutive epochs, so an old transaction's timeout aborted the next one.
 - Partitions expire an idle producer id after a day, which removed the evidence both of a partial commit and of a blocked id.
 
+`RowLossDetector` at first kept its own search of 8 offsets, because a longer one would read every aborted checkpoint at each recovery. That was wrong: at `aa1ce04`,
+a checkpoint whose commit record was lost was published again without an error, if another producer's aborted rows followed it, or if its rows were only in a
+partition added since the last commit record. `KafkaSinkPowerLossTest` reproduces both. The detector now searches back to the last committed batch in those two cases.
+
 ## Cost
 
 `KafkaSinkBenchmark OUTPUT direct 3000000 262144 3`, three brokers on one idle machine, three alternating runs:
