@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * One attempt's side of publication on one worker. Commands run in order, on the blocking executor.
  *
  * <p>Invariant: a transaction begins only if the sink's last commit is the job's previous
- * checkpoint. After any failure the session is replaced, and the new session's last commit settles
- * the outcome.
+ * checkpoint, or a partial commit of the same one. After any failure the session is replaced, and
+ * the new session's last commit settles the outcome.
  */
 public final class SinkPublisher implements SessionContext {
   private static final Logger LOG = LoggerFactory.getLogger(SinkPublisher.class);
@@ -95,8 +95,13 @@ public final class SinkPublisher implements SessionContext {
           SinkSession current = getOrOpenSession();
           long checkpoint = command.commit().checkpoint();
           if (OutputCheck.checkLastCommit(
-                  graph.sink(), lastCommit, getJobId(), command.previousCheckpoint(), checkpoint)
-              == checkpoint) {
+                      graph.sink(),
+                      lastCommit,
+                      getJobId(),
+                      command.previousCheckpoint(),
+                      checkpoint)
+                  == checkpoint
+              && !current.isLastCommitPartial()) {
             reporter.accept(new Report.Published(deployment.attempt(), command.tryNumber()));
             return;
           }

@@ -54,6 +54,8 @@ public final class SimulatedSink implements Sink {
   private Consumer<Publication> publicationObserver = _ -> {};
   private ObjLongConsumer<CommitRecord> transactionObserver = (_, _) -> {};
   private int sessionCount;
+  private boolean abortsNextRows;
+  private Optional<CommitRecord> partialCommit = Optional.empty();
 
   SimulatedSink(EventLoop loop, RemoteService service, Settings settings) {
     this.loop = loop;
@@ -71,6 +73,11 @@ public final class SimulatedSink implements Sink {
    */
   public void setTransactionObserver(ObjLongConsumer<CommitRecord> observer) {
     transactionObserver = observer;
+  }
+
+  /** Makes the next commit fail after exposing its commit record without its rows. */
+  public void abortNextRows() {
+    abortsNextRows = true;
   }
 
   public RemoteService getService() {
@@ -112,6 +119,7 @@ public final class SimulatedSink implements Sink {
   }
 
   private Optional<CommitRecord> findLastCommit() {
+    if (partialCommit.isPresent()) return partialCommit;
     return publications.isEmpty() ? Optional.empty() : Optional.of(publications.getLast().commit());
   }
 
@@ -135,10 +143,16 @@ public final class SimulatedSink implements Sink {
     private final int number = ++sessionCount;
     private final long openNanos = loop.getNanos();
     private final Optional<CommitRecord> lastCommit = findLastCommit();
+    private boolean isLastCommitPartial = partialCommit.isPresent();
 
     @Override
     public Optional<CommitRecord> getLastCommit() {
       return lastCommit;
+    }
+
+    @Override
+    public boolean isLastCommitPartial() {
+      return isLastCommitPartial;
     }
 
     @Override
@@ -220,6 +234,13 @@ public final class SimulatedSink implements Sink {
             if (service.drawFault("transaction timeout")) isOpen = false;
             checkOpen();
             isOpen = false;
+            if (abortsNextRows) {
+              abortsNextRows = false;
+              partialCommit = Optional.of(commit);
+              throw new IOException("The rows of transaction " + index + " were aborted");
+            }
+            partialCommit = Optional.empty();
+            session.isLastCommitPartial = false;
             Publication publication = new Publication(commit, rowsByShard);
             loop.getTrace().mixValue(rowsByShard.values().stream().toList().hashCode());
             loop.getTrace().countEvent("publication", commit.checkpoint());

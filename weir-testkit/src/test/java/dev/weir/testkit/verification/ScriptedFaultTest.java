@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The faults after which a job must stop making progress, which random seeds therefore omit. */
+/** The faults that random seeds omit, most because the job must then stop making progress. */
 final class ScriptedFaultTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final int ENTRY_COUNT = 10_000;
@@ -69,6 +69,16 @@ final class ScriptedFaultTest {
           JobStatus status = getStatus();
           assertThat(status.stages().getFirst().recordCount()).isLessThan(ENTRY_COUNT / 2);
           assertThat(status.message()).contains("the simulated output");
+          finishJob();
+        });
+  }
+
+  @Test
+  void publishesMissingRowsOfPartialCommit() {
+    loop.runScenario(
+        () -> {
+          startJob();
+          job.getSink().abortNextRows();
           finishJob();
         });
   }

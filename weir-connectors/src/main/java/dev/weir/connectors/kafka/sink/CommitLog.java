@@ -3,11 +3,12 @@ package dev.weir.connectors.kafka.sink;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.FencedException;
 import java.io.IOException;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Reads the topic of commit records. */
 final class CommitLog {
@@ -29,7 +30,7 @@ final class CommitLog {
   /**
    * Returns the last committed record before {@code endOffset}, or empty if there never was one.
    */
-  Optional<byte[]> findLastValue(long endOffset) throws IOException {
+  Optional<CommitEntry> findLastCommit(long endOffset) throws IOException {
     if (endOffset == 0) return Optional.empty();
     long logStartOffset = reader.readStartOffset(partition);
     long rangeEnd = endOffset;
@@ -37,8 +38,14 @@ final class CommitLog {
         rangeEnd > logStartOffset;
         offsetCount *= 2) {
       long rangeStart = Math.max(logStartOffset, rangeEnd - offsetCount);
-      List<byte[]> values = reader.readValues(partition, rangeStart, rangeEnd, Integer.MAX_VALUE);
-      if (!values.isEmpty()) return Optional.of(values.getLast());
+      List<RecordBatch> batches =
+          reader.listBatches(
+              partition,
+              rangeStart,
+              rangeEnd,
+              IsolationLevel.READ_COMMITTED,
+              CommitLog::hasVisibleRecord);
+      if (!batches.isEmpty()) return Optional.of(CommitEntry.decodeBatch(batches.getLast()));
       rangeEnd = rangeStart;
     }
     if (logStartOffset > 0) {
@@ -47,6 +54,23 @@ final class CommitLog {
               .formatted(partition.topic(), logStartOffset));
     }
     return Optional.empty();
+  }
+
+  /** Returns the commit records of {@code jobId} in a range of offsets, aborted ones included. */
+  List<CommitEntry> listEntries(String jobId, long startOffset, long endOffset) throws IOException {
+    List<CommitEntry> entries = new ArrayList<>();
+    for (RecordBatch batch :
+        reader.listBatches(
+            partition,
+            startOffset,
+            endOffset,
+            IsolationLevel.READ_COMMITTED,
+            (candidate, _) -> !candidate.isControlBatch())) {
+      CommitEntry.tryDecodeBatch(batch)
+          .filter(entry -> entry.commit().jobId().equals(jobId))
+          .ifPresent(entries::add);
+    }
+    return entries;
   }
 
   /**
@@ -59,7 +83,7 @@ final class CommitLog {
           "Topic %s was truncated or recreated: its end went from offset %d to %d"
               .formatted(partition.topic(), knownEndOffset, recordOffset));
     }
-    if (!reader.readValues(partition, knownEndOffset, recordOffset, 1).isEmpty()) {
+    if (findVisibleBatch(partition, knownEndOffset, recordOffset).isPresent()) {
       throw new FencedException(
           "Another writer has committed to topic %s between offsets %d and %d"
               .formatted(partition.topic(), knownEndOffset, recordOffset));
@@ -67,24 +91,24 @@ final class CommitLog {
   }
 
   /** Waits for the marker of the record at {@code recordOffset}, and checks that it is a commit. */
-  void confirmCommit(long recordOffset) throws IOException {
-    if (reader.readValues(partition, recordOffset, recordOffset + 1, 1).isEmpty()) {
+  CommitEntry confirmCommit(long recordOffset) throws IOException {
+    Optional<RecordBatch> batch = findVisibleBatch(partition, recordOffset, recordOffset + 1);
+    if (batch.isEmpty()) {
       throw new IOException(
           "Kafka has aborted the commit record at offset %d of topic %s"
               .formatted(recordOffset, partition.topic()));
     }
+    return CommitEntry.decodeBatch(batch.get());
   }
 
-  /** Returns a partition of {@code topics} that has a committed record, if there is one. */
-  Optional<TopicPartition> findPartitionWithRows(Collection<OutputTopic> topics)
+  /** Returns one of {@code partitions} that has a committed record, if there is one. */
+  Optional<TopicPartition> findPartitionWithRows(List<TopicPartition> partitions)
       throws IOException {
-    List<TopicPartition> partitions = OutputTopic.listPartitions(topics);
     for (var end : reader.readEndOffsets(partitions, IsolationLevel.READ_COMMITTED).entrySet()) {
       TopicPartition candidate = end.getKey();
       if (end.getValue() > 0
-          && !reader
-              .readValues(candidate, reader.readStartOffset(candidate), end.getValue(), 1)
-              .isEmpty()) {
+          && findVisibleBatch(candidate, reader.readStartOffset(candidate), end.getValue())
+              .isPresent()) {
         return Optional.of(candidate);
       }
     }
@@ -94,5 +118,15 @@ final class CommitLog {
   String describeRowsWithoutCommit(TopicPartition partitionWithRows) {
     return "Topic %s has records, but %s has no commit record: either they are not Weir's, or the commit records were lost. Choose another --output, or delete the topics."
         .formatted(partitionWithRows.topic(), partition.topic());
+  }
+
+  private Optional<RecordBatch> findVisibleBatch(
+      TopicPartition source, long startOffset, long endOffset) throws IOException {
+    return reader.findBatch(
+        source, startOffset, endOffset, IsolationLevel.READ_COMMITTED, CommitLog::hasVisibleRecord);
+  }
+
+  private static boolean hasVisibleRecord(RecordBatch batch, boolean isVisible) {
+    return isVisible && batch.iterator().hasNext();
   }
 }

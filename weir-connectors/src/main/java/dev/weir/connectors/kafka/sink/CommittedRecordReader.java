@@ -19,7 +19,6 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetFor
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
 import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -27,7 +26,6 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
-import org.apache.kafka.common.utils.Utils;
 
 /** Reads offsets and a few records as a {@code read_committed} consumer sees them. */
 final class CommittedRecordReader {
@@ -38,6 +36,7 @@ final class CommittedRecordReader {
   private static final short MAX_FETCH_VERSION = 12;
 
   private static final int MAX_FETCH_BYTES = 1 << 20;
+  private static final int MAX_MARKER_BYTES = 128;
   private static final int MAX_FETCH_WAIT_MILLIS = 100;
 
   /** A condition on a batch; {@code isVisible} says whether a consumer returns its records. */
@@ -129,37 +128,53 @@ final class CommittedRecordReader {
   }
 
   /**
-   * Returns the values of the first {@code maxCount} committed records from {@code startOffset} up
-   * to, but excluding, {@code endOffset}. It waits for open transactions in that range to end.
+   * Returns the transaction marker at each of {@code offsets}, with one request to each broker. It
+   * omits the partitions that have another batch there, none, or an error.
    */
-  List<byte[]> readValues(TopicPartition partition, long startOffset, long endOffset, int maxCount)
+  Map<TopicPartition, RecordBatch> readMarkers(Map<TopicPartition, Long> offsets)
       throws IOException {
-    List<byte[]> values = new ArrayList<>();
-    scanBatches(
-        partition,
-        startOffset,
-        endOffset,
-        IsolationLevel.READ_COMMITTED,
-        (batch, isVisible) -> {
-          if (!isVisible) return false;
-          for (Record record : batch) {
-            if (record.offset() >= startOffset
-                && record.offset() < endOffset
-                && values.size() < maxCount) {
-              values.add(record.hasValue() ? Utils.toArray(record.value()) : new byte[0]);
+    return client.executeWithRetries(
+        "read transaction markers",
+        () -> {
+          Map<TopicPartition, RecordBatch> markers = new HashMap<>();
+          for (var group : client.groupByLeader(List.copyOf(offsets.keySet())).entrySet()) {
+            Map<TopicPartition, FetchRequest.PartitionData> positions = new HashMap<>();
+            for (TopicPartition partition : group.getValue()) {
+              positions.put(
+                  partition,
+                  createPosition(Objects.requireNonNull(offsets.get(partition)), MAX_MARKER_BYTES));
+            }
+            FetchResponse response =
+                client
+                    .getBrokerClient()
+                    .executeRequest(
+                        group.getKey(),
+                        FetchRequest.Builder.forConsumer(MAX_FETCH_VERSION, 0, 0, positions),
+                        FetchResponse.class,
+                        RetryingClient.REQUEST_TIMEOUT);
+            for (var fetched : response.responseData(Map.of(), MAX_FETCH_VERSION).entrySet()) {
+              var batches = FetchResponse.recordsOrFail(fetched.getValue()).batchIterator();
+              if (batches.hasNext() && batches.peek().isControlBatch()) {
+                markers.put(fetched.getKey(), batches.next());
+              }
             }
           }
-          return values.size() == maxCount;
+          return markers;
         });
-    return values;
   }
 
-  /** Returns the first record of the batch at {@code offset}, whatever its transaction's state. */
-  Record readUncommittedRecord(TopicPartition partition, long offset) throws IOException {
+  /** Compaction can leave a control batch without its marker. */
+  static boolean isMarker(RecordBatch batch, ControlRecordType type) {
+    return batch.isControlBatch()
+        && batch.iterator().hasNext()
+        && ControlRecordType.parse(batch.iterator().next().key()) == type;
+  }
+
+  /** Returns the batch at {@code offset}, whatever its transaction's state. */
+  RecordBatch readUncommittedBatch(TopicPartition partition, long offset) throws IOException {
     return FetchResponse.recordsOrFail(
             fetchBatches(partition, offset, IsolationLevel.READ_UNCOMMITTED))
-        .records()
-        .iterator()
+        .batchIterator()
         .next();
   }
 
@@ -174,36 +189,55 @@ final class CommittedRecordReader {
         offsetCount *= 4) {
       startOffset = Math.max(logStartOffset, endOffset - offsetCount);
       Map<Long, RecordBatch> openBatchesByProducerId = new HashMap<>();
-      scanBatches(
-          partition,
-          startOffset,
-          endOffset,
-          IsolationLevel.READ_UNCOMMITTED,
-          (batch, _) -> {
-            if (!batch.isControlBatch()) {
-              openBatchesByProducerId.put(batch.producerId(), batch);
-              return false;
-            }
-            RecordBatch lastBatch = openBatchesByProducerId.remove(batch.producerId());
-            // Compaction can leave a control batch without its marker.
-            if (lastBatch != null
-                && batch.iterator().hasNext()
-                && ControlRecordType.parse(batch.iterator().next().key())
-                    == ControlRecordType.COMMIT) {
-              committedBatches.add(lastBatch);
-            }
-            return false;
-          });
+      var _ =
+          findBatch(
+              partition,
+              startOffset,
+              endOffset,
+              IsolationLevel.READ_UNCOMMITTED,
+              (batch, _) -> {
+                if (!batch.isControlBatch()) {
+                  openBatchesByProducerId.put(batch.producerId(), batch);
+                  return false;
+                }
+                RecordBatch lastBatch = openBatchesByProducerId.remove(batch.producerId());
+                if (lastBatch != null && isMarker(batch, ControlRecordType.COMMIT)) {
+                  committedBatches.add(lastBatch);
+                }
+                return false;
+              });
     }
     return committedBatches.reversed().stream().findFirst();
   }
 
+  /** Is like {@link #findBatch}, but returns every batch that {@code matcher} accepts. */
+  List<RecordBatch> listBatches(
+      TopicPartition partition,
+      long startOffset,
+      long endOffset,
+      IsolationLevel isolation,
+      BatchMatcher matcher)
+      throws IOException {
+    List<RecordBatch> batches = new ArrayList<>();
+    var _ =
+        findBatch(
+            partition,
+            startOffset,
+            endOffset,
+            isolation,
+            (batch, isVisible) -> {
+              if (matcher.matchesBatch(batch, isVisible)) batches.add(batch);
+              return false;
+            });
+    return batches;
+  }
+
   /**
-   * Visits the batches that overlap {@code startOffset} up to, but excluding, {@code endOffset},
-   * and returns whether {@code matcher} has accepted one, which ends the scan. With {@code
-   * READ_COMMITTED} it waits for open transactions in that range to end.
+   * Returns the first batch that {@code matcher} accepts, of those that overlap {@code startOffset}
+   * up to, but excluding, {@code endOffset}. With {@code READ_COMMITTED} it waits for open
+   * transactions in that range to end.
    */
-  boolean scanBatches(
+  Optional<RecordBatch> findBatch(
       TopicPartition partition,
       long startOffset,
       long endOffset,
@@ -215,7 +249,7 @@ final class CommittedRecordReader {
       List<AbortedTransaction> abortedTransactions =
           new ArrayList<>(Objects.requireNonNullElse(fetched.abortedTransactions(), List.of()));
       for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
-        if (batch.baseOffset() >= endOffset) return false;
+        if (batch.baseOffset() >= endOffset) return Optional.empty();
         batch.ensureValid();
         if (batch.isControlBatch()) {
           abortedTransactions.removeIf(transaction -> isInTransaction(batch, transaction));
@@ -224,11 +258,13 @@ final class CommittedRecordReader {
             batch.isTransactional()
                 && abortedTransactions.stream()
                     .anyMatch(transaction -> isInTransaction(batch, transaction));
-        if (matcher.matchesBatch(batch, !batch.isControlBatch() && !isAborted)) return true;
+        if (matcher.matchesBatch(batch, !batch.isControlBatch() && !isAborted)) {
+          return Optional.of(batch);
+        }
         offset = batch.nextOffset();
       }
     }
-    return false;
+    return Optional.empty();
   }
 
   /** Valid until the transaction's marker, which is the producer's next control batch. */
@@ -240,13 +276,7 @@ final class CommittedRecordReader {
   /** Returns at least one batch. */
   private FetchResponseData.PartitionData fetchBatches(
       TopicPartition partition, long offset, IsolationLevel isolation) throws IOException {
-    FetchRequest.PartitionData position =
-        new FetchRequest.PartitionData(
-            Uuid.ZERO_UUID,
-            offset,
-            FetchRequest.INVALID_LOG_START_OFFSET,
-            MAX_FETCH_BYTES,
-            Optional.empty());
+    FetchRequest.PartitionData position = createPosition(offset, MAX_FETCH_BYTES);
     FetchRequest.Builder request =
         FetchRequest.Builder.forConsumer(
                 MAX_FETCH_VERSION, MAX_FETCH_WAIT_MILLIS, 1, Map.of(partition, position))
@@ -264,6 +294,11 @@ final class CommittedRecordReader {
                     fetched -> FetchResponse.recordsOrFail(fetched).batches().iterator().hasNext())
                 .findFirst()
                 .orElseThrow(() -> new IOException("a transaction is open there")));
+  }
+
+  private static FetchRequest.PartitionData createPosition(long offset, int maxBytes) {
+    return new FetchRequest.PartitionData(
+        Uuid.ZERO_UUID, offset, FetchRequest.INVALID_LOG_START_OFFSET, maxBytes, Optional.empty());
   }
 
   private Map<TopicPartition, ListOffsetsPartitionResponse> listOffsets(

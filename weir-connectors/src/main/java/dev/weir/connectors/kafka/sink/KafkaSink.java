@@ -11,7 +11,6 @@ import dev.weir.api.sink.SessionContext;
 import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
-import dev.weir.connectors.json.CommitRecordJson;
 import dev.weir.connectors.json.JsonRowEncoder;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
@@ -72,8 +71,8 @@ public final class KafkaSink implements Sink {
       }
       CommitLog commitLog = new CommitLog(client, settings.getCommitsTopicName());
       return commitLog
-          .findLastValue(commitLog.readEndOffset(IsolationLevel.READ_COMMITTED))
-          .map(CommitRecordJson::decodeCommit);
+          .findLastCommit(commitLog.readEndOffset(IsolationLevel.READ_COMMITTED))
+          .map(CommitEntry::commit);
     }
   }
 
@@ -122,7 +121,8 @@ public final class KafkaSink implements Sink {
   private static void checkNoRowsWithoutCommit(CommitLog commitLog, Collection<OutputTopic> topics)
       throws IOException {
     if (commitLog.readEndOffset(IsolationLevel.READ_UNCOMMITTED) > 0) return;
-    Optional<TopicPartition> partitionWithRows = commitLog.findPartitionWithRows(topics);
+    Optional<TopicPartition> partitionWithRows =
+        commitLog.findPartitionWithRows(OutputTopic.listPartitions(topics));
     if (partitionWithRows.isPresent()
         && commitLog.readEndOffset(IsolationLevel.READ_UNCOMMITTED) == 0) {
       throw new ConfigurationException(

@@ -3,7 +3,6 @@ package dev.weir.connectors.kafka.sink;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.CommitRecord;
-import dev.weir.api.sink.FencedException;
 import dev.weir.api.sink.SessionContext;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.SinkSession;
@@ -11,17 +10,19 @@ import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.json.CommitRecordJson;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The commit protocol, which is the same for both writers.
@@ -32,9 +33,11 @@ import org.apache.kafka.common.TopicPartition;
  *
  * <p>Invariants: a transaction commits only if its commit record directly follows the last commit
  * that this session knows of. That holds even if the session read from a deposed partition leader.
- * After any failure, the session begins and commits nothing.
+ * Of a checkpoint that Kafka has partly committed, only the missing part is written. After any
+ * failure, the session begins and commits nothing.
  */
 final class KafkaSinkSession implements SinkSession {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaSinkSession.class);
   private static final Shard COMMITS_SHARD = new Shard(OutputTopics.COMMITS, 0);
 
   /** The offsets that a commit takes: the record and the transaction marker. */
@@ -43,26 +46,40 @@ final class KafkaSinkSession implements SinkSession {
   private final RetryingClient client;
   private final TransactionalWriter writer;
   private final CommitLog commitLog;
+  private final Map<String, OutputTopic> topicsByStream;
   private final RowLossDetector lossDetector;
-  private final Optional<byte[]> lastCommitJson;
-  private final Optional<CommitRecord> lastCommit;
-  private long knownEndOffset;
+  private final AbortedRowDetector abortDetector;
+  private final Optional<CommitRecord> lastCommitAtOpening;
+  private OutputState state;
   private boolean canBeginTransaction = true;
 
   private KafkaSinkSession(
       RetryingClient client,
       TransactionalWriter writer,
-      CommitLog commitLog,
-      RowLossDetector lossDetector)
+      Map<String, OutputTopic> topicsByStream,
+      SinkSettings settings,
+      SessionContext context,
+      OptionalLong checkedProducerId)
       throws IOException {
     this.client = client;
     this.writer = writer;
-    this.commitLog = commitLog;
-    this.lossDetector = lossDetector;
-    // The last stable offset could precede the last commit, if another producer has a transaction.
-    knownEndOffset = commitLog.readEndOffset(IsolationLevel.READ_UNCOMMITTED);
-    lastCommitJson = commitLog.findLastValue(knownEndOffset);
-    lastCommit = lastCommitJson.map(CommitRecordJson::decodeCommit);
+    this.topicsByStream = topicsByStream;
+    List<TopicPartition> rowPartitions =
+        OutputTopic.listPartitions(topicsByStream.values()).stream()
+            .filter(partition -> !partition.topic().equals(settings.getCommitsTopicName()))
+            .toList();
+    commitLog = new CommitLog(client, settings.getCommitsTopicName());
+    lossDetector = new RowLossDetector(client, rowPartitions);
+    abortDetector = new AbortedRowDetector(client, rowPartitions);
+    state =
+        new OutputStateReader(
+                commitLog,
+                rowPartitions,
+                lossDetector,
+                abortDetector,
+                new UnrecordedRowDetector(client, rowPartitions, checkedProducerId))
+            .readState(context, settings.acceptedLossCheckpoint());
+    lastCommitAtOpening = state.lastCommit().map(CommitEntry::commit);
   }
 
   static KafkaSinkSession openSession(SinkSettings settings, SessionContext context)
@@ -84,15 +101,7 @@ final class KafkaSinkSession implements SinkSession {
               : OptionalLong.empty();
       writer = openWriter(settings, coordinator, topics, context);
       context.checkEpoch();
-      KafkaSinkSession session =
-          new KafkaSinkSession(
-              client,
-              writer,
-              new CommitLog(client, settings.getCommitsTopicName()),
-              new RowLossDetector(client, topics, checkedProducerId));
-      session.checkLastCommit(context, topics.values());
-      session.checkPublishedRows(context, settings.acceptedLossCheckpoint());
-      return session;
+      return new KafkaSinkSession(client, writer, topics, settings, context, checkedProducerId);
     } catch (IOException | RuntimeException exception) {
       if (writer != null) writer.close();
       client.close();
@@ -112,41 +121,14 @@ final class KafkaSinkSession implements SinkSession {
     };
   }
 
-  private void checkLastCommit(SessionContext context, Collection<OutputTopic> topics)
-      throws IOException {
-    if (lastCommit.isEmpty()) {
-      Optional<TopicPartition> partitionWithRows = commitLog.findPartitionWithRows(topics);
-      if (partitionWithRows.isPresent()) {
-        context
-            .checkEpoch(); // A later epoch may have published them since the commit log was read.
-        throw new JobHaltedException(commitLog.describeRowsWithoutCommit(partitionWithRows.get()));
-      }
-    } else if (lastCommit.get().jobId().equals(context.getJobId())
-        && lastCommit.get().epoch() > context.getEpoch()) {
-      throw new FencedException(
-          "A session of epoch %d cannot publish, because epoch %d has published checkpoint %d"
-              .formatted(
-                  context.getEpoch(), lastCommit.get().epoch(), lastCommit.get().checkpoint()));
-    }
-  }
-
-  private void checkPublishedRows(SessionContext context, long acceptedLossCheckpoint)
-      throws IOException {
-    Optional<CommitRecord> checkedCommit =
-        lastCommit.filter(
-            commit ->
-                commit.jobId().equals(context.getJobId())
-                    && commit.checkpoint() != acceptedLossCheckpoint);
-    lossDetector.checkCommit(
-        lastCommit.map(CommitRecord::checkpoint).orElse(0L),
-        checkedCommit.isEmpty()
-            ? Map.of()
-            : RowPosition.parsePositions(lastCommitJson.orElseThrow()));
+  @Override
+  public Optional<CommitRecord> getLastCommit() {
+    return lastCommitAtOpening;
   }
 
   @Override
-  public Optional<CommitRecord> getLastCommit() {
-    return lastCommit;
+  public boolean isLastCommitPartial() {
+    return state.isLastCommitPartial();
   }
 
   @Override
@@ -157,16 +139,31 @@ final class KafkaSinkSession implements SinkSession {
           "The Kafka session is closed, or its previous transaction did not complete");
     }
     canBeginTransaction = false;
-    Optional<String> unrecordedRows = lossDetector.findUnrecordedRows();
-    if (unrecordedRows.isPresent()) {
+    Optional<String> conflict = state.findConflict(commit);
+    if (conflict.isPresent()) {
       // A write proves that the last commit record was not read from a deposed leader.
       writer.beginTransaction(List.of(COMMITS_SHARD));
       var _ = writeCommitRecord(commit, Map.of());
-      throw new JobHaltedException(unrecordedRows.get());
+      throw new JobHaltedException(conflict.get());
     }
-    writer.beginTransaction(
-        Stream.concat(rowCounts.keySet().stream(), Stream.of(COMMITS_SHARD)).toList());
-    return new Transaction(commit, rowCounts);
+    Map<TopicPartition, Long> missingRowCounts = new HashMap<>();
+    List<Shard> writtenShards = new ArrayList<>();
+    rowCounts.forEach(
+        (shard, rowCount) -> {
+          if (state.lacksRows(getPartition(shard))) {
+            missingRowCounts.put(getPartition(shard), rowCount);
+            writtenShards.add(shard);
+          }
+        });
+    if (!state.isLastCommitPartial()) writtenShards.add(COMMITS_SHARD);
+    if (state.hasPartialCheckpoint()) {
+      LOG.warn(
+          "Writing checkpoint {} again to {} partitions, in which Kafka has aborted its partly committed transaction",
+          commit.checkpoint(),
+          writtenShards.size());
+    }
+    writer.beginTransaction(writtenShards);
+    return new Transaction(commit, rowCounts.keySet(), missingRowCounts);
   }
 
   @Override
@@ -174,6 +171,10 @@ final class KafkaSinkSession implements SinkSession {
     canBeginTransaction = false;
     writer.close();
     client.close();
+  }
+
+  private TopicPartition getPartition(Shard shard) {
+    return Objects.requireNonNull(topicsByStream.get(shard.stream())).getPartition(shard.index());
   }
 
   /** Returns the record's offset, after checking that it directly follows the last known commit. */
@@ -185,22 +186,23 @@ final class KafkaSinkSession implements SinkSession {
             CommitRecordJson.encodeCommit(
                 commit, generator -> RowPosition.writePositions(positions, generator))));
     long recordOffset = writer.writeChunks(COMMITS_SHARD, chunks::poll);
-    commitLog.checkNoCommitBetween(knownEndOffset, recordOffset);
+    commitLog.checkNoCommitBetween(state.endOffset(), recordOffset);
     return recordOffset;
   }
 
   private final class Transaction implements SinkTransaction {
     private final CommitRecord commit;
-    private final Map<Shard, Long> rowCounts;
+    private final Map<TopicPartition, Long> missingRowCounts;
     private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
 
     /** Counts the writes that are in progress or have failed, and the commit. */
     private final AtomicInteger incompleteCallCount = new AtomicInteger();
 
-    Transaction(CommitRecord commit, Map<Shard, Long> rowCounts) {
+    Transaction(
+        CommitRecord commit, Set<Shard> shards, Map<TopicPartition, Long> missingRowCounts) {
       this.commit = commit;
-      this.rowCounts = rowCounts;
-      unwrittenShards.addAll(rowCounts.keySet());
+      this.missingRowCounts = missingRowCounts;
+      unwrittenShards.addAll(shards);
     }
 
     @Override
@@ -210,7 +212,15 @@ final class KafkaSinkSession implements SinkSession {
         throw new IllegalStateException(
             shard + " is not an unwritten shard of checkpoint " + commit.checkpoint());
       }
-      writer.writeChunks(shard, chunks);
+      TopicPartition partition = getPartition(shard);
+      Long rowCount = missingRowCounts.get(partition);
+      if (rowCount != null) {
+        long firstOffset = writer.writeChunks(shard, chunks) + 1 - rowCount;
+        Long checkedOffset = state.abortedRows().get(partition);
+        if (checkedOffset != null) {
+          abortDetector.checkNoRowsBetween(partition, checkedOffset, firstOffset);
+        }
+      }
       incompleteCallCount.decrementAndGet();
     }
 
@@ -221,7 +231,8 @@ final class KafkaSinkSession implements SinkSession {
 
     @Override
     public Optional<byte[]> getSharedHandle() {
-      return writer.getSharedHandle();
+      // Other workers would not know which shards to skip.
+      return state.hasPartialCheckpoint() ? Optional.empty() : writer.getSharedHandle();
     }
 
     @Override
@@ -232,14 +243,19 @@ final class KafkaSinkSession implements SinkSession {
             "Cannot commit checkpoint %d after a failed write or an earlier commit"
                 .formatted(commit.checkpoint()));
       }
+      Map<String, RowPosition> positions =
+          lossDetector.prepareCommit(commit.checkpoint(), missingRowCounts);
       long recordOffset =
-          writeCommitRecord(commit, lossDetector.prepareCommit(commit.checkpoint(), rowCounts));
+          state.isLastCommitPartial()
+              ? state.lastCommit().orElseThrow().offset()
+              : writeCommitRecord(commit, positions);
       writer.commitTransaction();
       // The coordinator's decision is not synced to disk; only the partitions can confirm it.
       lossDetector.awaitMarkers();
-      commitLog.confirmCommit(recordOffset);
+      CommitEntry entry = commitLog.confirmCommit(recordOffset);
+      abortDetector.confirmRows(entry);
       writer.advanceEpoch();
-      knownEndOffset = recordOffset + OFFSETS_PER_COMMIT;
+      state = OutputState.createComplete(recordOffset + OFFSETS_PER_COMMIT, entry);
       canBeginTransaction = true;
     }
   }

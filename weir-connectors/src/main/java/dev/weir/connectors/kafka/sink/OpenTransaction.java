@@ -1,21 +1,17 @@
 package dev.weir.connectors.kafka.sink;
 
 import dev.weir.api.JobHaltedException;
-import dev.weir.connectors.json.CommitRecordJson;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarker;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarkerTopic;
-import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
 import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
-import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,24 +64,12 @@ final class OpenTransaction {
     for (PartitionProducer entry : openPartitions) {
       long offset = entry.state().currentTxnStartOffset();
       if (offset >= reader.readStartOffset(entry.partition())) {
-        return isWeirRecord(reader.readUncommittedRecord(entry.partition(), offset));
+        RecordBatch batch = reader.readUncommittedBatch(entry.partition(), offset);
+        return RowBatchEncoder.readCheckpoint(batch).isPresent()
+            || CommitEntry.tryDecodeBatch(batch).isPresent();
       }
     }
     return false;
-  }
-
-  private static boolean isWeirRecord(Record record) {
-    if (Arrays.stream(record.headers())
-        .anyMatch(header -> header.key().equals(RowBatchEncoder.CHECKPOINT_HEADER))) {
-      return true;
-    }
-    if (!record.hasValue()) return false;
-    try {
-      var _ = CommitRecordJson.decodeCommit(Utils.toArray(record.value()));
-      return true;
-    } catch (JobHaltedException _) {
-      return false;
-    }
   }
 
   /** Returns whether another partition has committed it, so that consumers may have read rows. */
@@ -93,8 +77,8 @@ final class OpenTransaction {
     for (var end : reader.readLogEnds(endedPartitions).entrySet()) {
       if (reader
           .findLastCommittedBatch(end.getKey(), end.getValue().offset())
-          .map(batch -> new ProducerIdentity(batch.producerId(), batch.producerEpoch()))
-          .equals(Optional.of(producer))) {
+          .filter(producer::hasWritten)
+          .isPresent()) {
         return true;
       }
     }

@@ -7,6 +7,10 @@ import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.connectors.json.JsonRowEncoder;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * JSON, and the header {@code checkpoint} is the checkpoint number in decimal.
  */
 final class RowBatchEncoder<T> implements ChunkEncoder<T> {
-  static final String CHECKPOINT_HEADER = "checkpoint";
+  private static final String CHECKPOINT_HEADER = "checkpoint";
 
   private static final int USUAL_KEY_LENGTH_SIZE = 1;
 
@@ -31,6 +35,18 @@ final class RowBatchEncoder<T> implements ChunkEncoder<T> {
     writeText(CHECKPOINT_HEADER, output);
     writeText(Long.toString(checkpoint), output);
     headers = output.toByteArray();
+  }
+
+  /** Returns the checkpoint of the rows in {@code batch}, or empty if they are not Weir's. */
+  static OptionalLong readCheckpoint(RecordBatch batch) {
+    return StreamSupport.stream(batch.spliterator(), false)
+        .limit(1)
+        .flatMap(record -> Stream.of(record.headers()))
+        .filter(header -> header.key().equals(CHECKPOINT_HEADER) && header.value() != null)
+        .map(header -> new String(header.value(), UTF_8))
+        .filter(text -> text.matches("\\d{1,18}"))
+        .mapToLong(Long::parseLong)
+        .findFirst();
   }
 
   @Override

@@ -1,7 +1,7 @@
 package dev.weir.connectors.kafka.sink;
 
 import dev.weir.api.JobHaltedException;
-import dev.weir.api.sink.Shard;
+import dev.weir.api.sink.FencedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -9,18 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Utils;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,32 +36,14 @@ final class RowLossDetector {
 
   private final RetryingClient client;
   private final CommittedRecordReader reader;
-  private final Map<String, OutputTopic> topicsByStream;
   private final List<TopicPartition> partitions;
-  private final OptionalLong checkedProducerId;
   private long checkpoint;
   private Map<String, RowPosition> positions = Map.of();
 
-  /** The positions of the last commit record, until {@link #findUnrecordedRows} finds none. */
-  private @Nullable Map<String, RowPosition> recordedPositions;
-
-  /**
-   * {@code topicsByStream} may include the commits topic, which is ignored. The aborted rows of
-   * {@code checkedProducerId} are not searched, because {@link #findUnrecordedRows} preceded them.
-   */
-  RowLossDetector(
-      RetryingClient client,
-      Map<String, OutputTopic> topicsByStream,
-      OptionalLong checkedProducerId) {
-    this.checkedProducerId = checkedProducerId;
+  RowLossDetector(RetryingClient client, List<TopicPartition> partitions) {
     this.client = client;
     this.reader = new CommittedRecordReader(client);
-    this.topicsByStream = topicsByStream;
-    partitions =
-        topicsByStream.entrySet().stream()
-            .filter(entry -> !entry.getKey().equals(OutputTopics.COMMITS))
-            .flatMap(entry -> entry.getValue().listPartitions().stream())
-            .toList();
+    this.partitions = partitions;
   }
 
   /** Checks the positions of the last commit, when all earlier transactions are settled. */
@@ -74,77 +51,30 @@ final class RowLossDetector {
     checkpoint = lastCheckpoint;
     positions = lastPositions;
     positions = readPositions(Set.of());
-    recordedPositions = lastPositions;
   }
 
-  /**
-   * Describes rows that were committed after the last commit record, which publishing would repeat.
-   * Only the call before a session's first transaction can find any.
-   */
-  Optional<String> findUnrecordedRows() throws IOException {
-    Map<String, RowPosition> lastPositions = recordedPositions;
-    if (lastPositions == null) return Optional.empty();
-    for (TopicPartition partition : partitions) {
-      RowPosition recorded = lastPositions.get(partition.toString());
-      long endOffset = Objects.requireNonNull(positions.get(partition.toString())).endOffset();
-      if (recorded != null
-          && !containsBatch(
-              partition,
-              Math.max(recorded.endOffset(), endOffset - CommittedRecordReader.TAIL_OFFSET_COUNT),
-              endOffset,
-              (batch, isVisible) ->
-                  batch.isTransactional()
-                      && (isVisible
-                          || !checkedProducerId.equals(OptionalLong.of(batch.producerId()))))) {
-        continue;
-      }
-      Optional<RecordBatch> unrecordedBatch =
-          reader
-              .findLastCommittedBatch(partition, endOffset)
-              .filter(
-                  batch ->
-                      recorded == null
-                          ? hasLaterCheckpoint(batch)
-                          : batch.lastOffset() >= recorded.endOffset());
-      if (unrecordedBatch.isPresent()) {
-        return Optional.of(
-            "Kafka partition %s has committed rows at offset=%d, after the end of checkpoint %d, so a later commit record was lost or another producer writes there. Restore the commit record, or continue on another --output."
-                .formatted(partition, unrecordedBatch.get().lastOffset(), checkpoint));
-      }
-    }
-    recordedPositions = null;
-    return Optional.empty();
-  }
-
-  private boolean hasLaterCheckpoint(RecordBatch batch) {
-    return StreamSupport.stream(batch.spliterator(), false)
-        .limit(1)
-        .flatMap(record -> Stream.of(record.headers()))
-        .filter(header -> header.key().equals(RowBatchEncoder.CHECKPOINT_HEADER))
-        .anyMatch(header -> Long.parseLong(Utils.utf8(header.value())) > checkpoint);
+  static String formatHaltMessage(String loss, long lastCheckpoint) {
+    return "Kafka has lost published rows: %s. Restore the partition, or resume the job without those rows with --accept-lost-rows %d."
+        .formatted(loss, lastCheckpoint);
   }
 
   /**
    * Checks the positions of the previous commit, and returns those of {@code nextCheckpoint}, whose
    * rows are written. After an exception, or if the commit fails, this object must not be used.
    */
-  Map<String, RowPosition> prepareCommit(long nextCheckpoint, Map<Shard, Long> rowCounts)
+  Map<String, RowPosition> prepareCommit(long nextCheckpoint, Map<TopicPartition, Long> rowCounts)
       throws IOException {
     Map<String, RowPosition> previousPositions = positions;
     positions = readPositions(rowCounts.keySet());
-    for (Map.Entry<Shard, Long> expected : rowCounts.entrySet()) {
-      String partition = getPartition(expected.getKey()).toString();
-      long rowCount =
-          Objects.requireNonNull(positions.get(partition)).rowEndOffset()
-              - Objects.requireNonNull(previousPositions.get(partition)).endOffset();
-      // These rows are still staged, so another transaction can write them again.
-      if (rowCount < expected.getValue()) {
-        throw new IOException(
-            "Kafka partition %s has %d of the %d rows that it accepted for checkpoint %d"
-                .formatted(partition, rowCount, expected.getValue(), nextCheckpoint));
-      }
-    }
     checkpoint = nextCheckpoint;
+    for (Map.Entry<TopicPartition, Long> expected : rowCounts.entrySet()) {
+      String name = expected.getKey().toString();
+      checkWrittenRows(
+          expected.getKey(),
+          Objects.requireNonNull(previousPositions.get(name)).endOffset(),
+          Objects.requireNonNull(positions.get(name)).rowEndOffset(),
+          expected.getValue());
+    }
     return positions;
   }
 
@@ -160,15 +90,44 @@ final class RowLossDetector {
                             .rowEndOffset())));
   }
 
-  private TopicPartition getPartition(Shard shard) {
-    return Objects.requireNonNull(topicsByStream.get(shard.stream())).getPartition(shard.index());
+  /** These rows are still staged, so another transaction can write them again. */
+  private void checkWrittenRows(
+      TopicPartition partition, long startOffset, long endOffset, long rowCount)
+      throws IOException {
+    long offsetCount = endOffset - startOffset;
+    if (offsetCount < rowCount) {
+      throw new IOException(
+          "Kafka partition %s has %d of the %d rows that it accepted for checkpoint %d"
+              .formatted(partition, offsetCount, rowCount, checkpoint));
+    }
+    if (offsetCount > rowCount && hasAbortedRows(partition, startOffset, endOffset)) {
+      throw new FencedException(
+          "Kafka partition %s has aborted rows that it accepted for checkpoint %d"
+              .formatted(partition, checkpoint));
+    }
   }
 
-  private Map<String, RowPosition> readPositions(Set<Shard> writtenShards) throws IOException {
-    Set<TopicPartition> writtenPartitions = new HashSet<>();
-    for (Shard shard : writtenShards) {
-      writtenPartitions.add(getPartition(shard));
-    }
+  private boolean hasAbortedRows(TopicPartition partition, long startOffset, long endOffset)
+      throws IOException {
+    Set<Long> writerIds = new HashSet<>();
+    return reader
+        .findBatch(
+            partition,
+            startOffset,
+            endOffset,
+            IsolationLevel.READ_UNCOMMITTED,
+            (batch, _) -> {
+              if (RowBatchEncoder.readCheckpoint(batch).isPresent()) {
+                writerIds.add(batch.producerId());
+              }
+              return CommittedRecordReader.isMarker(batch, ControlRecordType.ABORT)
+                  && writerIds.contains(batch.producerId());
+            })
+        .isPresent();
+  }
+
+  private Map<String, RowPosition> readPositions(Set<TopicPartition> writtenPartitions)
+      throws IOException {
     Map<String, RowPosition> current = new TreeMap<>();
     readCheckedEnds()
         .forEach(
@@ -197,9 +156,7 @@ final class RowLossDetector {
         startNanos = System.nanoTime();
         LOG.warn("Checking again whether Kafka has lost published rows: {}", loss.get());
       } else if (System.nanoTime() - startNanos > CONFIRMATION_TIME.toNanos()) {
-        throw new JobHaltedException(
-            "Kafka has lost published rows: %s. Restore the partition, or resume the job without those rows with --accept-lost-rows %d."
-                .formatted(loss.get(), checkpoint));
+        throw new JobHaltedException(formatHaltMessage(loss.get(), checkpoint));
       }
       try {
         Thread.sleep(CONFIRMATION_INTERVAL);
@@ -224,37 +181,9 @@ final class RowLossDetector {
         if (epochEndOffset >= 0 && epochEndOffset < expected.rowEndOffset()) {
           return Optional.of(describeLoss(partition, epochEndOffset, expected.rowEndOffset()));
         }
-        // If the marker and the coordinator's decision were lost, an abort marker has the same
-        // offset.
-        if (expected.endOffset() > expected.rowEndOffset()
-            && containsBatch(
-                partition,
-                expected.rowEndOffset() - 1,
-                expected.rowEndOffset(),
-                (batch, isVisible) -> !isVisible && !batch.isControlBatch())) {
-          return Optional.of(
-              "topic %s partition=%d has aborted the rows of checkpoint %d"
-                  .formatted(partition.topic(), partition.partition(), checkpoint));
-        }
       }
     }
     return Optional.empty();
-  }
-
-  /** Ignores the offsets that retention has deleted. */
-  private boolean containsBatch(
-      TopicPartition partition,
-      long startOffset,
-      long endOffset,
-      CommittedRecordReader.BatchMatcher matcher)
-      throws IOException {
-    return startOffset < endOffset
-        && reader.scanBatches(
-            partition,
-            Math.max(startOffset, reader.readStartOffset(partition)),
-            endOffset,
-            IsolationLevel.READ_COMMITTED,
-            matcher);
   }
 
   private String describeLoss(TopicPartition partition, long offset, long expectedOffset) {

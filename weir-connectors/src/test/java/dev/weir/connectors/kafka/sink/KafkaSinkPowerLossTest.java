@@ -18,7 +18,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -103,18 +102,7 @@ class KafkaSinkPowerLossTest {
   @Test
   void repeatsNoRowsThatPrecedeAbortedRowsOfAnotherProducer() throws IOException {
     loseSecondCommitRecord();
-    Map<String, Object> properties =
-        Map.of(
-            "bootstrap.servers",
-            cluster.getBootstrapServers(),
-            "transactional.id",
-            "weir-" + output.prefix + "#1",
-            "enable.metrics.push",
-            false);
-    try (var producer =
-        new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
-      producer.initTransactions();
-      producer.beginTransaction();
+    try (KafkaProducer<String, String> producer = output.beginFallbackTransaction()) {
       for (int index = 0; index < 20 * SHARD_COUNT; index++) {
         var _ =
             producer.send(
@@ -164,9 +152,10 @@ class KafkaSinkPowerLossTest {
     try (Admin admin = TestOutput.createAdmin(cluster)) {
       admin.fenceProducers(List.of("weir-" + output.prefix)).all().get();
     }
-    assertThatThrownBy(() -> output.openSession(1))
+    assertThatThrownBy(() -> output.publishInNewSession(2))
         .isInstanceOf(JobHaltedException.class)
         .hasMessageContaining("partition=0 has aborted the rows of checkpoint 1");
+    assertThat(output.readTopic("commits")).hasSize(1);
   }
 
   private void loseSecondCommitRecord() throws IOException {

@@ -39,10 +39,12 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A Kafka output with a new prefix, and a stock {@code read_committed} consumer to check it. */
 final class TestOutput {
@@ -133,6 +135,22 @@ final class TestOutput {
                   throw new FencedException("stale epoch " + epoch);
               }
             });
+  }
+
+  /** Returns a stock producer with the first fallback id, which a session does not fence. */
+  KafkaProducer<String, String> beginFallbackTransaction() {
+    Map<String, Object> properties =
+        Map.of(
+            "bootstrap.servers",
+            readerServers,
+            "transactional.id",
+            "weir-" + prefix + "#1",
+            "enable.metrics.push",
+            false);
+    var producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+    producer.initTransactions();
+    producer.beginTransaction();
+    return producer;
   }
 
   static CommitRecord createCommit(long checkpoint) {

@@ -7,91 +7,36 @@ import static dev.weir.connectors.kafka.sink.TestOutput.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
-import dev.weir.connectors.kafka.sink.RequestProxy.Fault;
-import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.utils.Utils;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
  * One broker with default settings that loses power. It keeps the rows, which it syncs, but loses
  * any tail of the transaction log and any of the last transaction's markers.
  */
-@Timeout(600)
-class TransactionRecoveryTest {
-  private static final int TRANSACTION_LOG_PARTITION_COUNT = 101;
-  private static final long SEED = Long.getLong("seed", 20270108);
-  private static final int OUTPUT_COUNT = 40;
+class TransactionRecoveryTest extends TransactionLogFixture {
   private static final int POWER_LOSS_COUNT = 3;
-
-  /** Carries the broker's requests to itself, among them the markers. */
-  private static RequestProxy proxy;
-
-  private static KafkaCluster cluster;
-  private static BrokerLogs logs;
-  private static Admin admin;
-
-  @BeforeAll
-  static void startBroker(@TempDir Path directory) throws IOException {
-    proxy = new RequestProxy();
-    cluster =
-        proxy.startBroker(
-            directory,
-            Map.of(
-                "inter.broker.listener.name",
-                "PROXIED",
-                "transaction.state.log.num.partitions",
-                "" + TRANSACTION_LOG_PARTITION_COUNT,
-                "producer.id.expiration.check.interval.ms",
-                "100",
-                "broker.heartbeat.interval.ms",
-                "250",
-                "broker.session.timeout.ms",
-                "2000"));
-    logs = new BrokerLogs(cluster.getBroker(0));
-    admin = TestOutput.createAdmin(cluster);
-  }
-
-  @AfterAll
-  static void stopBroker() throws IOException {
-    admin.close();
-    cluster.close();
-    proxy.close();
-  }
 
   @Test
   void publishesEachCheckpointOnceAfterRandomPowerLosses() throws Exception {
     Random random = new Random(SEED);
-    List<TestOutput> outputs = new ArrayList<>();
-    for (int index = 0; index < OUTPUT_COUNT; index++) {
-      outputs.add(createOutput("random-" + index, index % 2 == 0 ? "direct" : "producer"));
-    }
+    List<TestOutput> outputs = createOutputs("random-");
     long checkpoint = 0;
     for (int round = 0; round < POWER_LOSS_COUNT; round++) {
       checkpoint += 3;
@@ -167,17 +112,10 @@ class TransactionRecoveryTest {
   @Test
   void failsCommitThatCoordinatorHasConfirmedAndLost() throws Exception {
     TestOutput output = createOutput("confirmed", "direct");
-    try (SinkSession session = output.openSession(1);
-        ExecutorService executor = Executors.newSingleThreadExecutor()) {
-      SinkTransaction transaction = output.writeCheckpoint(session, 1, SHARD_COUNT);
-      Future<byte[]> markers = proxy.injectFault(ApiKeys.WRITE_TXN_MARKERS, Fault.HOLD_REQUEST);
+    try (SinkSession session = output.openSession(1)) {
       Future<?> commit =
-          executor.submit(
-              () -> {
-                transaction.commitTransaction();
-                return null;
-              });
-      markers.get();
+          commitUntilRequest(
+              output.writeCheckpoint(session, 1, SHARD_COUNT), ApiKeys.WRITE_TXN_MARKERS);
       logs.restartWithLogSizes(Map.of(getTransactionLog("weir-" + output.prefix), 0L));
       assertThatThrownBy(commit::get).hasCauseInstanceOf(IOException.class);
     }
@@ -230,41 +168,6 @@ class TransactionRecoveryTest {
       sizes.put(segment, computeTruncatedSize(segment, 1));
     }
     logs.restartWithLogSizes(sizes);
-  }
-
-  private static TestOutput createOutput(String prefix, String writer) throws IOException {
-    TestOutput output =
-        new TestOutput(
-            prefix, cluster.getBootstrapServers(), cluster.getBootstrapServers(), writer);
-    output.prepareStreams();
-    return output;
-  }
-
-  private static void publishUpTo(TestOutput output, SinkSession session, long lastCheckpoint)
-      throws IOException {
-    long published = session.getLastCommit().map(CommitRecord::checkpoint).orElse(0L);
-    while (published < lastCheckpoint) output.publishCheckpoint(session, ++published);
-  }
-
-  /** Returns the partitions of the rows, and then that of the commit records. */
-  private static List<TopicPartition> listPartitions(TestOutput output) {
-    List<TopicPartition> partitions = new ArrayList<>();
-    for (int index = 0; index < SHARD_COUNT; index++) {
-      partitions.add(new TopicPartition(output.prefix + ".rows", index));
-    }
-    partitions.add(new TopicPartition(output.prefix + ".commits", 0));
-    return partitions;
-  }
-
-  private static List<Path> listSegments(TestOutput output) {
-    return listPartitions(output).stream()
-        .map(partition -> logs.getSegment(partition.topic(), partition.partition()))
-        .toList();
-  }
-
-  private static Path getTransactionLog(String transactionalId) {
-    return logs.getSegment(
-        TRANSACTION_LOG, Utils.abs(transactionalId.hashCode()) % TRANSACTION_LOG_PARTITION_COUNT);
   }
 
   private static TransactionState readState(String transactionalId) throws Exception {

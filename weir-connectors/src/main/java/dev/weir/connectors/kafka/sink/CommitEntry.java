@@ -1,0 +1,59 @@
+package dev.weir.connectors.kafka.sink;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.connectors.json.CommitRecordJson;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+
+/** A commit record as the commits topic stores it, with the transaction that wrote it. */
+record CommitEntry(
+    CommitRecord commit,
+    Map<String, RowPosition> positions,
+    ProducerIdentity producer,
+    long offset) {
+
+  /** Throws {@link JobHaltedException} unless {@code batch} starts with a commit record. */
+  static CommitEntry decodeBatch(RecordBatch batch) throws IOException {
+    Record record = batch.iterator().next();
+    byte[] json = record.hasValue() ? Utils.toArray(record.value()) : new byte[0];
+    return new CommitEntry(
+        CommitRecordJson.decodeCommit(json),
+        RowPosition.parsePositions(json),
+        new ProducerIdentity(batch.producerId(), batch.producerEpoch()),
+        record.offset());
+  }
+
+  /** Returns empty for a batch of another application. */
+  static Optional<CommitEntry> tryDecodeBatch(RecordBatch batch) throws IOException {
+    try {
+      return Optional.of(decodeBatch(batch));
+    } catch (JobHaltedException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Ignores the epoch, which differs between the attempts to publish one checkpoint. */
+  boolean hasSameCheckpoint(CommitRecord other) {
+    return commit.jobId().equals(other.jobId())
+        && commit.checkpoint() == other.checkpoint()
+        && commit.offsets().equals(other.offsets());
+  }
+
+  /** Returns whether {@code batch} ends this transaction's rows in {@code partition}. */
+  boolean endsWithBatch(TopicPartition partition, RecordBatch batch) {
+    RowPosition position = positions.get(partition.toString());
+    return producer.hasWritten(batch)
+        && position != null
+        && position.rowEndOffset() == batch.nextOffset();
+  }
+
+  CommitEntry withoutPositions() {
+    return new CommitEntry(commit, Map.of(), producer, offset);
+  }
+}

@@ -1,0 +1,76 @@
+package dev.weir.connectors.kafka.sink;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/** Finds rows that were committed after the last commit record, which publishing would repeat. */
+final class UnrecordedRowDetector {
+  private final CommittedRecordReader reader;
+  private final List<TopicPartition> partitions;
+  private final OptionalLong checkedProducerId;
+
+  /**
+   * The search ends at aborted rows of {@code checkedProducerId}, because their session had found
+   * nothing before them.
+   */
+  UnrecordedRowDetector(
+      RetryingClient client, List<TopicPartition> partitions, OptionalLong checkedProducerId) {
+    this.reader = new CommittedRecordReader(client);
+    this.partitions = partitions;
+    this.checkedProducerId = checkedProducerId;
+  }
+
+  /** Returns the last batch of each partition that has such rows. */
+  Map<TopicPartition, RecordBatch> findUnrecordedRows(
+      long lastCheckpoint, Map<String, RowPosition> lastPositions) throws IOException {
+    Map<TopicPartition, RecordBatch> batches = new HashMap<>();
+    for (var end : reader.readEndOffsets(partitions, IsolationLevel.READ_UNCOMMITTED).entrySet()) {
+      TopicPartition partition = end.getKey();
+      RowPosition recorded = lastPositions.get(partition.toString());
+      if (recorded == null || needsSearch(partition, recorded.endOffset(), end.getValue())) {
+        reader
+            .findLastCommittedBatch(partition, end.getValue())
+            .filter(batch -> isUnrecorded(batch, lastCheckpoint, recorded))
+            .ifPresent(batch -> batches.put(partition, batch));
+      }
+    }
+    return batches;
+  }
+
+  private static boolean isUnrecorded(
+      RecordBatch batch, long lastCheckpoint, @Nullable RowPosition recorded) {
+    OptionalLong checkpoint = RowBatchEncoder.readCheckpoint(batch);
+    if (recorded == null) return checkpoint.orElse(0) > lastCheckpoint;
+    // Rows that replace aborted ones follow their commit record's position.
+    return batch.lastOffset() >= recorded.endOffset()
+        && !checkpoint.equals(OptionalLong.of(lastCheckpoint));
+  }
+
+  private boolean needsSearch(TopicPartition partition, long recordedOffset, long endOffset)
+      throws IOException {
+    if (endOffset <= recordedOffset) return false;
+    long startOffset = Math.max(recordedOffset, reader.readStartOffset(partition));
+    long tailOffset = Math.max(startOffset, endOffset - CommittedRecordReader.TAIL_OFFSET_COUNT);
+    List<RecordBatch> tail =
+        reader.listBatches(
+            partition,
+            tailOffset,
+            endOffset,
+            IsolationLevel.READ_COMMITTED,
+            (batch, _) -> batch.isTransactional());
+    return (tailOffset > startOffset && tail.stream().allMatch(RecordBatch::isControlBatch))
+        || tail.stream()
+            .anyMatch(
+                batch ->
+                    CommittedRecordReader.isMarker(batch, ControlRecordType.COMMIT)
+                        || !checkedProducerId.equals(OptionalLong.of(batch.producerId())));
+  }
+}
