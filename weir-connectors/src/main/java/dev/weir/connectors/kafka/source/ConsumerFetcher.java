@@ -30,7 +30,6 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,8 +47,6 @@ final class ConsumerFetcher extends Fetcher {
   /** The consumer hides outages, so the leader of a partition this long idle is probed. */
   private static final long PROBE_INTERVAL_MILLIS = 2_000;
 
-  private static final long MIN_STALL_TIMEOUT_MILLIS = 15_000;
-
   /** The consumer reports its metadata updates to a deserializer that listens for them. */
   private final class ListeningDeserializer extends ByteArrayDeserializer
       implements ClusterResourceListener {
@@ -65,20 +62,10 @@ final class ConsumerFetcher extends Fetcher {
   private final TopicInspector inspector;
   private final Map<TopicPartition, PartitionQueue> queuesByPartition = new HashMap<>();
   private final Map<PartitionQueue, Long> activityMillisByQueue = new HashMap<>();
-
-  /** When a probe first found records that the consumer has not returned. */
-  private final Map<PartitionQueue, Long> stallMillisByQueue = new HashMap<>();
-
+  private final StallDetector stallDetector = new StallDetector();
   private ConsumerRecords<byte[], byte[]> heldRecords = ConsumerRecords.empty();
   private boolean isVerified;
   private volatile KafkaConsumer<byte[], byte[]> consumer;
-
-  /**
-   * Doubles until {@link #stalledQueue} gets records, so that a slow fetch completes in the end.
-   */
-  private long stallTimeoutMillis = MIN_STALL_TIMEOUT_MILLIS;
-
-  private @Nullable PartitionQueue stalledQueue;
 
   ConsumerFetcher(
       KafkaLocation location,
@@ -208,9 +195,7 @@ final class ConsumerFetcher extends Fetcher {
             new ConsumerChunk(heldRecords.records(entry.getKey()), next.offset(), leaderEpoch),
             next.offset(),
             leaderEpoch);
-        if (queue.equals(stalledQueue)) {
-          stallTimeoutMillis = MIN_STALL_TIMEOUT_MILLIS;
-        }
+        stallDetector.recordFetch(entry.getKey().partition());
         recordActivity(queue);
         queue.clearFailure();
         isChanged = true;
@@ -256,9 +241,7 @@ final class ConsumerFetcher extends Fetcher {
       KafkaPosition position = queue.getFetchPosition().toPosition();
       if (endOffsets.getOrDefault(position.partition(), 0L) <= position.offset()) {
         recordActivity(queue);
-      } else if (nowMillis - stallMillisByQueue.computeIfAbsent(queue, _ -> nowMillis)
-          >= stallTimeoutMillis) {
-        stalledQueue = queue;
+      } else if (stallDetector.detectStall(position.partition(), nowMillis)) {
         replaceConsumer();
         return;
       }
@@ -267,19 +250,15 @@ final class ConsumerFetcher extends Fetcher {
 
   private void recordActivity(PartitionQueue queue) {
     activityMillisByQueue.put(queue, MonotonicTime.INSTANCE.milliseconds());
-    stallMillisByQueue.remove(queue);
+    stallDetector.resetPartition(queue.getFetchPosition().getPartition());
   }
 
   private void replaceConsumer() throws IOException {
-    LOG.warn(
-        "Replacing the consumer of {}, which has not fetched available records for {} ms",
-        location,
-        stallTimeoutMillis);
+    LOG.warn("Replacing the consumer of {}, which does not fetch the available records", location);
     KafkaConsumer<byte[], byte[]> stalledConsumer = consumer;
     consumer = config.createClient(location, this::createConsumer);
     stalledConsumer.close(CloseOptions.timeout(Duration.ZERO));
     assignPartitions();
-    stallTimeoutMillis *= 2;
   }
 
   private JobHaltedException translateFailure(KafkaException failure) throws IOException {
