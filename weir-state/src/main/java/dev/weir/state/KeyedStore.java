@@ -89,9 +89,12 @@ public interface KeyedStore extends StateRegistry, AutoCloseable {
   /** Lets retention drop entries. All timers up to {@code watermark} have fired. */
   void advanceWatermark(long watermark);
 
+  /** Evicts some rows if the memory budget is full. */
+  void reclaimMemory();
+
   /**
-   * Evicts some rows if the memory budget is full. Returns whether changes have filled the job's
-   * part of it, so that intake must wait for a checkpoint.
+   * Returns whether, after {@link #reclaimMemory}, changes fill the job's part of the memory
+   * budget, so that intake must wait for a checkpoint.
    */
   boolean needsCheckpoint();
 

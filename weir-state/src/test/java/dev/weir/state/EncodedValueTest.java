@@ -40,7 +40,7 @@ class EncodedValueTest {
             task -> task.selectKey(1),
             task -> task.values().getLast().setValue(createValue(1).repeat(10)),
             task -> task.values().getFirst().clearValue(),
-            task -> task.store().needsCheckpoint(),
+            task -> task.store().reclaimMemory(),
             task -> task.store().beginSnapshot(2),
             task -> task.store().close());
     for (Consumer<TestTask> action : actions) {

@@ -34,7 +34,7 @@ class RecordPrefetchTest {
     stores.runBackgroundJobs();
     stores.objects.readCount.set(0);
     for (long key = 0; key < 500; key++) {
-      var _ = task.store().needsCheckpoint();
+      task.store().reclaimMemory();
       task.selectKey(key);
       assertThat(task.values().getFirst().getValue()).isEqualTo(createValue(key));
       assertThat(task.history().getValue(TIME)).isEqualTo(createValue(key));
@@ -54,7 +54,7 @@ class RecordPrefetchTest {
     task.history().putValue(TIME, "changed");
     if (phase == WritePhase.FROZEN) stores.copySnapshot();
     if (phase == WritePhase.UPLOADED) stores.takeCheckpoint();
-    var _ = task.store().needsCheckpoint(); // Releases the uploaded entries of the time map.
+    task.store().reclaimMemory(); // Releases the uploaded entries of the time map.
     task.selectKey(0);
     assertThat(task.values().getFirst().getValue()).isNull();
     assertThat(task.history().getValue(TIME)).isEqualTo("changed");

@@ -69,7 +69,7 @@ class SnapshotCopyTest {
         changeValue(keys[i]);
         changeTimer(keys[i]);
       }
-      task.store().needsCheckpoint();
+      task.store().reclaimMemory();
     }
   }
 

@@ -58,7 +58,7 @@ class StoreFaultTest {
       stores.takeCheckpoint();
       task.store().registerTimer(5); // The next root is in another object than those tables.
       StateHandle handle = stores.takeCheckpoint();
-      task.store().needsCheckpoint();
+      task.store().reclaimMemory();
       stores.objects.objects.keySet().removeIf(name -> !name.equals(handle.rootObject()));
       assertThatThrownBy(() -> task.history().getValue(1))
           .isInstanceOf(UncheckedIOException.class)
@@ -105,7 +105,7 @@ class StoreFaultTest {
       task.selectKey(0);
       assertThat(task.values().getFirst().getValue()).isNull();
       snapshot.uploadSnapshot();
-      task.store().needsCheckpoint();
+      task.store().reclaimMemory();
       task.selectKey(0);
       assertThat(task.values().getFirst().getValue()).isNull();
     }

@@ -262,7 +262,7 @@ final class StoreSimulation {
         setValue(key, 0);
       }
     }
-    tasks.forEach(task -> task.store().needsCheckpoint());
+    tasks.forEach(task -> task.store().reclaimMemory());
     if (random.nextInt(3) == 0) runBackgroundJobs();
   }
 
@@ -411,7 +411,7 @@ final class StoreSimulation {
     CompletableFuture<?> load;
     while (random.nextInt(4) != 0 && (load = store.prefetchDueTimer(dueWatermark)) != null) {
       if (random.nextInt(4) != 0) completeLoad(load);
-      var _ = store.needsCheckpoint();
+      store.reclaimMemory();
     }
     return store.selectDueTimer(dueWatermark);
   }

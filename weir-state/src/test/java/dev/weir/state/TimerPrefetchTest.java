@@ -30,7 +30,7 @@ class TimerPrefetchTest {
       while (task.store().prefetchDueTimer(Long.MAX_VALUE) != null) {
         assertThat(stores.objects.readCount).hasValue(0);
         stores.runBackgroundJobs();
-        var _ = task.store().needsCheckpoint();
+        task.store().reclaimMemory();
         stores.objects.readCount.set(0);
         loadCount++;
       }
@@ -53,7 +53,7 @@ class TimerPrefetchTest {
     assertThat(task.store().prefetchDueTimer(1)).isNotNull();
     stores.runBackgroundJobs();
     stores.saveSnapshot(snapshot);
-    var _ = task.store().needsCheckpoint(); // Removes the tombstone from memory.
+    task.store().reclaimMemory(); // Removes the tombstone from memory.
 
     assertThat(task.store().selectDueTimer(1)).isTrue();
     assertThat(task.store().getSelectedTimer()).isEqualTo(1);
@@ -69,7 +69,7 @@ class TimerPrefetchTest {
     }
     task.writeValues(isEvicted ? KEY_COUNT : 1, 1);
     if (isEvicted) stores.takeCheckpoint();
-    for (int step = 0; step < 100; step++) task.store().needsCheckpoint();
+    for (int step = 0; step < 100; step++) task.store().reclaimMemory();
     while (task.store().prefetchDueTimer(0) != null) stores.runBackgroundJobs();
 
     assertThat(task.store().selectDueTimer(0)).isTrue();

@@ -182,7 +182,7 @@ public final class KeyedTask<K, T, R> extends Task {
 
   @Override
   void reclaimMemory() {
-    var _ = store.needsCheckpoint();
+    store.reclaimMemory();
   }
 
   @Override

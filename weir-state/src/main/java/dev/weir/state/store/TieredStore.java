@@ -176,7 +176,8 @@ public final class TieredStore implements KeyedStore {
     else timeMaps.forEach(timeMap -> timeMap.addLoadedEntry(entry));
   }
 
-  private void reclaimMemory() {
+  @Override
+  public void reclaimMemory() {
     timeMaps.forEach(StoredTimeMapState::releaseUploadedTable);
     reportChangedBytes();
     keyTree.reclaimMemory();

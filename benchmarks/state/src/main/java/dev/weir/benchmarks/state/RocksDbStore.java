@@ -152,6 +152,9 @@ final class RocksDbStore implements KeyedStore {
   public void advanceWatermark(long watermark) {}
 
   @Override
+  public void reclaimMemory() {}
+
+  @Override
   public boolean needsCheckpoint() {
     return false;
   }
