@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -72,14 +73,19 @@ final class AbortedRowDetector {
 
   /**
    * Is the compare-and-swap of a transaction without a commit record, whose rows start at {@code
-   * rowOffset}. It waits for open transactions before them.
+   * firstOffsets}. It waits for open transactions before them.
    */
-  void checkNoRowsBetween(TopicPartition partition, long checkedOffset, long rowOffset)
+  void checkNoRowsBetween(
+      Map<TopicPartition, Long> checkedOffsets, Map<TopicPartition, Long> firstOffsets)
       throws IOException {
-    if (rowOffset < checkedOffset || hasVisibleRows(partition, checkedOffset, rowOffset)) {
-      throw new IOException(
-          "Kafka partition %s was truncated, or has rows of another writer, between offsets %d and %d"
-              .formatted(partition, checkedOffset, rowOffset));
+    for (Map.Entry<TopicPartition, Long> first : firstOffsets.entrySet()) {
+      long checkedOffset = Objects.requireNonNull(checkedOffsets.get(first.getKey()));
+      if (first.getValue() < checkedOffset
+          || hasVisibleRows(first.getKey(), checkedOffset, first.getValue())) {
+        throw new IOException(
+            "Kafka partition %s was truncated, or has rows of another writer, between offsets %d and %d"
+                .formatted(first.getKey(), checkedOffset, first.getValue()));
+      }
     }
   }
 

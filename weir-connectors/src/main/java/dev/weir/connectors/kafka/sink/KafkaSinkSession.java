@@ -194,6 +194,7 @@ final class KafkaSinkSession implements SinkSession {
     private final CommitRecord commit;
     private final Map<TopicPartition, Long> missingRowCounts;
     private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
+    private final Map<TopicPartition, Long> firstOffsets = new ConcurrentHashMap<>();
 
     /** Counts the writes that are in progress or have failed, and the commit. */
     private final AtomicInteger incompleteCallCount = new AtomicInteger();
@@ -215,11 +216,7 @@ final class KafkaSinkSession implements SinkSession {
       TopicPartition partition = getPartition(shard);
       Long rowCount = missingRowCounts.get(partition);
       if (rowCount != null) {
-        long firstOffset = writer.writeChunks(shard, chunks) + 1 - rowCount;
-        Long checkedOffset = state.abortedRows().get(partition);
-        if (checkedOffset != null) {
-          abortDetector.checkNoRowsBetween(partition, checkedOffset, firstOffset);
-        }
+        firstOffsets.put(partition, writer.writeChunks(shard, chunks) + 1 - rowCount);
       }
       incompleteCallCount.decrementAndGet();
     }
@@ -245,10 +242,13 @@ final class KafkaSinkSession implements SinkSession {
       }
       Map<String, RowPosition> positions =
           lossDetector.prepareCommit(commit.checkpoint(), missingRowCounts);
-      long recordOffset =
-          state.isLastCommitPartial()
-              ? state.lastCommit().orElseThrow().offset()
-              : writeCommitRecord(commit, positions);
+      long recordOffset;
+      if (state.isLastCommitPartial()) {
+        abortDetector.checkNoRowsBetween(state.abortedRows(), firstOffsets);
+        recordOffset = state.lastCommit().orElseThrow().offset();
+      } else {
+        recordOffset = writeCommitRecord(commit, positions);
+      }
       writer.commitTransaction();
       // The coordinator's decision is not synced to disk; only the partitions can confirm it.
       lossDetector.awaitMarkers();
