@@ -54,6 +54,11 @@ record ThrottledSink(Sink sink, long bytesPerSecond, Duration outage) implements
       }
 
       @Override
+      public boolean isLastCommitPartial() {
+        return session.isLastCommitPartial();
+      }
+
+      @Override
       public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
           throws IOException {
         SinkTransaction transaction = session.beginTransaction(commit, rowCounts);

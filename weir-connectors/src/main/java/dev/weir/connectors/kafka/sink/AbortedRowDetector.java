@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.sink;
 
+import dev.weir.api.JobHaltedException;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Set;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Finds the partitions that have aborted the rows of a visible commit record. A coordinator that
@@ -46,7 +48,7 @@ final class AbortedRowDetector {
                 rowEndOffsets.remove(partition);
               }
             });
-    Map<TopicPartition, Long> checkedOffsets = new HashMap<>();
+    Map<TopicPartition, Long> abortedEndOffsets = new HashMap<>();
     for (Map.Entry<TopicPartition, Long> rowEnd : rowEndOffsets.entrySet()) {
       TopicPartition partition = rowEnd.getKey();
       // A deposed leader may end before the marker.
@@ -54,11 +56,14 @@ final class AbortedRowDetector {
           Math.max(
               reader.readEndOffset(partition, IsolationLevel.READ_UNCOMMITTED),
               rowEnd.getValue() + 1);
-      if (isAborted(partition, producerId, rowEnd.getValue(), endOffset)) {
-        checkedOffsets.put(partition, endOffset);
+      if (!isAborted(partition, producerId, rowEnd.getValue(), endOffset)) continue;
+      if (hasVisibleRows(partition, rowEnd.getValue(), endOffset)) {
+        checkReplacementRows(entry, partition, rowEnd.getValue(), endOffset);
+      } else {
+        abortedEndOffsets.put(partition, endOffset);
       }
     }
-    return checkedOffsets;
+    return abortedEndOffsets;
   }
 
   /** Checks that every partition has the rows of {@code entry}, whose markers are written. */
@@ -72,14 +77,15 @@ final class AbortedRowDetector {
   }
 
   /**
-   * Is the compare-and-swap of a transaction without a commit record, whose rows start at {@code
-   * firstOffsets}. It waits for open transactions before them.
+   * Checks that no other writer has published rows between {@code abortedEndOffsets} and this
+   * transaction's {@code firstOffsets}, which replaces the compare-and-swap of a commit record. It
+   * waits for open transactions there.
    */
   void checkNoRowsBetween(
-      Map<TopicPartition, Long> checkedOffsets, Map<TopicPartition, Long> firstOffsets)
+      Map<TopicPartition, Long> abortedEndOffsets, Map<TopicPartition, Long> firstOffsets)
       throws IOException {
     for (Map.Entry<TopicPartition, Long> first : firstOffsets.entrySet()) {
-      long checkedOffset = Objects.requireNonNull(checkedOffsets.get(first.getKey()));
+      long checkedOffset = Objects.requireNonNull(abortedEndOffsets.get(first.getKey()));
       if (first.getValue() < checkedOffset
           || hasVisibleRows(first.getKey(), checkedOffset, first.getValue())) {
         throw new IOException(
@@ -89,7 +95,7 @@ final class AbortedRowDetector {
     }
   }
 
-  /** Ignores rows that retention has deleted. */
+  /** Ignores rows that retention has deleted. Compaction removes abort markers. */
   private boolean isAborted(
       TopicPartition partition, long producerId, long rowEndOffset, long endOffset)
       throws IOException {
@@ -101,9 +107,31 @@ final class AbortedRowDetector {
                 endOffset,
                 IsolationLevel.READ_COMMITTED,
                 (batch, _) -> batch.isControlBatch() && batch.producerId() == producerId)
-            .filter(marker -> CommittedRecordReader.isMarker(marker, ControlRecordType.ABORT))
-            .isPresent()
-        && !hasVisibleRows(partition, rowEndOffset, endOffset);
+            .filter(marker -> CommittedRecordReader.isMarker(marker, ControlRecordType.COMMIT))
+            .isEmpty();
+  }
+
+  /** No commit record has their position, but each transaction's sequence numbers start at 0. */
+  private void checkReplacementRows(
+      CommitEntry entry, TopicPartition partition, long rowEndOffset, long endOffset)
+      throws IOException {
+    if (reader.readStartOffset(partition) >= rowEndOffset) return;
+    RecordBatch abortedBatch = reader.readUncommittedBatch(partition, rowEndOffset - 1);
+    long checkpoint = entry.commit().checkpoint();
+    if (entry.producer().hasWritten(abortedBatch)
+        && reader
+            .findLastCommittedBatch(
+                partition,
+                endOffset,
+                batch -> RowBatchEncoder.readCheckpoint(batch).orElse(0) == checkpoint)
+            .filter(batch -> batch.lastSequence() < abortedBatch.lastSequence())
+            .isPresent()) {
+      throw new JobHaltedException(
+          RowLossDetector.formatHaltMessage(
+              "topic %s partition=%d was truncated within the rows of checkpoint %d"
+                  .formatted(partition.topic(), partition.partition(), checkpoint),
+              checkpoint));
+    }
   }
 
   private boolean hasVisibleRows(TopicPartition partition, long startOffset, long endOffset)

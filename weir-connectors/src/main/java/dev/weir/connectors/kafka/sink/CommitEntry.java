@@ -6,7 +6,6 @@ import dev.weir.connectors.json.CommitRecordJson;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
@@ -42,15 +41,8 @@ record CommitEntry(
   boolean hasSameCheckpoint(CommitRecord other) {
     return commit.jobId().equals(other.jobId())
         && commit.checkpoint() == other.checkpoint()
-        && commit.offsets().equals(other.offsets());
-  }
-
-  /** Returns whether {@code batch} ends this transaction's rows in {@code partition}. */
-  boolean endsWithBatch(TopicPartition partition, RecordBatch batch) {
-    RowPosition position = positions.get(partition.toString());
-    return producer.hasWritten(batch)
-        && position != null
-        && position.rowEndOffset() == batch.nextOffset();
+        && commit.offsets().equals(other.offsets())
+        && commit.finished().equals(other.finished());
   }
 
   CommitEntry withoutPositions() {

@@ -83,9 +83,17 @@ final class CommitLog {
           "Topic %s was truncated or recreated: its end went from offset %d to %d"
               .formatted(partition.topic(), knownEndOffset, recordOffset));
     }
-    if (findVisibleBatch(partition, knownEndOffset, recordOffset).isPresent()) {
+    // The rows of an aborted record may be committed in other partitions.
+    if (reader
+        .findBatch(
+            partition,
+            knownEndOffset,
+            recordOffset,
+            IsolationLevel.READ_COMMITTED,
+            (batch, _) -> !batch.isControlBatch())
+        .isPresent()) {
       throw new FencedException(
-          "Another writer has committed to topic %s between offsets %d and %d"
+          "Another writer has committed or aborted a record in topic %s between offsets %d and %d"
               .formatted(partition.topic(), knownEndOffset, recordOffset));
     }
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -179,8 +180,8 @@ final class CommittedRecordReader {
   }
 
   /** Returns the last batch of a committed transaction. It does not wait for open ones. */
-  Optional<RecordBatch> findLastCommittedBatch(TopicPartition partition, long endOffset)
-      throws IOException {
+  Optional<RecordBatch> findLastCommittedBatch(
+      TopicPartition partition, long endOffset, Predicate<RecordBatch> filter) throws IOException {
     long logStartOffset = endOffset == 0 ? 0 : readStartOffset(partition);
     List<RecordBatch> committedBatches = new ArrayList<>();
     long startOffset = endOffset;
@@ -201,7 +202,9 @@ final class CommittedRecordReader {
                   return false;
                 }
                 RecordBatch lastBatch = openBatchesByProducerId.remove(batch.producerId());
-                if (lastBatch != null && isMarker(batch, ControlRecordType.COMMIT)) {
+                if (lastBatch != null
+                    && isMarker(batch, ControlRecordType.COMMIT)
+                    && filter.test(lastBatch)) {
                   committedBatches.add(lastBatch);
                 }
                 return false;

@@ -59,7 +59,7 @@ final class KafkaSinkSession implements SinkSession {
       Map<String, OutputTopic> topicsByStream,
       SinkSettings settings,
       SessionContext context,
-      OptionalLong checkedProducerId)
+      OptionalLong ownProducerId)
       throws IOException {
     this.client = client;
     this.writer = writer;
@@ -72,12 +72,7 @@ final class KafkaSinkSession implements SinkSession {
     lossDetector = new RowLossDetector(client, rowPartitions);
     abortDetector = new AbortedRowDetector(client, rowPartitions);
     state =
-        new OutputStateReader(
-                commitLog,
-                rowPartitions,
-                lossDetector,
-                abortDetector,
-                new UnrecordedRowDetector(client, rowPartitions, checkedProducerId))
+        new OutputStateReader(client, commitLog, rowPartitions, lossDetector, ownProducerId)
             .readState(context, settings.acceptedLossCheckpoint());
     lastCommitAtOpening = state.lastCommit().map(CommitEntry::commit);
   }
@@ -95,13 +90,13 @@ final class KafkaSinkSession implements SinkSession {
           new TransactionRecovery(client, settings, OutputTopic.listPartitions(topics.values()))
               .settleTransactions();
       // A session of the first id does not fence an idle writer of a fallback id.
-      OptionalLong checkedProducerId =
+      OptionalLong ownProducerId =
           coordinator.getTransactionalId().equals(settings.getTransactionalId())
               ? OptionalLong.of(coordinator.getProducer().id())
               : OptionalLong.empty();
       writer = openWriter(settings, coordinator, topics, context);
       context.checkEpoch();
-      return new KafkaSinkSession(client, writer, topics, settings, context, checkedProducerId);
+      return new KafkaSinkSession(client, writer, topics, settings, context, ownProducerId);
     } catch (IOException | RuntimeException exception) {
       if (writer != null) writer.close();
       client.close();
@@ -139,7 +134,9 @@ final class KafkaSinkSession implements SinkSession {
           "The Kafka session is closed, or its previous transaction did not complete");
     }
     canBeginTransaction = false;
-    Optional<String> conflict = state.findConflict(commit);
+    Map<TopicPartition, Long> rowCountsByPartition = new HashMap<>();
+    rowCounts.forEach((shard, rowCount) -> rowCountsByPartition.put(getPartition(shard), rowCount));
+    Optional<String> conflict = state.findConflict(commit, rowCountsByPartition);
     if (conflict.isPresent()) {
       // A write proves that the last commit record was not read from a deposed leader.
       writer.beginTransaction(List.of(COMMITS_SHARD));
@@ -214,9 +211,8 @@ final class KafkaSinkSession implements SinkSession {
             shard + " is not an unwritten shard of checkpoint " + commit.checkpoint());
       }
       TopicPartition partition = getPartition(shard);
-      Long rowCount = missingRowCounts.get(partition);
-      if (rowCount != null) {
-        firstOffsets.put(partition, writer.writeChunks(shard, chunks) + 1 - rowCount);
+      if (missingRowCounts.containsKey(partition)) {
+        firstOffsets.put(partition, writer.writeChunks(shard, chunks));
       }
       incompleteCallCount.decrementAndGet();
     }
@@ -244,9 +240,11 @@ final class KafkaSinkSession implements SinkSession {
           lossDetector.prepareCommit(commit.checkpoint(), missingRowCounts);
       long recordOffset;
       if (state.isLastCommitPartial()) {
-        abortDetector.checkNoRowsBetween(state.abortedRows(), firstOffsets);
+        abortDetector.checkNoRowsBetween(state.abortedEndOffsets(), firstOffsets);
         recordOffset = state.lastCommit().orElseThrow().offset();
       } else {
+        // A truncated transaction log can grant this session's epoch again, after an abort.
+        if (state.lastCommit().isPresent()) abortDetector.confirmRows(state.lastCommit().get());
         recordOffset = writeCommitRecord(commit, positions);
       }
       writer.commitTransaction();

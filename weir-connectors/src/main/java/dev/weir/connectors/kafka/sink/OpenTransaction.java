@@ -76,7 +76,7 @@ final class OpenTransaction {
   boolean isPartlyCommitted() throws IOException {
     for (var end : reader.readLogEnds(endedPartitions).entrySet()) {
       if (reader
-          .findLastCommittedBatch(end.getKey(), end.getValue().offset())
+          .findLastCommittedBatch(end.getKey(), end.getValue().offset(), _ -> true)
           .filter(producer::hasWritten)
           .isPresent()) {
         return true;

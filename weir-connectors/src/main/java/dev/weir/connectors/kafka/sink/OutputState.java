@@ -12,15 +12,15 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * transaction in some partitions and abort it in others; see journal/kafka-power-loss.md.
  *
  * @param endOffset how far the commits topic is known
- * @param abortedRows the result of {@link AbortedRowDetector#findAbortedRows} for {@code
- *     lastCommit}
+ * @param abortedEndOffsets the end of each partition that lacks its rows of {@code lastCommit}
  * @param abortedCommits the job's aborted commit records after {@code lastCommit}
- * @param unrecordedRows the result of {@link UnrecordedRowDetector#findUnrecordedRows}
+ * @param unrecordedRows the last batch of each partition with committed rows after {@code
+ *     lastCommit}
  */
 record OutputState(
     long endOffset,
     Optional<CommitEntry> lastCommit,
-    Map<TopicPartition, Long> abortedRows,
+    Map<TopicPartition, Long> abortedEndOffsets,
     List<CommitEntry> abortedCommits,
     Map<TopicPartition, RecordBatch> unrecordedRows) {
 
@@ -30,7 +30,7 @@ record OutputState(
   }
 
   boolean isLastCommitPartial() {
-    return !abortedRows.isEmpty();
+    return !abortedEndOffsets.isEmpty();
   }
 
   boolean hasPartialCheckpoint() {
@@ -38,11 +38,13 @@ record OutputState(
   }
 
   /** Describes the rows that publishing {@code commit} would repeat or leave out. */
-  Optional<String> findConflict(CommitRecord commit) {
+  Optional<String> findConflict(CommitRecord commit, Map<TopicPartition, Long> rowCounts) {
     for (Map.Entry<TopicPartition, RecordBatch> rows : unrecordedRows.entrySet()) {
-      if (abortedCommits.stream()
-          .filter(entry -> entry.hasSameCheckpoint(commit))
-          .noneMatch(entry -> entry.endsWithBatch(rows.getKey(), rows.getValue()))) {
+      // Each transaction's sequence numbers start at 0.
+      if (rows.getValue().lastSequence() + 1L != rowCounts.getOrDefault(rows.getKey(), 0L)
+          || abortedCommits.stream()
+              .filter(entry -> entry.hasSameCheckpoint(commit))
+              .noneMatch(entry -> entry.producer().hasWritten(rows.getValue()))) {
         return Optional.of(
             "Kafka partition %s has committed rows at offset=%d, after the end of checkpoint %d, so a later commit record was lost or another producer writes there. Restore the commit record, or continue on another --output."
                 .formatted(rows.getKey(), rows.getValue().lastOffset(), getLastCheckpoint()));
@@ -51,7 +53,7 @@ record OutputState(
     if (!isLastCommitPartial() || lastCommit.orElseThrow().hasSameCheckpoint(commit)) {
       return Optional.empty();
     }
-    TopicPartition partition = abortedRows.keySet().iterator().next();
+    TopicPartition partition = abortedEndOffsets.keySet().iterator().next();
     return Optional.of(
         RowLossDetector.formatHaltMessage(
             "topic %s partition=%d has aborted the rows of checkpoint %d"
@@ -62,7 +64,7 @@ record OutputState(
   /** Returns whether {@code partition} lacks its rows of a checkpoint that has no conflict. */
   boolean lacksRows(TopicPartition partition) {
     return isLastCommitPartial()
-        ? abortedRows.containsKey(partition)
+        ? abortedEndOffsets.containsKey(partition)
         : !unrecordedRows.containsKey(partition);
   }
 

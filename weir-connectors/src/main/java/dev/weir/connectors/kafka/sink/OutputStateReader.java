@@ -8,17 +8,31 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Reads and checks an output for a new session, which has fenced the earlier writers. */
-record OutputStateReader(
-    CommitLog commitLog,
-    List<TopicPartition> rowPartitions,
-    RowLossDetector lossDetector,
-    AbortedRowDetector abortDetector,
-    UnrecordedRowDetector unrecordedDetector) {
+final class OutputStateReader {
+  private final CommitLog commitLog;
+  private final List<TopicPartition> rowPartitions;
+  private final RowLossDetector lossDetector;
+  private final AbortedRowDetector abortDetector;
+  private final UnrecordedRowDetector unrecordedDetector;
+
+  OutputStateReader(
+      RetryingClient client,
+      CommitLog commitLog,
+      List<TopicPartition> rowPartitions,
+      RowLossDetector lossDetector,
+      OptionalLong ownProducerId) {
+    this.commitLog = commitLog;
+    this.rowPartitions = rowPartitions;
+    this.lossDetector = lossDetector;
+    abortDetector = new AbortedRowDetector(client, rowPartitions);
+    unrecordedDetector = new UnrecordedRowDetector(client, rowPartitions, ownProducerId);
+  }
 
   OutputState readState(SessionContext context, long acceptedLossCheckpoint) throws IOException {
     // The last stable offset could precede the last commit, if another producer has a transaction.

@@ -45,9 +45,9 @@ final class PartitionPipeline {
     action = "write to " + partition;
   }
 
-  /** Returns the offset of the last record, or -1, once all in-sync replicas have all records. */
+  /** Returns the offset of the first record, or -1, once all in-sync replicas have all records. */
   long writeChunks(ChunkIterator chunks) throws IOException {
-    long lastOffset = -1;
+    long firstOffset = -1;
     int sequence = 0;
     // A broker that has no state for a producer accepts any sequence number, so it would accept the
     // second batch after refusing the first. The first batch therefore travels alone.
@@ -57,17 +57,19 @@ final class PartitionPipeline {
       sequence = DefaultRecordBatch.incrementSequence(sequence, ChunkFormat.getRecordCount(chunk));
       unacknowledgedChunks.add(chunk);
       if (unacknowledgedChunks.size() == maxInFlightCount) {
-        lastOffset = client.executeWithRetries(action, this::awaitOldestBatch);
+        long offset = client.executeWithRetries(action, this::awaitOldestBatch);
+        if (firstOffset < 0) firstOffset = offset;
         maxInFlightCount = BrokerClient.MAX_IN_FLIGHT_REQUEST_COUNT;
       }
     }
     while (!unacknowledgedChunks.isEmpty()) {
-      lastOffset = client.executeWithRetries(action, this::awaitOldestBatch);
+      long offset = client.executeWithRetries(action, this::awaitOldestBatch);
+      if (firstOffset < 0) firstOffset = offset;
     }
-    return lastOffset;
+    return firstOffset;
   }
 
-  /** Sends the unsent batches, and returns the last offset of the oldest one. */
+  /** Sends the unsent batches, and returns the first offset of the oldest one. */
   private long awaitOldestBatch() throws IOException {
     try {
       Node leader = client.findLeader(partition);
@@ -77,7 +79,8 @@ final class PartitionPipeline {
       ProduceResponse response = client.getBrokerClient().awaitResponse(requests.remove());
       var result = response.data().responses().iterator().next().partitionResponses().getFirst();
       KafkaErrors.checkErrorCode(result.errorCode(), result.errorMessage());
-      return result.baseOffset() + ChunkFormat.getRecordCount(unacknowledgedChunks.remove()) - 1;
+      unacknowledgedChunks.remove();
+      return result.baseOffset();
     } catch (IOException | KafkaException exception) {
       requests.clear(); // The next attempt sends all unacknowledged batches again.
       throw exception;

@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -80,6 +81,7 @@ final class ProducerWriter implements TransactionalWriter {
     // The resizer detects a row above the topic's limit, with the same message for both writers.
     ChunkIterator checkedChunks = new ChunkResizer(chunks, topic);
     AtomicReference<@Nullable Exception> firstFailure = new AtomicReference<>();
+    AtomicLong firstOffset = new AtomicLong(-1);
     KafkaProducer<byte[], byte[]> current = producer;
     TopicPartition partition = topic.getPartition(shard.index());
     try {
@@ -88,11 +90,15 @@ final class ProducerWriter implements TransactionalWriter {
           chunk != null;
           chunk = checkedChunks.readChunk()) {
         Iterable<Record> records = ChunkFormat.getBatch(chunk).records();
-        lastResult = callWithTimeout(() -> sendRecords(current, partition, records, firstFailure));
+        lastResult =
+            callWithTimeout(
+                () -> sendRecords(current, partition, records, firstOffset, firstFailure));
       }
-      long lastOffset = lastResult == null ? -1 : callWithTimeout(lastResult::get).offset();
+      if (lastResult != null) {
+        var _ = callWithTimeout(lastResult::get);
+      }
       if (firstFailure.get() != null) throw new ExecutionException(firstFailure.get());
-      return lastOffset;
+      return firstOffset.get();
     } catch (KafkaException
         | IllegalStateException
         | ExecutionException
@@ -147,11 +153,13 @@ final class ProducerWriter implements TransactionalWriter {
       KafkaProducer<byte[], byte[]> producer,
       TopicPartition partition,
       Iterable<Record> records,
+      AtomicLong firstOffset,
       AtomicReference<@Nullable Exception> firstFailure)
       throws ExecutionException {
     Callback callback =
-        (_, failure) -> {
+        (metadata, failure) -> {
           if (failure != null) firstFailure.compareAndSet(null, failure);
+          else firstOffset.compareAndSet(-1, metadata.offset());
         };
     Future<RecordMetadata> lastResult = null;
     for (Record record : records) {

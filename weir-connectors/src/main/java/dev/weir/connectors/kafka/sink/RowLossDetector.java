@@ -15,7 +15,6 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
-import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,14 +99,14 @@ final class RowLossDetector {
           "Kafka partition %s has %d of the %d rows that it accepted for checkpoint %d"
               .formatted(partition, offsetCount, rowCount, checkpoint));
     }
-    if (offsetCount > rowCount && hasAbortedRows(partition, startOffset, endOffset)) {
+    if (offsetCount > rowCount && hasEndedTransaction(partition, startOffset, endOffset)) {
       throw new FencedException(
-          "Kafka partition %s has aborted rows that it accepted for checkpoint %d"
+          "Kafka partition %s has aborted rows that it accepted for checkpoint %d, or another session has written there"
               .formatted(partition, checkpoint));
     }
   }
 
-  private boolean hasAbortedRows(TopicPartition partition, long startOffset, long endOffset)
+  private boolean hasEndedTransaction(TopicPartition partition, long startOffset, long endOffset)
       throws IOException {
     Set<Long> writerIds = new HashSet<>();
     return reader
@@ -120,8 +119,7 @@ final class RowLossDetector {
               if (RowBatchEncoder.readCheckpoint(batch).isPresent()) {
                 writerIds.add(batch.producerId());
               }
-              return CommittedRecordReader.isMarker(batch, ControlRecordType.ABORT)
-                  && writerIds.contains(batch.producerId());
+              return batch.isControlBatch() && writerIds.contains(batch.producerId());
             })
         .isPresent();
   }

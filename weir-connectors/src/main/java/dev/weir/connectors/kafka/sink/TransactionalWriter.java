@@ -18,7 +18,7 @@ interface TransactionalWriter extends AutoCloseable {
   void beginTransaction(List<Shard> shards) throws IOException;
 
   /**
-   * Writes all of the transaction's chunks of {@code shard}, and returns the offset of the last
+   * Writes all of the transaction's chunks of {@code shard}, and returns the offset of the first
    * record, or -1 if there is none. Thread-safe for different shards.
    */
   long writeChunks(Shard shard, ChunkIterator chunks) throws IOException;

@@ -15,17 +15,17 @@ import org.jspecify.annotations.Nullable;
 final class UnrecordedRowDetector {
   private final CommittedRecordReader reader;
   private final List<TopicPartition> partitions;
-  private final OptionalLong checkedProducerId;
+  private final OptionalLong ownProducerId;
 
   /**
-   * The search ends at aborted rows of {@code checkedProducerId}, because their session had found
+   * The search ends at aborted rows of {@code ownProducerId}, because their session had found
    * nothing before them.
    */
   UnrecordedRowDetector(
-      RetryingClient client, List<TopicPartition> partitions, OptionalLong checkedProducerId) {
+      RetryingClient client, List<TopicPartition> partitions, OptionalLong ownProducerId) {
     this.reader = new CommittedRecordReader(client);
     this.partitions = partitions;
-    this.checkedProducerId = checkedProducerId;
+    this.ownProducerId = ownProducerId;
   }
 
   /** Returns the last batch of each partition that has such rows. */
@@ -37,7 +37,10 @@ final class UnrecordedRowDetector {
       RowPosition recorded = lastPositions.get(partition.toString());
       if (recorded == null || needsSearch(partition, recorded.endOffset(), end.getValue())) {
         reader
-            .findLastCommittedBatch(partition, end.getValue())
+            .findLastCommittedBatch(
+                partition,
+                end.getValue(),
+                batch -> recorded != null || RowBatchEncoder.readCheckpoint(batch).isPresent())
             .filter(batch -> isUnrecorded(batch, lastCheckpoint, recorded))
             .ifPresent(batch -> batches.put(partition, batch));
       }
@@ -71,6 +74,6 @@ final class UnrecordedRowDetector {
             .anyMatch(
                 batch ->
                     CommittedRecordReader.isMarker(batch, ControlRecordType.COMMIT)
-                        || !checkedProducerId.equals(OptionalLong.of(batch.producerId())));
+                        || !ownProducerId.equals(OptionalLong.of(batch.producerId())));
   }
 }

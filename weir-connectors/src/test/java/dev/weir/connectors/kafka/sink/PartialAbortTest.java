@@ -7,27 +7,38 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.FencedException;
+import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 
 /** Transactions that Kafka commits in some partitions and aborts in the others. */
 class PartialAbortTest extends TransactionLogFixture {
   private static final int PARTIAL_ABORT_COUNT = 5;
+  private static final long SHARD_ROW_COUNT =
+      TestOutput.ROW_COUNTS.get(TestOutput.SHARDS.getFirst());
 
   /** Each round has one transaction, so most of the later rounds interrupt a repair. */
   @Test
@@ -51,14 +62,13 @@ class PartialAbortTest extends TransactionLogFixture {
         sessions.get(index).close();
       }
       logs.restartWithLogSizes(sizes);
-      // Fencing has the effect of the transaction timeout.
-      for (TestOutput output : outputs) {
-        admin.fenceProducers(List.of("weir-" + output.prefix)).all().get();
-      }
+      for (TestOutput output : outputs) abortThroughCoordinator(output);
     }
     for (TestOutput output : outputs) {
       try (SinkSession session = output.openSession(1)) {
-        publishUpTo(output, session, PARTIAL_ABORT_COUNT + 1);
+        for (long next = getNextCheckpoint(session); next <= PARTIAL_ABORT_COUNT + 1; next++) {
+          output.publishCheckpoint(session, next);
+        }
       }
       output.assertPublished(LongStream.rangeClosed(1, PARTIAL_ABORT_COUNT + 1).toArray());
     }
@@ -68,7 +78,7 @@ class PartialAbortTest extends TransactionLogFixture {
   @ForBothWriters
   void failsCommitWhoseRowsOnePartitionHasAborted(String writer) throws Exception {
     TestOutput output = createOutput("unconfirmed-" + writer, writer);
-    commitWithAbortedPartition(output, 0);
+    commitWithAbortedPartitions(output, 0);
     try (SinkSession session = output.openSession(1)) {
       assertThat(session.isLastCommitPartial()).isTrue();
       SinkTransaction transaction = output.writeCheckpoint(session, 1, SHARD_COUNT);
@@ -97,34 +107,127 @@ class PartialAbortTest extends TransactionLogFixture {
   @Test
   void repeatsNoRowsThatUnfencedWriterHasReplaced() throws Exception {
     TestOutput output = createOutput("replaced", "direct");
-    commitWithAbortedPartition(output, 0);
+    commitWithAbortedPartitions(output, 0);
     try (SinkSession session = output.openSession(1);
         KafkaProducer<String, String> producer = output.beginFallbackTransaction()) {
-      var record = new ProducerRecord<>(output.prefix + ".rows", 0, "key", "replacement");
-      record.headers().add("checkpoint", new byte[] {'1'});
-      var _ = producer.send(record);
+      writeFirstShard(output, producer);
       producer.commitTransaction();
       assertThatThrownBy(() -> output.publishCheckpoint(session, 1))
           .isInstanceOf(IOException.class)
-          .hasMessageContaining("has rows of another writer");
+          .hasMessageMatching(".*another (writer|session).*");
     }
     try (SinkSession session = output.openSession(1)) {
       assertThat(session.isLastCommitPartial()).isFalse();
     }
-    assertThat(output.readTopic("rows")).filteredOn(row -> row.partition() == 0).hasSize(1);
+    assertThat(countFirstShardRows(output)).isEqualTo(SHARD_ROW_COUNT);
   }
 
   @Test
-  void completesNoCheckpointWithOtherOffsets() throws Exception {
+  void repeatsNoRowsThatUnfencedWriterHasPartlyCommitted() throws Exception {
+    TestOutput output = createOutput("unfenced", "direct");
+    try (SinkSession session = output.openSession(1);
+        KafkaProducer<String, String> producer = output.beginFallbackTransaction()) {
+      writeFirstShard(output, producer);
+      producer.send(new ProducerRecord<>(output.prefix + ".commits", "{}")).get();
+      writeAbortMarker(listPartitions(output).getLast());
+      producer.commitTransaction();
+      assertThatThrownBy(() -> output.publishCheckpoint(session, 1))
+          .isInstanceOf(FencedException.class);
+    }
+    assertThat(countFirstShardRows(output)).isEqualTo(SHARD_ROW_COUNT);
+  }
+
+  @Test
+  void repeatsNoRowsThatPrecedeCommitOfAnotherProducer() throws Exception {
+    TestOutput output = createOutput("hidden", "direct");
+    commitWithAbortedPartitions(output, SHARD_COUNT);
+    commitForeignRecord(output);
+    output.publishInNewSession(1);
+    assertThat(countFirstShardRows(output)).isEqualTo(SHARD_ROW_COUNT);
+  }
+
+  @ForBothWriters
+  void replacesRowsBetweenRecordsOfAnotherProducer(String writer) throws Exception {
+    TestOutput output = createOutput("interleaved-" + writer, writer);
+    limitBatchSize(output);
+    commitWithAbortedPartitions(output, 0);
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = output.writeCheckpoint(session, 1, 0);
+      ChunkIterator chunks = output.stageShard(1, 0);
+      transaction.writeShard(
+          TestOutput.SHARDS.getFirst(),
+          () -> {
+            commitForeignRecord(output);
+            return chunks.readChunk();
+          });
+      transaction.commitTransaction();
+    }
+    assertThat(countFirstShardRows(output)).isEqualTo(SHARD_ROW_COUNT);
+  }
+
+  @Test
+  void replacesRowsThatCompactionHasRemovedWithTheirAbortMarker() throws Exception {
+    TestOutput output = createOutput("compacted", "direct");
+    commitWithAbortedPartitions(output, 0);
+    // A session waits for the coordinator's last marker.
+    output.openSession(1).close();
+    Path segment = listSegments(output).getFirst();
+    int removedSize = Math.toIntExact(Files.size(segment));
+    try (KafkaProducer<String, String> producer = output.beginFallbackTransaction()) {
+      writeFirstShard(output, producer);
+      producer.flush();
+      producer.abortTransaction();
+    }
+    cluster.getBroker(0).kill();
+    byte[] bytes = Files.readAllBytes(segment);
+    Files.write(segment, Arrays.copyOfRange(bytes, removedSize, bytes.length));
+    logs.restartWithLogSizes(Map.of());
+    try (SinkSession session = output.openSession(1)) {
+      output.publishCheckpoint(session, getNextCheckpoint(session));
+    }
+    assertThat(countFirstShardRows(output)).isEqualTo(SHARD_ROW_COUNT);
+  }
+
+  @Test
+  void haltsAfterTruncationWithinReplacementRows() throws Exception {
+    TestOutput output = createOutput("truncated", "direct");
+    limitBatchSize(output);
+    commitWithAbortedPartitions(output, 0, 1);
+    output.publishInNewSession(1);
+    Path segment = listSegments(output).getFirst();
+    logs.restartWithLogSizes(Map.of(segment, computeTruncatedSize(segment, 3)));
+    assertThatThrownBy(() -> output.publishInNewSession(2))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("truncated within the rows of checkpoint 1");
+  }
+
+  @Test
+  void haltsWhenConfirmedRowsAreAbortedDuringSession() throws Exception {
+    TestOutput output = createOutput("surviving", "direct");
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = output.writeCheckpoint(session, 1, SHARD_COUNT);
+      Map<Path, Long> sizes = logs.readLogSizes(TRANSACTION_LOG, output.prefix + ".rows-0");
+      transaction.commitTransaction();
+      logs.restartWithLogSizes(sizes);
+      abortThroughCoordinator(output);
+      assertThatThrownBy(() -> output.publishCheckpoint(session, 2))
+          .isInstanceOf(IOException.class);
+    }
+    assertThatThrownBy(() -> output.publishInNewSession(2))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("has aborted the rows of checkpoint 1");
+  }
+
+  @Test
+  void completesNoCheckpointWithOtherOffsetsOrRows() throws Exception {
     TestOutput output = createOutput("other-offsets", "direct");
-    commitWithAbortedPartition(output, SHARD_COUNT);
+    commitWithAbortedPartitions(output, SHARD_COUNT);
     CommitRecord otherCommit =
         new CommitRecord(1, Map.of("0", 7L), List.of(), TestOutput.JOB_ID, 1);
-    try (SinkSession session = output.openSession(1)) {
-      assertThatThrownBy(() -> session.beginTransaction(otherCommit, TestOutput.ROW_COUNTS))
-          .isInstanceOf(JobHaltedException.class)
-          .hasMessageContaining("has committed rows");
-    }
+    assertConflict(output, otherCommit, TestOutput.ROW_COUNTS);
+    Map<Shard, Long> otherRowCounts = new HashMap<>(TestOutput.ROW_COUNTS);
+    otherRowCounts.put(TestOutput.SHARDS.getFirst(), SHARD_ROW_COUNT + 1);
+    assertConflict(output, TestOutput.createCommit(1), otherRowCounts);
     output.publishInNewSession(1);
     output.assertPublished(1);
   }
@@ -138,18 +241,77 @@ class PartialAbortTest extends TransactionLogFixture {
         .toList();
   }
 
-  private static void commitWithAbortedPartition(TestOutput output, int partitionIndex)
+  private static void commitWithAbortedPartitions(TestOutput output, int... partitionIndexes)
       throws Exception {
     TestOutput proxiedOutput =
-        new TestOutput(output.prefix, proxy.getAddress(), cluster.getBootstrapServers(), "direct");
+        new TestOutput(
+            output.prefix,
+            proxy.getAddress(),
+            cluster.getBootstrapServers(),
+            output.flags.get("kafka-writer"));
     try (SinkSession session = proxiedOutput.openSession(1)) {
       Future<?> commit =
           commitUntilRequest(output.writeCheckpoint(session, 1, SHARD_COUNT), ApiKeys.END_TXN);
-      writeAbortMarker(listPartitions(output).get(partitionIndex));
+      for (int index : partitionIndexes) writeAbortMarker(listPartitions(output).get(index));
+      proxy.disconnectHeldClients();
       assertThatThrownBy(commit::get)
           .hasCauseInstanceOf(IOException.class)
           .hasMessageContaining("Kafka has aborted the");
     }
+  }
+
+  private static long getNextCheckpoint(SinkSession session) {
+    return session.getLastCommit().map(CommitRecord::checkpoint).orElse(0L)
+        + (session.isLastCommitPartial() ? 0 : 1);
+  }
+
+  private static void assertConflict(
+      TestOutput output, CommitRecord commit, Map<Shard, Long> rowCounts) throws IOException {
+    try (SinkSession session = output.openSession(1)) {
+      assertThatThrownBy(() -> session.beginTransaction(commit, rowCounts))
+          .isInstanceOf(JobHaltedException.class)
+          .hasMessageContaining("has committed rows");
+    }
+  }
+
+  private static long countFirstShardRows(TestOutput output) {
+    return output.readTopic("rows").stream()
+        .filter(row -> row.partition() == 0 && "1".equals(row.checkpoint()))
+        .count();
+  }
+
+  private static void writeFirstShard(TestOutput output, KafkaProducer<String, String> producer) {
+    for (long index = 0; index < SHARD_ROW_COUNT; index++) {
+      var record = new ProducerRecord<>(output.prefix + ".rows", 0, "key", "row");
+      record.headers().add("checkpoint", new byte[] {'1'});
+      var _ = producer.send(record);
+    }
+  }
+
+  private static void commitForeignRecord(TestOutput output) {
+    try (KafkaProducer<String, String> producer = output.beginFallbackTransaction()) {
+      var _ = producer.send(new ProducerRecord<>(output.prefix + ".rows", 0, "key", "foreign"));
+      producer.commitTransaction();
+    }
+  }
+
+  /** Splits each shard into several batches. */
+  private static void limitBatchSize(TestOutput output) throws Exception {
+    ConfigEntry entry = new ConfigEntry("max.message.bytes", "30000");
+    admin
+        .incrementalAlterConfigs(
+            Map.of(
+                new ConfigResource(ConfigResource.Type.TOPIC, output.prefix + ".rows"),
+                List.of(new AlterConfigOp(entry, AlterConfigOp.OpType.SET))))
+        .all()
+        .get();
+    TestOutput.waitUntil(
+        () -> output.readTopicConfig(admin, "rows", entry.name()).equals(entry.value()));
+  }
+
+  /** Has the effect of the transaction timeout. */
+  private static void abortThroughCoordinator(TestOutput output) throws Exception {
+    admin.fenceProducers(List.of("weir-" + output.prefix)).all().get();
   }
 
   private static void writeAbortMarker(TopicPartition partition) throws Exception {
@@ -159,11 +321,17 @@ class PartialAbortTest extends TransactionLogFixture {
             .partitionResult(partition)
             .get()
             .activeProducers()
-            .getFirst();
+            .stream()
+            .filter(state -> state.currentTransactionStartOffset().isPresent())
+            .findFirst()
+            .orElseThrow();
     admin
         .abortTransaction(
             new AbortTransactionSpec(
-                partition, producer.producerId(), (short) producer.producerEpoch(), 0))
+                partition,
+                producer.producerId(),
+                (short) producer.producerEpoch(),
+                Math.max(0, producer.coordinatorEpoch().orElse(0))))
         .all()
         .get();
   }

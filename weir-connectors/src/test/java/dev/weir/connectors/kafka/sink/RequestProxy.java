@@ -11,7 +11,9 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.protocol.ApiKeys;
 
@@ -32,6 +34,7 @@ final class RequestProxy implements AutoCloseable {
 
   private final ServerSocket server = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
   private final AtomicReference<Rule> nextRule = new AtomicReference<>();
+  private final Queue<Socket> heldClients = new ConcurrentLinkedQueue<>();
   private volatile int brokerPort;
   private volatile boolean isDiscardingRequests;
 
@@ -82,6 +85,11 @@ final class RequestProxy implements AutoCloseable {
     return rule.request();
   }
 
+  /** Makes the clients that wait because of a fault repeat their request. */
+  void disconnectHeldClients() throws IOException {
+    for (Socket client; (client = heldClients.poll()) != null; ) client.close();
+  }
+
   void setDiscardingRequests(boolean isDiscardingRequests) {
     this.isDiscardingRequests = isDiscardingRequests;
   }
@@ -124,6 +132,7 @@ final class RequestProxy implements AutoCloseable {
   private void applyRule(Rule rule, byte[] request, Socket client) throws IOException {
     if (rule.fault() == Fault.DROP_RESPONSE || rule.fault() == Fault.HOLD_RESPONSE)
       deliverRequest(request);
+    heldClients.add(client);
     rule.request().complete(request);
     if (rule.fault() == Fault.HOLD_REQUEST || rule.fault() == Fault.HOLD_RESPONSE) {
       client.getInputStream().transferTo(OutputStream.nullOutputStream());

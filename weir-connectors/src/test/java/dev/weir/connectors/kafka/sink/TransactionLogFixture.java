@@ -3,8 +3,6 @@ package dev.weir.connectors.kafka.sink;
 import static dev.weir.connectors.kafka.sink.BrokerLogs.TRANSACTION_LOG;
 import static dev.weir.connectors.kafka.sink.TestOutput.SHARD_COUNT;
 
-import dev.weir.api.sink.CommitRecord;
-import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.kafka.sink.RequestProxy.Fault;
 import dev.weir.servers.KafkaCluster;
@@ -95,18 +93,6 @@ abstract class TransactionLogFixture {
             prefix, cluster.getBootstrapServers(), cluster.getBootstrapServers(), writer);
     output.prepareStreams();
     return output;
-  }
-
-  static void publishUpTo(TestOutput output, SinkSession session, long lastCheckpoint)
-      throws IOException {
-    for (long checkpoint = getNextCheckpoint(session); checkpoint <= lastCheckpoint; checkpoint++) {
-      output.publishCheckpoint(session, checkpoint);
-    }
-  }
-
-  static long getNextCheckpoint(SinkSession session) {
-    return session.getLastCommit().map(CommitRecord::checkpoint).orElse(0L)
-        + (session.isLastCommitPartial() ? 0 : 1);
   }
 
   /** Returns the partitions of the rows, and then that of the commit records. */

@@ -7,6 +7,7 @@ import static dev.weir.connectors.kafka.sink.TestOutput.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import java.io.IOException;
@@ -168,6 +169,19 @@ class TransactionRecoveryTest extends TransactionLogFixture {
       sizes.put(segment, computeTruncatedSize(segment, 1));
     }
     logs.restartWithLogSizes(sizes);
+  }
+
+  /** Recovery completes a partly committed transaction, so no rows are written twice. */
+  private static void publishUpTo(TestOutput output, SinkSession session, long lastCheckpoint)
+      throws IOException {
+    assertThat(session.isLastCommitPartial()).isFalse();
+    long published = session.getLastCommit().map(CommitRecord::checkpoint).orElse(0L);
+    while (published < lastCheckpoint) {
+      SinkTransaction transaction = output.writeCheckpoint(session, ++published, SHARD_COUNT);
+      assertThat(transaction.getSharedHandle().isPresent())
+          .isEqualTo("direct".equals(output.flags.get("kafka-writer")));
+      transaction.commitTransaction();
+    }
   }
 
   private static TransactionState readState(String transactionalId) throws Exception {
