@@ -24,7 +24,7 @@ Three assumptions were wrong:
 
 ## Options
 
-Only the chosen one was built.
+Only the chosen one was built for open transactions.
 
 | Option | Why not |
 | --- | --- |
@@ -46,7 +46,7 @@ Each of the first four was reproduced on a real broker.
 
 `RowLossDetector` at first kept its own search of 8 offsets, because a longer one would read every aborted checkpoint at each recovery. That was wrong: at `aa1ce04`,
 a checkpoint whose commit record was lost was published again without an error, if another producer's aborted rows followed it, or if its rows were only in a
-partition added since the last commit record. `KafkaSinkPowerLossTest` reproduces both. The detector now searches back to the last committed batch in those two cases.
+partition added since the last commit record. `KafkaSinkPowerLossTest` reproduces both. `UnrecordedRowDetector` searches back to the last committed batch in those two cases.
 
 ## Cost
 
@@ -58,8 +58,7 @@ partition added since the last commit record. `KafkaSinkPowerLossTest` reproduce
 | Opening a session | 32, 33, 31 ms | 33, 28, 34 ms |
 | The last checkpoint of 3 million rows (one value) | 1.36, 1.01, 1.05 s | 1.12, 1.01, 1.02 s |
 
-## Left
+## If Kafka aborts the rest first
 
-If the log ends inside the partly committed transaction itself, and its timeout passes before a session opens, Kafka aborts the rest. The job then halts.
-So it does if that power loss falls between a new session's inspection and its fencing.
-The third option would repair that, at the price of the commit record's contract.
+If the log ends inside the partly committed transaction itself, and its timeout passes before a session opens, Kafka aborts the rest.
+A variant of the third option [repairs that](kafka-partial-aborts.md).
