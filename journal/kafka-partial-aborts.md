@@ -32,7 +32,7 @@ Only the chosen one was built.
 | Report the previous checkpoint as the last commit, with no new method in `SinkSession` | If the rows are no longer staged, the halt would say that the output is behind, and not name the partition or `--accept-lost-rows` |
 | Tell an abort from a commit by the producer epoch in `DescribeProducers` | With `transaction.version` 2, a commit marker has the next epoch too |
 
-## What the review of the first version found
+## What two reviews found
 
 `f18f1be` passed a seeded test with 164 repairs, and 62 independent cases. A review then reproduced these on a real broker. `PartialAbortTest` has a test for each.
 
@@ -46,6 +46,14 @@ Only the chosen one was built.
 | Another producer's records lie among a repair's rows | The check waited for its own transaction | Writers return their first offset |
 | The checkpoint has the same input offsets but other row counts | Accepted | Compare the last sequence number with the row count |
 
+A review of those fixes, at `e10d974`, reproduced three more:
+
+| Sequence | Result | Fix |
+| --- | --- | --- |
+| The retry after the second sequence: the search for unrecorded rows ended at the refused attempt's rows | 2,721 rows for 1,814 | Search past them if there is an aborted commit record. The cost of those reads was not measured |
+| Committed rows of the first checkpoint are truncated while the session opens | 907 rows lost | Read the positions before the search |
+| An aborted commit record precedes a repair | The next commit was refused once | Keep the known end offset |
+
 ## Cost
 
 `KafkaSinkBenchmark OUTPUT direct 3000000 262144 3`, three brokers on one idle machine, three alternating runs:
@@ -57,6 +65,9 @@ Only the chosen one was built.
 | The last checkpoint of 3 million rows (one value) | 1.26, 0.95, 0.89 s | 1.28, 0.90, 1.02 s |
 
 ## Left
+
+Rows whose keys another producer has all overwritten look aborted, once compaction has removed them with their commit marker. Weir then published 907 staged rows again.
+The log is the same as after a compacted abort, and an output belongs to one job, so the check favours the abort.
 
 Each of these needs a partly committed transaction first, and none was run.
 

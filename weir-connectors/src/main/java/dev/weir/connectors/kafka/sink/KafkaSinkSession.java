@@ -253,7 +253,9 @@ final class KafkaSinkSession implements SinkSession {
       CommitEntry entry = commitLog.confirmCommit(recordOffset);
       abortDetector.confirmRows(entry);
       writer.advanceEpoch();
-      state = OutputState.createComplete(recordOffset + OFFSETS_PER_COMMIT, entry);
+      state =
+          OutputState.createComplete(
+              Math.max(state.endOffset(), recordOffset + OFFSETS_PER_COMMIT), entry);
       canBeginTransaction = true;
     }
   }

@@ -9,7 +9,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * What a session knows of its output, with all earlier transactions settled. Kafka can commit a
- * transaction in some partitions and abort it in others; see journal/kafka-power-loss.md.
+ * transaction in some partitions and abort it in others; see journal/kafka-partial-aborts.md.
  *
  * @param endOffset how far the commits topic is known
  * @param abortedEndOffsets the end of each partition that lacks its rows of {@code lastCommit}

@@ -52,19 +52,24 @@ final class OutputStateReader {
             ? lastEntry.get()
             : lastEntry.get().withoutPositions();
     lossDetector.checkCommit(commit.checkpoint(), entry.positions());
+    List<CommitEntry> abortedCommits =
+        commitLog.listEntries(context.getJobId(), entry.offset() + 1, endOffset);
     return new OutputState(
         endOffset,
         Optional.of(entry),
         abortDetector.findAbortedRows(entry),
-        commitLog.listEntries(context.getJobId(), entry.offset() + 1, endOffset),
-        unrecordedDetector.findUnrecordedRows(commit.checkpoint(), entry.positions()));
+        abortedCommits,
+        unrecordedDetector.findUnrecordedRows(
+            commit.checkpoint(), entry.positions(), !abortedCommits.isEmpty()));
   }
 
   private OutputState readStateWithoutCommit(SessionContext context, long endOffset)
       throws IOException {
+    // The positions must precede the search, to show a later truncation of the rows that it finds.
+    lossDetector.checkCommit(0, Map.of());
     List<CommitEntry> abortedCommits = commitLog.listEntries(context.getJobId(), 0, endOffset);
     Map<TopicPartition, RecordBatch> unrecordedRows =
-        unrecordedDetector.findUnrecordedRows(0, Map.of());
+        unrecordedDetector.findUnrecordedRows(0, Map.of(), !abortedCommits.isEmpty());
     // Otherwise the rows may be a part of the job's first checkpoint.
     if (abortedCommits.isEmpty() || unrecordedRows.isEmpty()) {
       Optional<TopicPartition> partitionWithRows = commitLog.findPartitionWithRows(rowPartitions);
@@ -74,7 +79,6 @@ final class OutputStateReader {
         throw new JobHaltedException(commitLog.describeRowsWithoutCommit(partitionWithRows.get()));
       }
     }
-    lossDetector.checkCommit(0, Map.of());
     return new OutputState(endOffset, Optional.empty(), Map.of(), abortedCommits, unrecordedRows);
   }
 }

@@ -19,7 +19,8 @@ final class UnrecordedRowDetector {
 
   /**
    * The search ends at aborted rows of {@code ownProducerId}, because their session had found
-   * nothing before them.
+   * nothing before them. That does not hold after an aborted commit record, whose rows may have
+   * been committed after that session opened.
    */
   UnrecordedRowDetector(
       RetryingClient client, List<TopicPartition> partitions, OptionalLong ownProducerId) {
@@ -30,12 +31,15 @@ final class UnrecordedRowDetector {
 
   /** Returns the last batch of each partition that has such rows. */
   Map<TopicPartition, RecordBatch> findUnrecordedRows(
-      long lastCheckpoint, Map<String, RowPosition> lastPositions) throws IOException {
+      long lastCheckpoint, Map<String, RowPosition> lastPositions, boolean hasAbortedCommit)
+      throws IOException {
     Map<TopicPartition, RecordBatch> batches = new HashMap<>();
     for (var end : reader.readEndOffsets(partitions, IsolationLevel.READ_UNCOMMITTED).entrySet()) {
       TopicPartition partition = end.getKey();
       RowPosition recorded = lastPositions.get(partition.toString());
-      if (recorded == null || needsSearch(partition, recorded.endOffset(), end.getValue())) {
+      if (recorded == null
+          || (hasAbortedCommit && end.getValue() > recorded.endOffset())
+          || needsSearch(partition, recorded.endOffset(), end.getValue())) {
         reader
             .findLastCommittedBatch(
                 partition,

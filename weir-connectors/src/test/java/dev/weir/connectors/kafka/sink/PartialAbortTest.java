@@ -3,6 +3,7 @@ package dev.weir.connectors.kafka.sink;
 import static dev.weir.connectors.kafka.sink.BrokerLogs.TRANSACTION_LOG;
 import static dev.weir.connectors.kafka.sink.BrokerLogs.computeTruncatedSize;
 import static dev.weir.connectors.kafka.sink.TestOutput.SHARD_COUNT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,7 @@ import dev.weir.api.sink.FencedException;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.json.CommitRecordJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -110,11 +113,11 @@ class PartialAbortTest extends TransactionLogFixture {
     commitWithAbortedPartitions(output, 0);
     try (SinkSession session = output.openSession(1);
         KafkaProducer<String, String> producer = output.beginFallbackTransaction()) {
-      writeFirstShard(output, producer);
+      writeFirstShard(output, producer, 1);
       producer.commitTransaction();
       assertThatThrownBy(() -> output.publishCheckpoint(session, 1))
           .isInstanceOf(IOException.class)
-          .hasMessageMatching(".*another (writer|session).*");
+          .hasMessageContaining("another session has written there");
     }
     try (SinkSession session = output.openSession(1)) {
       assertThat(session.isLastCommitPartial()).isFalse();
@@ -127,7 +130,7 @@ class PartialAbortTest extends TransactionLogFixture {
     TestOutput output = createOutput("unfenced", "direct");
     try (SinkSession session = output.openSession(1);
         KafkaProducer<String, String> producer = output.beginFallbackTransaction()) {
-      writeFirstShard(output, producer);
+      writeFirstShard(output, producer, 1);
       producer.send(new ProducerRecord<>(output.prefix + ".commits", "{}")).get();
       writeAbortMarker(listPartitions(output).getLast());
       producer.commitTransaction();
@@ -135,6 +138,82 @@ class PartialAbortTest extends TransactionLogFixture {
           .isInstanceOf(FencedException.class);
     }
     assertThat(countFirstShardRows(output)).isEqualTo(SHARD_ROW_COUNT);
+  }
+
+  @ForBothWriters
+  void repeatsNoRowsThatPrecedeAbortedAttempt(String writer) throws Exception {
+    TestOutput output = createOutput("retried-" + writer, writer);
+    output.publishInNewSession(1);
+    try (SinkSession session = output.openSession(1);
+        KafkaProducer<String, String> producer = output.beginFallbackTransaction()) {
+      writeFirstShard(output, producer, 2);
+      String json = new String(CommitRecordJson.encodeCommit(TestOutput.createCommit(2)), UTF_8);
+      producer.send(new ProducerRecord<>(output.prefix + ".commits", json)).get();
+      writeAbortMarker(listPartitions(output).getLast());
+      producer.commitTransaction();
+      assertThatThrownBy(() -> output.publishCheckpoint(session, 2))
+          .isInstanceOf(FencedException.class);
+    }
+    output.publishInNewSession(2);
+    assertThat(countFirstShardRows(output)).isEqualTo(2 * SHARD_ROW_COUNT);
+  }
+
+  @Test
+  void continuesAfterRepairThatFollowsAbortedCommitRecord() throws Exception {
+    TestOutput output = createOutput("continued", "direct");
+    commitWithAbortedPartitions(output, 0);
+    assertThatThrownBy(() -> output.publishInNewSession(2)).isInstanceOf(JobHaltedException.class);
+    try (SinkSession session = output.openSession(1)) {
+      output.publishCheckpoint(session, 1);
+      output.publishCheckpoint(session, 2);
+    }
+    output.assertPublished(1, 2);
+  }
+
+  /** The other writer's marker follows this transaction's rows. */
+  @Test
+  void repeatsNoRowsThatUnfencedWriterIsReplacing() throws Exception {
+    TestOutput output = createOutput("replacing", "direct");
+    commitWithAbortedPartitions(output, 0);
+    try (SinkSession session = createProxiedOutput(output).openSession(1);
+        KafkaProducer<String, String> producer = output.beginFallbackTransaction()) {
+      writeFirstShard(output, producer, 1);
+      producer.flush();
+      Future<?> commit =
+          commitUntilRequest(output.writeCheckpoint(session, 1, SHARD_COUNT), ApiKeys.FETCH);
+      producer.commitTransaction();
+      proxy.disconnectHeldClients();
+      assertThatThrownBy(commit::get)
+          .hasCauseInstanceOf(IOException.class)
+          .hasMessageContaining("has rows of another writer");
+    }
+    output.openSession(1).close();
+    assertThat(countFirstShardRows(output)).isEqualTo(SHARD_ROW_COUNT);
+  }
+
+  @Test
+  void skipsNoRowsThatAreLostWhileSessionOpens() throws Exception {
+    TestOutput output = createOutput("opening", "direct");
+    commitWithAbortedPartitions(output, SHARD_COUNT);
+    output.openSession(1).close();
+    // Holds the last such request of the opening.
+    Future<byte[]> request =
+        proxy.injectFault(ApiKeys.LIST_OFFSETS, RequestProxy.Fault.HOLD_REQUEST, 3 + SHARD_COUNT);
+    FutureTask<Void> publication =
+        new FutureTask<>(
+            () -> {
+              createProxiedOutput(output).publishInNewSession(1);
+              return null;
+            });
+    Thread.ofPlatform().daemon().start(publication);
+    request.get();
+    logs.restartWithLogSizes(Map.of(listSegments(output).getFirst(), 0L));
+    proxy.disconnectHeldClients();
+    assertThatThrownBy(publication::get)
+        .cause()
+        .isInstanceOfAny(JobHaltedException.class, IOException.class);
+    output.publishInNewSession(1);
+    output.assertPublished(1);
   }
 
   @Test
@@ -174,7 +253,7 @@ class PartialAbortTest extends TransactionLogFixture {
     Path segment = listSegments(output).getFirst();
     int removedSize = Math.toIntExact(Files.size(segment));
     try (KafkaProducer<String, String> producer = output.beginFallbackTransaction()) {
-      writeFirstShard(output, producer);
+      writeFirstShard(output, producer, 1);
       producer.flush();
       producer.abortTransaction();
     }
@@ -243,13 +322,7 @@ class PartialAbortTest extends TransactionLogFixture {
 
   private static void commitWithAbortedPartitions(TestOutput output, int... partitionIndexes)
       throws Exception {
-    TestOutput proxiedOutput =
-        new TestOutput(
-            output.prefix,
-            proxy.getAddress(),
-            cluster.getBootstrapServers(),
-            output.flags.get("kafka-writer"));
-    try (SinkSession session = proxiedOutput.openSession(1)) {
+    try (SinkSession session = createProxiedOutput(output).openSession(1)) {
       Future<?> commit =
           commitUntilRequest(output.writeCheckpoint(session, 1, SHARD_COUNT), ApiKeys.END_TXN);
       for (int index : partitionIndexes) writeAbortMarker(listPartitions(output).get(index));
@@ -258,6 +331,14 @@ class PartialAbortTest extends TransactionLogFixture {
           .hasCauseInstanceOf(IOException.class)
           .hasMessageContaining("Kafka has aborted the");
     }
+  }
+
+  private static TestOutput createProxiedOutput(TestOutput output) {
+    return new TestOutput(
+        output.prefix,
+        proxy.getAddress(),
+        cluster.getBootstrapServers(),
+        output.flags.get("kafka-writer"));
   }
 
   private static long getNextCheckpoint(SinkSession session) {
@@ -276,14 +357,15 @@ class PartialAbortTest extends TransactionLogFixture {
 
   private static long countFirstShardRows(TestOutput output) {
     return output.readTopic("rows").stream()
-        .filter(row -> row.partition() == 0 && "1".equals(row.checkpoint()))
+        .filter(row -> row.partition() == 0 && row.checkpoint() != null)
         .count();
   }
 
-  private static void writeFirstShard(TestOutput output, KafkaProducer<String, String> producer) {
+  private static void writeFirstShard(
+      TestOutput output, KafkaProducer<String, String> producer, long checkpoint) {
     for (long index = 0; index < SHARD_ROW_COUNT; index++) {
       var record = new ProducerRecord<>(output.prefix + ".rows", 0, "key", "row");
-      record.headers().add("checkpoint", new byte[] {'1'});
+      record.headers().add("checkpoint", Long.toString(checkpoint).getBytes(UTF_8));
       var _ = producer.send(record);
     }
   }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.protocol.ApiKeys;
 
@@ -30,7 +31,8 @@ final class RequestProxy implements AutoCloseable {
     HOLD_REQUEST
   }
 
-  private record Rule(ApiKeys apiKey, Fault fault, CompletableFuture<byte[]> request) {}
+  private record Rule(
+      ApiKeys apiKey, Fault fault, AtomicInteger skipCount, CompletableFuture<byte[]> request) {}
 
   private final ServerSocket server = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
   private final AtomicReference<Rule> nextRule = new AtomicReference<>();
@@ -80,7 +82,12 @@ final class RequestProxy implements AutoCloseable {
 
   /** Applies {@code fault} to the next request of {@code apiKey}, and then yields that request. */
   CompletableFuture<byte[]> injectFault(ApiKeys apiKey, Fault fault) {
-    Rule rule = new Rule(apiKey, fault, new CompletableFuture<>());
+    return injectFault(apiKey, fault, 0);
+  }
+
+  /** Forwards {@code skipCount} requests of {@code apiKey} before it applies {@code fault}. */
+  CompletableFuture<byte[]> injectFault(ApiKeys apiKey, Fault fault, int skipCount) {
+    Rule rule = new Rule(apiKey, fault, new AtomicInteger(skipCount), new CompletableFuture<>());
     nextRule.set(rule);
     return rule.request();
   }
@@ -115,6 +122,7 @@ final class RequestProxy implements AutoCloseable {
         Rule rule = nextRule.get();
         if (rule != null
             && rule.apiKey().id == ByteBuffer.wrap(request).getShort()
+            && rule.skipCount().getAndDecrement() <= 0
             && nextRule.compareAndSet(rule, null)) {
           applyRule(rule, request, client);
           return;
