@@ -1,15 +1,136 @@
 # Independent check
 
+**Result. At `d9d1b5e`, P1 to P4 held, and output always resumed without an operator.** No row was wrong, lost, repeated or early, no confirmed input was lost,
+and no fault halted a job. Each part ran once at that commit: 453 broker kills and 30 minutes of faults under load on one machine, and 5 minutes of faults on four machines.
+
+**This check is smaller than [the third](#the-third-check)**, whose run on 21 machines was of `aa1ce04`. The Kafka sink has changed since.
+
+P5's two intervals hold without faults at a 10 s interval, but not always at shorter ones. The check confirmed a silent loss of rows at `cf33f06`, finding 14, which is fixed.
+
+## The fourth check
+
+The recorder, model and verdict limits are the third check's. The broker kills and the four machines' meter job now also check the partition and order of every key.
+
+### Broker kills on one machine
+
+The [earlier cases](#runs-on-one-machine) are unchanged. In the new ones, some partitions get their commit marker, the transaction log loses the decision, and Kafka aborts
+the rest, by its timeout or because the script fences the id. Weir is killed, paused or running meanwhile. The log segments show whether a kill led to such a **partial abort**.
+
+- With three brokers, only the transaction log's broker is killed, so the row partitions keep their leaders. A proxy drops the markers for one or two brokers.
+- Variants: the first checkpoint, a large one, both writers, `transaction.version` 1, and a restart with the other writer, another parallelism or more partitions.
+- Faults in the repair: a kill of Weir or the broker, and a partial abort of the repair itself. Each job is killed once more at its end.
+- A random job gets six such kills, with one to three batches lost, and random faults in the repairs.
+
+| Commit | Cases | Kills; partial aborts | Result |
+| --- | --- | --- | --- |
+| `cf33f06` | 18 new, one broker | 18; 16 | **All 16 halted** |
+| `cf33f06` | 14 new, three brokers | 14; 14 | **8 lost rows and continued, and 6 halted** |
+| `f18f1be` | New: 62 fixed, 16 random | 196; 134 | Exact |
+| `e10d974` | New: 78 fixed, 18 random. Earlier: 18 random | 421; 165 | Exact; ended for the next commit |
+| `d9d1b5e` | New: 78 fixed, 18 random | 229; 167 | Exact; four further commits within 34 s of the abort or restart |
+| `d9d1b5e` | Earlier: 28 fixed, 18 random | 224; not counted | Exact; within 49 s of the kill |
+
+The load average was up to 153. The second check's 16 further checks held at `d9d1b5e`.
+
+In the script's first version, the timeout fired while the broker was starting. Kafka then skipped its abort markers, and `cf33f06` completed the commit. Two cases keep that timing.
+
+### The whole fault plan on one machine
+
+The third check's five jobs, load, servers and fault times ran in 21 network namespaces on 24 cores. The differences:
+
+- `kill -9` replaces each power loss, so unsynced writes survive. The script empties the single broker's transaction log, as each real power loss had.
+- No clock changes. The destroyed worker is cut off, killed, and started with an empty disk.
+- Kafka's logs and the two disks that fill up are in memory. A worker has a 3 GB heap, a 1.5 GB disk cache, and 1 GB or 96 MB of state memory.
+- Three partial aborts, by fencing, follow the plan.
+- The network is local, and the load average was 10 to 153. **Lag is not comparable with the third check's**, and findings 7 and 8 were not measured again.
+
+All 41,675,082 sends were confirmed and published. The 2,357 commit records and 162 M rows were exact, as were 1,328 PostgreSQL snapshots, 1,801 checkpoint directories,
+and a new job from the first of 12 savepoints. There were 11 rescales, and no recovery without a fault. All 9 controls were reported.
+Refused stale writes: at least 1,092 frames, 10 sink writes and 1 metadata write.
+
+| Worst lag in seconds | 10 s job | 3 s job | 2 s job |
+| --- | --- | --- | --- |
+| No fault: the first minute, beside the broker kills; a later period of 35 s | 18; 11 | 17; 5 | 13; 3 |
+| Workers paused, killed or destroyed, also with a MinIO server; their disks full | 14 | 9* | 9 |
+| A worker cut from Kafka or MinIO | 29 | 23 | 22 |
+| A broker killed or paused | 14 | 12 | 14 |
+| The leader killed, paused or cut off | 30 | 27 | 27 |
+| The single broker killed; once with a one-way cut between workers | 12; 31 | 30; 35 | 4; 24 |
+| The single broker down for 150 s, and a worker killed | 11 | 170 | 5 |
+| A minority cut off for 70 s | 18 | 20 | 23 |
+| Everything killed, without and with the single broker | 45 | 45 | 47 |
+| Partial aborts, the last with the leader and a worker killed | 11 | 23 | 8 |
+
+\* Without two kills that came before the job had caught up from a fault of its broker; its lag was then 25 s.
+
+### Power losses on four machines
+
+Each machine has one core. One holds the recorder and the input broker, and gets no fault. One holds the output broker, with default flush settings, and one MinIO server.
+Two hold a coordinator and a worker each. The last three also form ZooKeeper. The meter job reads 1,000 records/s at a 3 s interval with a 20 s transaction timeout.
+The page view job reads 100 records/s at 5 s, with the stock consumer and producer.
+
+For a partial abort, a script syncs the transaction log just before the decision and stops the broker between markers. The power loss then drops the decision,
+and Weir is cut from that machine until Kafka's timeout has aborted the rest.
+
+| Fault, in order | Worst lag of the two jobs |
+| --- | --- |
+| Power loss of the output broker: 6 row partitions committed; 27 and the commit record aborted | 38 s, 33 s |
+| Power loss of a worker and the standby; again before that worker had tasks | 11 s, 10 s |
+| Power loss of the leader and a worker | 25 s, 27 s |
+| One Weir machine's clock an hour ahead and the other's an hour behind, for 54 s; the leader cut off for 28 s of them | 19 s, 17 s |
+| Power loss of all three machines: 2 row partitions committed; 31 and the commit record aborted | 47 s, 45 s |
+| Power loss of the output broker between markers; its transaction log ended inside an earlier transaction | 30 s, 24 s |
+
+All 557,609 input records were published. The 235 commit records and 762,681 rows were exact, and all 8 controls that apply were reported.
+Each repair wrote to as many partitions as Kafka had aborted.
+
+### New finding
+
+14. **At `cf33f06`, a partial abort could lose rows without an error.** If the commit record was committed and the aborted partitions kept their leaders, the job continued,
+    also after a restart, without 923 to 20,606 rows. That happened in 8 of 8 cases; the docs promised a halt. The guess that a surviving session alone would hide the loss
+    was not confirmed: with one broker, the job halted. See [the fix](kafka-power-loss.md#if-kafka-aborts-the-rest-first).
+
+### Promises at `d9d1b5e`
+
+| Promise | Result |
+| --- | --- |
+| P1: the saved checkpoint, epoch and term never decrease; each saved checkpoint is published | Held, also through a power loss of all of Weir and ZooKeeper |
+| P2: nothing is visible before it is saved; each commit record is an exact prefix; visible rows never change | Held. Until a repair, only part of a checkpoint is visible, as documented |
+| P3: log order for each key. P4: no input is dropped, skipped or partly applied | Held |
+| P5: about two intervals without faults | Held at 10 s. **In the first minute: 2.1, 5.7 and 6.4 intervals at 5, 3 and 2 s** on the overloaded machine, and about 2.3 at 3 s on four machines. Later at most 1.7 |
+| P5: output resumes without an operator, and replay catches up | Held |
+| Two intervals through the loss of a worker | 11 to 14 s at a 10 s interval. **Not at 3 and 2 s**, or at 5 s together with the leader |
+| After a partial abort, only what is missing is published, and the checkpoint has one commit record | Held |
+| A lost Kafka transaction is completed or published again; a blocked id is replaced; no row is repeated | Held |
+| Kafka rows are committed and in checkpoint order, and each key is in one partition and in order | Held |
+| Directory and PostgreSQL readers see whole checkpoints, which stay | Held, through kills only |
+| A process of an old epoch changes nothing, and its writes are counted; safety depends on no clock | Held |
+| Garbage collection keeps what checkpoints and savepoints need; stop, rescale and savepoints cause no gap or repeat | Held |
+| A worker returns with a current, old, corrupt or empty disk, or its disk fills up; one ZooKeeper server loses its disk; state may exceed memory | Held |
+| A cut-off worker or leader is replaced; a one-way cut excludes one worker; output resumes while a minority is cut off | Held. Tasks moved after 16 to 24 s, and a leader after 11 to 24 s |
+| A job waits through an outage, says why, resumes, and does not stop the others | Held |
+| Meter rules 1 to 6, heartbeats, revisions, alarms and periods; tumbling windows and late records | Held |
+| Aborted records are not records; a new partition is read; a meter that moves is counted once; text forms change nothing | Held |
+| A deleted offset, a recreated or compacted topic, a damaged checkpoint and a clock jump stop the job | Held |
+| Other parameters, another job's output, a changed file and a missing CSV column are refused | Held |
+| `weir run` resumes after a crash | Held. It exits with 3 if no input broker is up yet, so the script repeated it |
+| The HTTP API needs a token, and the viewer cannot operate; stores and credentials are private | Held |
+
+### Not checked at `d9d1b5e`
+
+All that [the third check](#not-checked) left out, except the transaction timeout, and:
+
+- On separate machines: the full load, more than two workers, replicated Kafka or MinIO, and a power loss of the input, PostgreSQL or a directory output.
+- A real power loss that leaves the commit record visible and rows aborted: the one attempt lost that record's marker too. Only kills covered it.
+- The repair of an aborted commit record under the full load: all three partial aborts there left it visible.
+- The series of clock steps that caused finding 13, and secrets in logs.
+
+## The third check
+
 **Result. At `aa1ce04`, P1 to P4 held, and output always resumed without an operator.** In 27 minutes of faults on 21 machines, no row was wrong, lost, repeated
 or early, no confirmed input was lost, and no job halted. The worst lag was 121 s, after a power loss of everything.
 
-P5's two intervals hold without faults at a 10 s interval, but not always at 2 or 3 s, or through every loss of a worker. This check reproduced findings 10 and 11
-of [the second](#the-second-check), and found two more faults, of which one lost rows. All four are fixed in that commit.
-
-**One fix followed the check:** `9e53793`, for [rows without a commit record](kafka-power-loss.md#what-the-review-of-the-first-version-found). It has not run on separate machines.
-Its author repeated 16 of the fixed cases on one machine, and all were exact.
-
-## The third check
+This check reproduced findings 10 and 11 of [the second](#the-second-check), and found two more faults, of which one lost rows. All four are fixed in that commit.
 
 ### Method
 
