@@ -33,18 +33,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.FinalizedVersionRange;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
@@ -180,7 +175,7 @@ class KafkaSinkTest {
     assertThatThrownBy(() -> publishRows(output, rows))
         .isInstanceOf(JobHaltedException.class)
         .hasMessageContainingAll(output.prefix + ".rows", "max.message.bytes=20000");
-    setTopicConfig(output, "rows", "max.message.bytes", "40000");
+    output.setTopicConfig(admin, "rows", "max.message.bytes", "40000");
     publishRows(output, rows);
     assertThat(output.readTopic("rows"))
         .isEqualTo(rows.stream().map(row -> TestOutput.createExpectedRecord(0, row, 1)).toList());
@@ -213,7 +208,7 @@ class KafkaSinkTest {
   @Test
   void refusesRowsWithoutCommitRecord() throws Exception {
     TestOutput output = createPreparedOutput("direct");
-    try (var producer = createForeignProducer()) {
+    try (var producer = output.beginStockTransaction("other")) {
       producer.send(new ProducerRecord<>(output.prefix + ".rows", "row")).get();
       producer.commitTransaction();
     }
@@ -266,7 +261,7 @@ class KafkaSinkTest {
     try (SinkSession session = output.openSession(1)) {
       output.publishCheckpoint(session, 1);
     }
-    try (var producer = createForeignProducer();
+    try (var producer = output.beginStockTransaction("other");
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
       for (int index = 0; index < 30; index++) {
         producer.send(new ProducerRecord<>(output.prefix + ".commits", "aborted")).get();
@@ -289,7 +284,7 @@ class KafkaSinkTest {
   void refusesCommitAfterCommitRecordThatTheSessionHasNotRead(String writer) throws Exception {
     TestOutput output = createPreparedOutput(writer);
     try (SinkSession session = output.openSession(1);
-        var producer = createForeignProducer()) {
+        var producer = output.beginStockTransaction("other")) {
       output.publishCheckpoint(session, 1);
       producer.send(new ProducerRecord<>(output.prefix + ".commits", "other")).get();
       producer.commitTransaction();
@@ -372,22 +367,6 @@ class KafkaSinkTest {
     }
   }
 
-  /** Returns a producer with an open transaction and a transactional id that is not Weir's. */
-  private static KafkaProducer<String, String> createForeignProducer() {
-    Map<String, Object> properties =
-        Map.of(
-            "bootstrap.servers",
-            cluster.getBootstrapServers(),
-            "transactional.id",
-            "other",
-            "enable.metrics.push",
-            false);
-    var producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
-    producer.initTransactions();
-    producer.beginTransaction();
-    return producer;
-  }
-
   private static void createTopic(TestOutput output, String streamName, Map<String, String> config)
       throws Exception {
     admin
@@ -395,20 +374,6 @@ class KafkaSinkTest {
             List.of(new NewTopic(output.prefix + "." + streamName, 1, (short) 1).configs(config)))
         .all()
         .get();
-  }
-
-  private static void setTopicConfig(TestOutput output, String streamName, String key, String value)
-      throws Exception {
-    ConfigResource topic =
-        new ConfigResource(ConfigResource.Type.TOPIC, output.prefix + "." + streamName);
-    admin
-        .incrementalAlterConfigs(
-            Map.of(
-                topic,
-                List.of(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET))))
-        .all()
-        .get();
-    waitUntil(() -> output.readTopicConfig(admin, streamName, key).equals(value));
   }
 
   private static void setTransactionVersion(int version) throws Exception {

@@ -28,12 +28,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 
@@ -379,16 +376,7 @@ class PartialAbortTest extends TransactionLogFixture {
 
   /** Splits each shard into several batches. */
   private static void limitBatchSize(TestOutput output) throws Exception {
-    ConfigEntry entry = new ConfigEntry("max.message.bytes", "30000");
-    admin
-        .incrementalAlterConfigs(
-            Map.of(
-                new ConfigResource(ConfigResource.Type.TOPIC, output.prefix + ".rows"),
-                List.of(new AlterConfigOp(entry, AlterConfigOp.OpType.SET))))
-        .all()
-        .get();
-    TestOutput.waitUntil(
-        () -> output.readTopicConfig(admin, "rows", entry.name()).equals(entry.value()));
+    output.setTopicConfig(admin, "rows", "max.message.bytes", "30000");
   }
 
   /** Has the effect of the transaction timeout. */

@@ -37,6 +37,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -139,12 +141,16 @@ final class TestOutput {
 
   /** Returns a stock producer with the first fallback id, which a session does not fence. */
   KafkaProducer<String, String> beginFallbackTransaction() {
+    return beginStockTransaction("weir-" + prefix + "#1");
+  }
+
+  KafkaProducer<String, String> beginStockTransaction(String transactionalId) {
     Map<String, Object> properties =
         Map.of(
             "bootstrap.servers",
             readerServers,
             "transactional.id",
-            "weir-" + prefix + "#1",
+            transactionalId,
             "enable.metrics.push",
             false);
     var producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
@@ -265,6 +271,18 @@ final class TestOutput {
       records.sort(Comparator.comparingInt(VisibleRecord::partition));
       return records;
     }
+  }
+
+  void setTopicConfig(Admin admin, String streamName, String key, String value) throws Exception {
+    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, prefix + "." + streamName);
+    admin
+        .incrementalAlterConfigs(
+            Map.of(
+                topic,
+                List.of(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET))))
+        .all()
+        .get();
+    waitUntil(() -> readTopicConfig(admin, streamName, key).equals(value));
   }
 
   String readTopicConfig(Admin admin, String streamName, String key) throws Exception {
