@@ -32,6 +32,9 @@ Only the chosen one was built.
 | Report the previous checkpoint as the last commit, with no new method in `SinkSession` | If the rows are no longer staged, the halt would say that the output is behind, and not name the partition or `--accept-lost-rows` |
 | Tell an abort from a commit by the producer epoch in `DescribeProducers` | With `transaction.version` 2, a commit marker has the next epoch too |
 
+The seeded test's setup was wrong twice, and was corrected with the same seed. Fencing 40 ids in one admin call timed out. It also truncated the commit record itself,
+which the broker syncs, instead of only its marker; the job rightly halted.
+
 ## What two reviews found
 
 `f18f1be` passed a seeded test with 164 repairs, and 62 independent cases. A review then reproduced these on a real broker. `PartialAbortTest` has a test for each.
