@@ -1,13 +1,13 @@
 package dev.weir.tools;
 
-import dev.weir.api.ConfigurationException;
 import dev.weir.tools.io.ReadingDecoder;
+import dev.weir.tools.verify.ClockDecisions;
 import dev.weir.tools.verify.Rules;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneId;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +33,13 @@ final class RuleOptions {
   private Duration retention = Duration.ofDays(35);
 
   @Option(
+      names = "--clock-confirmation",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "As for the job.")
+  private Duration clockConfirmation = Rules.DEFAULT_CLOCK_CONFIRMATION;
+
+  @Option(
       names = "--max-clock-jump",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
@@ -50,16 +57,19 @@ final class RuleOptions {
       split = ",",
       paramLabel = "PARTITION:OFFSET=accept|reject",
       description = "Every decision that the job was given.")
-  private Map<String, String> clockJumpDecisions = new HashMap<>();
+  private List<String> clockJumpDecisions = new ArrayList<>();
 
   Rules createRules() throws IOException {
-    if (!List.of("accept", "reject").containsAll(clockJumpDecisions.values())) {
-      throw new ConfigurationException(
-          "Invalid --on-clock-jump=%s: expected accept or reject".formatted(clockJumpDecisions));
-    }
     Map<Long, Long> limits =
         feederLimitsFile == null ? Map.of() : ReadingDecoder.readFeederLimits(feederLimitsFile);
     return new Rules(
-        timeZone, allowedDelay, retention, maxClockJump, defaultLimitW, limits, clockJumpDecisions);
+        timeZone,
+        allowedDelay,
+        retention,
+        clockConfirmation,
+        maxClockJump,
+        defaultLimitW,
+        limits,
+        new ClockDecisions(clockJumpDecisions));
   }
 }

@@ -100,11 +100,28 @@ class VerifyCommandTest {
   }
 
   @Test
-  void rejectsPublishedClockJump() {
-    assertThat(verifyOutput("--max-clock-jump", "15m").output())
-        .contains("FAILED: partition=0 offset=1 moves the clock");
-    assertThat(verifyOutput("--max-clock-jump", "15m", "--on-clock-jump", "0:1=accept").exitCode())
-        .isZero();
+  void rejectsPublishedClockJump() throws IOException {
+    long year2099 = 4_070_908_800_000L;
+    writeFile(
+        "input/b.jsonl",
+        "{\"received_at\":%d}".formatted(MONDAY_16_00 + 90_000),
+        "{\"received_at\":%d}".formatted(year2099));
+    Path commitFile = directory.resolve("output/checkpoint-000000000003/commit.json");
+    Files.writeString(commitFile, Files.readString(commitFile).replace("\"1\":1", "\"1\":2"));
+
+    assertFailure("FAILED: partition=1 offset=1 moves the clock");
+    assertThat(verifyOutput("--on-clock-jump", "1:1=accept").exitCode()).isZero();
+    assertThat(verifyOutput("--on-clock-jump", "1:1=reject").output())
+        .contains("missing:    rejected partition=1 offset=1 reason=invalid");
+  }
+
+  @Test
+  void appliesClockConfirmation() {
+    // The jump of 915 s is unconfirmed, so the last reading is on time and has no revision.
+    assertThat(verifyWithConfirmation("1m").output())
+        .startsWith("FAILED: rows of ")
+        .contains("usage");
+    assertThat(verifyWithConfirmation("915s").exitCode()).isZero();
   }
 
   @Test
@@ -137,12 +154,18 @@ class VerifyCommandTest {
   }
 
   private CommandResult verifyOutput(Object... flags) {
+    return verifyWithConfirmation("0s", flags);
+  }
+
+  private CommandResult verifyWithConfirmation(String clockConfirmation, Object... flags) {
     Stream<Object> commonFlags =
         Stream.of(
             "--input",
             directory.resolve("input"),
             "--output",
             directory.resolve("output"),
+            "--clock-confirmation",
+            clockConfirmation,
             "--feeder-limit-w",
             59);
     return CommandResult.runCommand(

@@ -15,6 +15,7 @@ import dev.weir.tools.io.OutputReader;
 import dev.weir.tools.io.Reading;
 import dev.weir.tools.load.GeneratorConnectorFactory;
 import dev.weir.tools.load.History;
+import dev.weir.tools.verify.ClockDecisions;
 import dev.weir.tools.verify.Rules;
 import dev.weir.tools.verify.Verifier;
 import java.io.IOException;
@@ -71,10 +72,11 @@ record MeterLoad(History history, int rate, Duration fetchDelay) implements Load
             ZoneId.of("Europe/London"),
             Duration.ofSeconds(30),
             Duration.ofDays(35),
+            Rules.DEFAULT_CLOCK_CONFIRMATION,
             Duration.ofHours(1),
             2_000_000,
             Map.of(),
-            Map.of());
+            new ClockDecisions(List.of()));
     Verifier.Summary summary =
         new Verifier(
                 new GeneratedInput(history, commits.getLast().offsets()),
@@ -101,11 +103,12 @@ record MeterLoad(History history, int rate, Duration fetchDelay) implements Load
 
   /** Returns each partition's records in one round. */
   private long[] countMeters() throws IOException {
-    InputReader input =
-        new GeneratedInput(new History(history.fleet(), history.schedule(), 1), List.of());
+    History firstRound = new History(history.fleet(), history.schedule(), 1);
+    InputReader input = new GeneratedInput(firstRound, List.of());
     long[] counts = new long[input.countPartitions()];
     for (int partition = 0; partition < counts.length; partition++)
-      counts[partition] = input.scanPartition(partition, (_, _) -> {}) - 1;
+      counts[partition] =
+          input.scanPartition(partition, (_, _) -> {}) - firstRound.countFinalHeartbeats();
     return counts;
   }
 

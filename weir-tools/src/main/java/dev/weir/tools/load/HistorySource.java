@@ -69,7 +69,8 @@ record HistorySource<T>(History history, InputFormat<T> format) implements Sourc
       int[] meters = Objects.requireNonNull(metersByPartition.get(partition));
       // A partition with no meter has a heartbeat in each round, so that its clock never jumps.
       int roundSize = Math.max(1, meters.length);
-      long lastOffset = (long) roundSize * history.roundCount();
+      long heartbeatOffset = (long) roundSize * history.roundCount();
+      long lastOffset = heartbeatOffset + history.countFinalHeartbeats() - 1;
       long offset = offsets[partition];
       int index = (int) (offset % roundSize);
       long timestamp = history.schedule().computeTimestamp(offset / roundSize);
@@ -77,11 +78,11 @@ record HistorySource<T>(History history, InputFormat<T> format) implements Sourc
           Math.min(lastOffset + 1, offset + Math.min(maxRecordCount, roundSize - index));
       for (; offset < endOffset; offset++, index++) {
         long receivedAt =
-            offset == lastOffset
-                ? history.computeEndTime()
+            offset >= heartbeatOffset
+                ? history.computeEndTime() - (lastOffset - offset) * Schedule.READING_MILLIS
                 : Schedule.computeReceivedAt(timestamp, index, roundSize);
         values.reading =
-            offset == lastOffset || meters.length == 0
+            offset >= heartbeatOffset || meters.length == 0
                 ? Reading.createHeartbeat(receivedAt)
                 : history.fleet().createReading(meters[index], timestamp, receivedAt);
         if (!passRecord(offset, consumer)) break;

@@ -3,6 +3,7 @@ package dev.weir.tools.verify;
 import dev.weir.api.ConfigurationException;
 import dev.weir.tools.load.Fleet;
 import dev.weir.tools.load.History;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -26,6 +27,13 @@ final class InitialState {
     if (rules.allowedDelay().compareTo(History.MIN_ALLOWED_DELAY) < 0
         || rules.allowedDelay().compareTo(History.MAX_ALLOWED_DELAY) > 0) {
       throw new ConfigurationException("--history needs an --allowed-delay from 15s to 5m");
+    }
+    Duration confirmation = rules.clockConfirmation();
+    if (!confirmation.isZero()
+        && (confirmation.compareTo(History.MIN_CLOCK_CONFIRMATION) < 0
+            || confirmation.compareTo(History.MAX_CLOCK_CONFIRMATION) > 0)) {
+      throw new ConfigurationException(
+          "--history needs a --clock-confirmation of 0s, or from 15s to 4m");
     }
     for (int round = 0; round < history.roundCount(); round++) {
       tariffsByRound.add(rules.computeTariff(history.schedule().computeTimestamp(round)));

@@ -4,7 +4,6 @@ import dev.weir.tools.io.Commit;
 import dev.weir.tools.io.Reading;
 import dev.weir.tools.io.Row;
 import dev.weir.tools.io.RowStream;
-import dev.weir.tools.io.VerificationException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,8 +27,7 @@ final class PartitionModel {
   private final Map<Long, Meter> meters = new HashMap<>();
   private final Map<Long, Rules.Tariff> tariffsByTimestamp = new HashMap<>();
   private final List<Totals.Bill> changedBills = new ArrayList<>();
-  private long clock = Long.MIN_VALUE;
-  private long watermark;
+  private final ClockModel clock;
   private int commitIndex;
 
   /** Both lists are in ascending time order. */
@@ -45,7 +43,7 @@ final class PartitionModel {
       Digest digest,
       RowCollector collector) {
     this.partition = partition;
-    this.watermark = initialWatermark;
+    this.clock = new ClockModel(partition, initialWatermark, rules, System.currentTimeMillis());
     this.rules = rules;
     this.initialState = initialState;
     this.commits = commits;
@@ -84,9 +82,8 @@ final class PartitionModel {
 
   /** Returns why the record is rejected, or null. */
   private @Nullable String applyRules(Reading reading, long offset) {
-    if (!reading.isValid() || isRejectedClockJump(reading, offset)) return "invalid";
-    clock = Math.max(clock, reading.receivedAt());
-    watermark = Math.max(watermark, clock - rules.allowedDelay().toMillis());
+    if (!reading.isValid() || !clock.applyRecord(reading, offset)) return "invalid";
+    long watermark = clock.getWatermark();
     if (reading.isHeartbeat()) return null;
     long timestamp = reading.timestamp();
     if (timestamp > reading.receivedAt() + 5 * Rules.MINUTE_MILLIS) return "future";
@@ -135,20 +132,6 @@ final class PartitionModel {
     return null;
   }
 
-  private boolean isRejectedClockJump(Reading reading, long offset) {
-    if (clock == Long.MIN_VALUE) return false;
-    long advance = reading.receivedAt() - clock;
-    if (advance <= rules.maxClockJump().toMillis() && -advance <= rules.retention().toMillis())
-      return false;
-    String decision = rules.clockJumpDecisions().get(partition + ":" + offset);
-    if (decision == null) {
-      throw new VerificationException(
-          "partition=%d offset=%d moves the clock by %d ms and was published, but no --on-clock-jump names it"
-              .formatted(partition, offset, advance));
-    }
-    return decision.equals("reject");
-  }
-
   private void finishCommit() {
     for (Totals.Bill bill : changedBills) {
       if (emitsEveryBill) emitRow(bill.createRow());
@@ -158,7 +141,7 @@ final class PartitionModel {
     changedBills.clear();
     Commit commit = commits.get(commitIndex);
     if (commit.hasPartition(partition) && !commit.finished().contains(partition))
-      digest.watermarks[commitIndex] = watermark;
+      digest.watermarks[commitIndex] = clock.getWatermark();
     commitIndex++;
   }
 

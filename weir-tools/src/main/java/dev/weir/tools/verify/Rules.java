@@ -7,19 +7,18 @@ import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.Map;
 
-/**
- * The parameters of the job that is verified.
- *
- * @param clockJumpDecisions maps {@code PARTITION:OFFSET} to {@code accept} or {@code reject}
- */
+/** The parameters of the job that is verified. */
 public record Rules(
     ZoneId timeZone,
     Duration allowedDelay,
     Duration retention,
+    Duration clockConfirmation,
     Duration maxClockJump,
     long defaultLimitW,
     Map<Long, Long> limitsByFeederId,
-    Map<String, String> clockJumpDecisions) {
+    ClockDecisions clockDecisions) {
+  public static final Duration DEFAULT_CLOCK_CONFIRMATION = Duration.ZERO;
+
   static final long READING_MILLIS = 15_000;
   static final long MINUTE_MILLIS = 60_000;
   static final long WINDOW_MILLIS = 900_000;

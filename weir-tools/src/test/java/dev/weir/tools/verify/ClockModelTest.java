@@ -1,0 +1,191 @@
+package dev.weir.tools.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.JobArguments;
+import dev.weir.api.source.FieldValues;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.InvalidRecordException;
+import dev.weir.api.source.ReadStatus;
+import dev.weir.api.source.RecordConsumer;
+import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
+import dev.weir.tools.io.Reading;
+import dev.weir.tools.io.VerificationException;
+import dev.weir.tools.load.GeneratorConnectorFactory;
+import dev.weir.tools.load.History;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Times are seconds after {@link #START}. The allowed delay is 30 s. */
+class ClockModelTest {
+  private static final long START = 1_799_078_400_000L;
+  private static final long NOW = 10_000;
+
+  private ClockModel model = createModel(Long.MIN_VALUE, 60);
+  private long offset;
+
+  @ParameterizedTest
+  @CsvSource({
+    "follows progress, 0 60 120 90, 0 60 120 120",
+    "ignores a stray record, 0 3300 15, 0 0 15",
+    "empties the run on progress, 0 3300 15 3360, 0 0 15 15",
+    "keeps the run without progress, 0 3300 0 3360, 0 0 0 3360",
+    "confirms a gap at exactly the confirmation, 0 1000 1059 1060, 0 0 0 1060",
+    "applies the confirming record again, 0 1000 1120, 0 0 1120",
+    "starts the next run with the confirming record, 0 1000 2000 3000, 0 0 1060 2060",
+    "counts from the earliest record, 0 3300 1000, 0 0 1060",
+  })
+  void computesClock(String name, String receivedTimes, String expectedClocks) {
+    List<Long> clocks = parseTimes(receivedTimes).stream().map(this::applyHeartbeat).toList();
+
+    assertThat(clocks).as(name).isEqualTo(parseTimes(expectedClocks));
+  }
+
+  @Test
+  void followsMaximumWithoutConfirmation() {
+    model = createModel(Long.MIN_VALUE, 0);
+
+    assertThat(LongStream.of(0, 3300, 15, 3301).map(this::applyHeartbeat))
+        .containsExactly(0L, 3300L, 3300L, 3301L);
+  }
+
+  @Test
+  void appliesRuleToFirstRecordOfNewPartition() {
+    model = createModel(START - 30_000, 60);
+
+    assertThat(LongStream.of(3300, 15).map(this::applyHeartbeat)).containsExactly(0L, 15L);
+  }
+
+  @Test
+  void rejectsFirstRecordAndEmptiesRunOnDecision() {
+    model = createModel(Long.MIN_VALUE, 60, "0:0=reject", "0:3=reject");
+
+    assertThat(model.applyRecord(Reading.createHeartbeat(toMillis(9000)), offset++)).isFalse();
+    assertThat(LongStream.of(0, 1000, 1060, 1070).map(this::applyHeartbeat)).containsOnly(0L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0 -86400, -86401, before the clock",
+    "0 10061, 10121, moves the clock",
+  })
+  void requiresDecisionOnRecordThatHalts(String earlierTimes, long receivedAt, String cause) {
+    parseTimes(earlierTimes).forEach(this::applyHeartbeat);
+
+    assertThatThrownBy(() -> applyHeartbeat(receivedAt))
+        .isInstanceOf(VerificationException.class)
+        .hasMessageContainingAll("partition=0 offset=2", cause);
+  }
+
+  @Test
+  void acceptsLongGapThatEndsInPresent() {
+    assertThat(LongStream.of(0, NOW + 60, NOW + 120).map(this::applyHeartbeat))
+        .containsExactly(0L, 0L, NOW + 120);
+  }
+
+  @Test
+  void requiresDecisionOnFutureReadingUnlessRunPrecedesIt() {
+    Reading reading = new Reading(1, 1, toMillis(NOW + 305), toMillis(NOW + 320), 1);
+    applyHeartbeat(0);
+
+    assertThatThrownBy(() -> model.applyRecord(reading, 1)).hasMessageContaining("future reading");
+    applyHeartbeat(NOW + 300);
+    assertThat(model.applyRecord(reading, 2)).isTrue();
+  }
+
+  @Test
+  void reachesEndTimeOfHistory() throws IOException {
+    Random random = new Random(1);
+    for (int index = 0; index < 500; index++) {
+      History history =
+          History.parseUri(
+              "generate://?partitions=1&meters=%d&rounds=%d&step=%ds"
+                  .formatted(
+                      random.nextInt(1, 5), random.nextInt(1, 70), 15 * random.nextInt(1, 80)));
+      long confirmation = index % 10 == 0 ? 0 : random.nextLong(15, 241);
+      model = new ClockModel(0, Long.MIN_VALUE, createRules(confirmation), Long.MAX_VALUE);
+
+      assertThat(applyHistory(history)).isEqualTo(history.countRecords());
+      assertThat(model.getWatermark() + 30_000)
+          .as("%s with confirmation=%ds", history, confirmation)
+          .isEqualTo(history.computeEndTime());
+    }
+  }
+
+  /** Applies the clocks of partition 0, and returns its record count. */
+  private long applyHistory(History history) throws IOException {
+    InputFormat<Reading> format =
+        new InputFormat<>() {
+          @Override
+          public List<String> getFieldNames() {
+            return Reading.FIELD_NAMES;
+          }
+
+          @Override
+          public Reading decodeFields(FieldValues values) throws InvalidRecordException {
+            return Reading.createHeartbeat(values.getLong(3));
+          }
+        };
+    RecordConsumer<Reading> consumer =
+        new RecordConsumer<>() {
+          @Override
+          public boolean acceptRecord(long recordOffset, Reading reading) {
+            return model.applyRecord(reading, recordOffset);
+          }
+
+          @Override
+          public boolean acceptInvalidRecord(long recordOffset, String detail) {
+            throw new AssertionError(detail);
+          }
+        };
+    Source<Reading> source =
+        new GeneratorConnectorFactory()
+            .createSource(history.toString(), format, new JobArguments(Map.of()));
+    try (SourceReader<Reading> reader =
+        source.openReader(source.discoverPartitions(List.of()), () -> {})) {
+      while (reader.readRecords(0, 3, consumer) == ReadStatus.AVAILABLE) {}
+      return reader.getPosition(0).offset();
+    }
+  }
+
+  /** Returns the clock after the heartbeat. */
+  private long applyHeartbeat(long receivedAt) {
+    model.applyRecord(Reading.createHeartbeat(toMillis(receivedAt)), offset++);
+    return (model.getWatermark() - START) / 1000 + 30;
+  }
+
+  private static ClockModel createModel(long watermark, long confirmation, String... decisions) {
+    return new ClockModel(0, watermark, createRules(confirmation, decisions), toMillis(NOW));
+  }
+
+  private static Rules createRules(long confirmation, String... decisions) {
+    return new Rules(
+        ZoneOffset.UTC,
+        Duration.ofSeconds(30),
+        Duration.ofDays(1),
+        Duration.ofSeconds(confirmation),
+        Duration.ofHours(1),
+        1000,
+        Map.of(),
+        new ClockDecisions(List.of(decisions)));
+  }
+
+  private static List<Long> parseTimes(String text) {
+    return Stream.of(text.split(" ", -1)).map(Long::valueOf).toList();
+  }
+
+  private static long toMillis(long seconds) {
+    return START + seconds * 1000;
+  }
+}
