@@ -30,6 +30,12 @@ public interface Source<T> {
     var _ = discoverPartitions(savedPositions);
   }
 
+  /**
+   * Throws if a partition that was read to its end has changed since. Each task calls it with its
+   * finished partitions when it opens and before each barrier, so it must not wait for the network.
+   */
+  default void checkFinishedPartitions(List<PartitionPosition> positions) throws IOException {}
+
   /** Returns whether every partition has an end, and no partition is ever added. */
   boolean isBounded();
 

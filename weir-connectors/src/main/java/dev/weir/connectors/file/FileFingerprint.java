@@ -80,11 +80,13 @@ record FileFingerprint(Attributes attributes, long checksum) {
           path, "it has %d bytes, not %d".formatted(currentAttributes.size(), attributes.size()));
     }
     FileFingerprint current = computeFingerprint(path);
-    if (current.checksum == checksum && current.attributes.size() == attributes.size()) {
-      return current;
-    }
+    if (hasSameContent(current)) return current;
     throw createChangedException(
         path, "its CRC32C is %08x, not %08x".formatted(current.checksum, checksum));
+  }
+
+  boolean hasSameContent(FileFingerprint other) {
+    return checksum == other.checksum && attributes.size() == other.attributes.size();
   }
 
   /** A write within the clock tick of the previous write would leave the attributes equal. */
@@ -101,7 +103,7 @@ record FileFingerprint(Attributes attributes, long checksum) {
 
   private static JobHaltedException createChangedException(Path path, String difference) {
     return new JobHaltedException(
-        "Input file %s has changed since the job started: %s. Restore it, or start a new job with another state directory and output."
+        "Input file %s has changed since the job started: %s. If it was incomplete at the start, the rows published from it may be wrong; start a new job with another state directory and output. Otherwise restore it and resume."
             .formatted(path, difference));
   }
 }

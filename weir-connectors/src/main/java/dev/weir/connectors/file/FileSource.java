@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,6 +28,9 @@ import java.util.stream.Stream;
 public final class FileSource<T> implements Source<T> {
   private final Path inputPath;
   private final InputFormat<T> format;
+
+  /** Saves computing the checksum of a copied or touched file again at each checkpoint. */
+  private final Map<String, FileFingerprint> verifiedFingerprints = new ConcurrentHashMap<>();
 
   public FileSource(Path inputPath, InputFormat<T> format) {
     this.inputPath = inputPath;
@@ -53,6 +57,11 @@ public final class FileSource<T> implements Source<T> {
     checkFileNames(paths, savedFiles);
     for (FilePosition savedFile : savedFiles) verifyFile(savedFile);
     return savedPositions;
+  }
+
+  @Override
+  public void checkFinishedPartitions(List<PartitionPosition> positions) throws IOException {
+    for (PartitionPosition position : positions) verifyFile(FilePosition.parseDetails(position));
   }
 
   @Override
@@ -137,7 +146,11 @@ public final class FileSource<T> implements Source<T> {
   private InputFile verifyFile(FilePosition savedFile) throws IOException {
     Path path = Files.isDirectory(inputPath) ? inputPath.resolve(savedFile.fileName()) : inputPath;
     try {
-      return new InputFile(path, savedFile.fingerprint().verifyFile(path));
+      FileFingerprint saved = savedFile.fingerprint();
+      FileFingerprint known = verifiedFingerprints.getOrDefault(savedFile.fileName(), saved);
+      FileFingerprint current = (known.hasSameContent(saved) ? known : saved).verifyFile(path);
+      if (!current.equals(saved)) verifiedFingerprints.put(savedFile.fileName(), current);
+      return new InputFile(path, current);
     } catch (IOException exception) {
       throw InputFile.convertReadFailure(path, exception);
     }

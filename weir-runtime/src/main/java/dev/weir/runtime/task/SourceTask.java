@@ -72,6 +72,7 @@ public final class SourceTask<T> extends Task {
 
   /** Opens the reader, before {@link #start}. Blocks. */
   public SourceTask<T> openReader() throws IOException {
+    checkFinishedPartitions();
     List<PartitionPosition> positions =
         cursors.stream()
             .filter(PartitionCursor::isReadable)
@@ -169,7 +170,16 @@ public final class SourceTask<T> extends Task {
     }
   }
 
-  private void injectBarrier() {
+  private void checkFinishedPartitions() throws IOException {
+    source.checkFinishedPartitions(
+        cursors.stream()
+            .filter(PartitionCursor::isFinished)
+            .map(cursor -> cursor.captureState(reader).position())
+            .toList());
+  }
+
+  private void injectBarrier() throws IOException {
+    checkFinishedPartitions();
     environment.platform().observer().observeStep(ProtocolStep.BARRIER_INJECTED);
     long startDelayMillis = environment.gate().getMillisSinceTrigger(getNanos());
     List<PartitionState> partitions =
