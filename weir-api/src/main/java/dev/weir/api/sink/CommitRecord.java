@@ -2,15 +2,34 @@ package dev.weir.api.sink;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes one published checkpoint. The sink stores it in the same atomic step as the rows.
  *
  * @param jobId identifies the state that the output belongs to
+ * @param checkpointId a random identifier, since copies of one state give their checkpoints the
+ *     same numbers; null in a checkpoint that was saved without one
  * @param epoch the attempt that published it
  * @param offsets each partition's next unread offset; the key is the partition number for the first
  *     source, and {@code SOURCE/PARTITION} for others
  * @param finished the partitions of the first source that were read to their end
  */
 public record CommitRecord(
-    long checkpoint, Map<String, Long> offsets, List<Integer> finished, String jobId, long epoch) {}
+    long checkpoint,
+    Map<String, Long> offsets,
+    List<Integer> finished,
+    String jobId,
+    @Nullable String checkpointId,
+    long epoch) {
+
+  /** Creates the record of a checkpoint that has no identifier. */
+  public CommitRecord(
+      long checkpoint,
+      Map<String, Long> offsets,
+      List<Integer> finished,
+      String jobId,
+      long epoch) {
+    this(checkpoint, offsets, finished, jobId, null, epoch);
+  }
+}

@@ -52,6 +52,8 @@ public final class CommitRecordJson {
       for (int partition : commit.finished()) generator.writeNumber(partition);
       generator.writeEndArray();
       generator.writeStringField("job_id", commit.jobId());
+      if (commit.checkpointId() != null)
+        generator.writeStringField("checkpoint_id", commit.checkpointId());
       generator.writeNumberField("epoch", commit.epoch());
       generator.writeNumberField("format_version", FORMAT_VERSION);
       extraFields.writeFields(generator);
@@ -83,6 +85,7 @@ public final class CommitRecordJson {
     Map<String, Long> offsets = null;
     List<Integer> finished = null;
     String jobId = null;
+    String checkpointId = null;
     Long epoch = null;
     Long formatVersion = null;
     expectNextToken(parser, JsonToken.START_OBJECT);
@@ -93,10 +96,8 @@ public final class CommitRecordJson {
         case "finished" -> finished = parseFinished(parser);
         case "epoch" -> epoch = parseLong(parser);
         case "format_version" -> formatVersion = parseLong(parser);
-        case "job_id" -> {
-          expectNextToken(parser, JsonToken.VALUE_STRING);
-          jobId = parser.getText();
-        }
+        case "job_id" -> jobId = parseString(parser);
+        case "checkpoint_id" -> checkpointId = parseString(parser);
         default -> {
           parser.nextToken();
           parser.skipChildren();
@@ -114,6 +115,7 @@ public final class CommitRecordJson {
         requireField(parser, "offsets", offsets),
         requireField(parser, "finished", finished),
         requireField(parser, "job_id", jobId),
+        checkpointId,
         requireField(parser, "epoch", epoch));
   }
 
@@ -134,6 +136,11 @@ public final class CommitRecordJson {
       partitions.add(parser.getIntValue());
     }
     return partitions;
+  }
+
+  private static String parseString(JsonParser parser) throws IOException {
+    expectNextToken(parser, JsonToken.VALUE_STRING);
+    return parser.getText();
   }
 
   private static long parseLong(JsonParser parser) throws IOException {

@@ -27,24 +27,22 @@ public record CheckpointLog(
     return published == null ? 0 : published.checkpoint();
   }
 
-  /** Returns the latest checkpoint that the sink may have: the oldest unpublished one, if any. */
-  public long getPublishingNumber() {
-    return unpublished.isEmpty() ? getPublishedNumber() : unpublished.getFirst().checkpoint();
+  /**
+   * Returns the checkpoint with this number if the output may end at it: the published or the
+   * oldest unpublished one.
+   */
+  public Optional<CheckpointRef> findOutputEnd(long checkpoint) {
+    return Stream.concat(Stream.ofNullable(published), unpublished.stream().limit(1))
+        .filter(ref -> ref.checkpoint() == checkpoint)
+        .findFirst();
   }
 
   /**
-   * Returns the checkpoints whose state is kept. The output ends at the published or an unpublished
-   * one, so another cluster can continue it without a gap.
+   * Returns the checkpoints that the collector keeps, besides all that follow the published one. So
+   * another cluster can continue the output without a gap.
    */
-  public List<CheckpointRef> listRestorable() {
-    return Stream.of(
-            Stream.ofNullable(saved),
-            Stream.ofNullable(published),
-            unpublished.stream(),
-            savepoints.stream())
-        .flatMap(refs -> refs)
-        .distinct()
-        .toList();
+  public List<CheckpointRef> listRetained() {
+    return Stream.concat(Stream.ofNullable(published), savepoints.stream()).distinct().toList();
   }
 
   public Optional<CheckpointRef> findSavepoint(long checkpoint) {

@@ -7,20 +7,25 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One checkpoint: where each partition resumes, where each task's state is, and the output that it
  * adds.
+ *
+ * @param checkpointId a random identifier, since copies of one state give their checkpoints the
+ *     same numbers; null before version 3, and before a job's first checkpoint
  */
 public record CheckpointManifest(
     String jobId,
     long checkpoint,
+    @Nullable String checkpointId,
     JobShape shape,
     List<SourceSnapshot> sources,
     List<OperatorSnapshot> operators,
     List<StagedPart> output) {
   public static final DocumentFormat<CheckpointManifest> FORMAT =
-      new DocumentFormat<>("manifest", 2, CheckpointManifest.class);
+      new DocumentFormat<>("manifest", 3, CheckpointManifest.class);
 
   public long computeWatermark() {
     return sources.stream().mapToLong(SourceSnapshot::computeWatermark).min().orElseThrow();
@@ -38,6 +43,10 @@ public record CheckpointManifest(
     return operators.stream().flatMap(operator -> operator.handles().stream());
   }
 
+  public CheckpointRef createRef(String manifestObject, long triggerEpochMillis) {
+    return new CheckpointRef(checkpoint, checkpointId, manifestObject, triggerEpochMillis);
+  }
+
   public CommitRecord createCommitRecord(long epoch) {
     Map<String, Long> offsets = new LinkedHashMap<>();
     for (int index = 0; index < sources.size(); index++) {
@@ -53,6 +62,6 @@ public record CheckpointManifest(
             .filter(PartitionPosition::isFinished)
             .map(PartitionPosition::partition)
             .toList();
-    return new CommitRecord(checkpoint, offsets, finished, jobId, epoch);
+    return new CommitRecord(checkpoint, offsets, finished, jobId, checkpointId, epoch);
   }
 }

@@ -1,4 +1,15 @@
 package dev.weir.runtime.checkpoint;
 
-/** A saved checkpoint. {@code manifestObject} is relative to the job's prefix. */
-public record CheckpointRef(long checkpoint, String manifestObject, long triggerEpochMillis) {}
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A saved checkpoint.
+ *
+ * @param checkpointId as in {@link CheckpointManifest}
+ * @param manifestObject relative to the job's prefix
+ */
+public record CheckpointRef(
+    long checkpoint,
+    @Nullable String checkpointId,
+    String manifestObject,
+    long triggerEpochMillis) {}

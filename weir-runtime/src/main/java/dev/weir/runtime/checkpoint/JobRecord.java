@@ -25,7 +25,7 @@ public record JobRecord(
     Goal goal,
     CheckpointLog checkpoints) {
   public static final DocumentFormat<JobRecord> FORMAT =
-      new DocumentFormat<>("job", 1, JobRecord.class);
+      new DocumentFormat<>("job", 2, JobRecord.class);
   public static final DocumentFormat<JobDefinition> DEFINITION_FORMAT =
       new DocumentFormat<>("definition", 1, JobDefinition.class);
   public static final String PARENT_KEY = "jobs";

@@ -12,7 +12,6 @@ import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,9 +19,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes a job's objects that no checkpoint can reference any more.
  *
- * <p>Invariant: it deletes only objects that are named for a checkpoint up to the saved one of some
- * durable record, and that this record does not reference. By {@link ObjectNames} that holds
- * however old the record is.
+ * <p>Invariant: it deletes only objects that are named for a checkpoint up to the published one of
+ * some durable record, and that neither it nor a savepoint references. By {@link ObjectNames} that
+ * holds however old the record is. It also holds for a copy of the record, which may save other
+ * checkpoints, but cannot publish them in the same output.
  */
 final class GarbageCollector {
   private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
@@ -48,7 +48,7 @@ final class GarbageCollector {
     long nowNanos = job.leader().getNanos();
     if (isRunning
         || !hasChanged
-        || log.saved() == null
+        || log.published() == null
         || !schedule.isDue(log.getPublishedNumber(), nowNanos)) return;
     schedule.recordStart(log.getPublishedNumber(), nowNanos);
     isRunning = true;
@@ -72,23 +72,20 @@ final class GarbageCollector {
   }
 
   private int deleteGarbage(CheckpointLog log) throws IOException {
-    CheckpointRef saved = Objects.requireNonNull(log.saved());
     Set<String> referencedNames = new HashSet<>();
-    for (CheckpointRef ref : log.listRestorable()) {
+    for (CheckpointRef ref : log.listRetained()) {
       referencedNames.add(ref.manifestObject());
       for (StateHandle handle : readManifest(ref).streamHandles().toList())
         referencedNames.addAll(Snapshots.listReferencedObjects(job.objects(), handle));
     }
-    for (CheckpointRef ref : log.unpublished()) {
-      referencedNames.add(ref.manifestObject());
-      readManifest(ref).output().forEach(part -> referencedNames.add(part.object()));
-    }
+
     List<String> garbage =
         job.objects().listObjects(ObjectNames.DATA_PREFIX).stream()
             .map(ObjectInfo::name)
             .filter(
                 name ->
-                    ObjectNames.parseCheckpoint(name).orElse(Long.MAX_VALUE) <= saved.checkpoint()
+                    ObjectNames.parseCheckpoint(name).orElse(Long.MAX_VALUE)
+                            <= log.getPublishedNumber()
                         && !UploadNames.containsAnyTry(referencedNames, name))
             .toList();
     job.leader().observeStep(ProtocolStep.GARBAGE_LISTED);

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  */
 final class PendingCheckpoint {
   private final long checkpoint;
+  private final String checkpointId;
   private final long triggerNanos;
   private final long triggerEpochMillis;
   private final int workerCount;
@@ -39,6 +40,7 @@ final class PendingCheckpoint {
   PendingCheckpoint(long checkpoint, int workerCount, Scheduler scheduler) {
     this.checkpoint = checkpoint;
     this.workerCount = workerCount;
+    checkpointId = scheduler.createUniqueId();
     triggerNanos = scheduler.getNanos();
     triggerEpochMillis = scheduler.getEpochMillis();
   }
@@ -71,17 +73,18 @@ final class PendingCheckpoint {
   }
 
   String createManifestName(long epoch) {
-    return ObjectNames.createName(checkpoint, epoch, "manifest");
+    return ObjectNames.createName(checkpoint, epoch, "manifest-" + checkpointId);
   }
 
   CheckpointRef createRef(String manifestObject) {
-    return new CheckpointRef(checkpoint, manifestObject, triggerEpochMillis);
+    return new CheckpointRef(checkpoint, checkpointId, manifestObject, triggerEpochMillis);
   }
 
   CheckpointManifest buildManifest(CheckpointManifest previous, int parallelism) {
     return new CheckpointManifest(
         previous.jobId(),
         checkpoint,
+        checkpointId,
         previous.shape(),
         previous.sources().stream().map(this::mergeSource).toList(),
         previous.operators().stream()

@@ -103,7 +103,7 @@ final class PublicationController {
                           attempt,
                           ++tryNumber,
                           loaded.createCommitRecord(attempt.epoch()),
-                          log.getPublishedNumber(),
+                          log,
                           countRows(loaded)));
             },
             listener::handleFailure);

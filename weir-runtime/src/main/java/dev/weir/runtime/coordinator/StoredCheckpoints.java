@@ -32,42 +32,41 @@ final class StoredCheckpoints {
   static Command.Origin findOrigin(ObjectStore store, SavepointOrigin requested, long epochMillis)
       throws IOException {
     String jobId = requested.jobName();
-    SortedMap<Long, String> manifestNames =
-        JOB_ID_PATTERN.matcher(jobId).matches() ? listManifests(store, jobId) : new TreeMap<>();
-    if (manifestNames.isEmpty()) {
+    SortedMap<Long, CheckpointRef> refs =
+        JOB_ID_PATTERN.matcher(jobId).matches()
+            ? listCheckpoints(store, jobId, epochMillis)
+            : new TreeMap<>();
+    if (refs.isEmpty()) {
       throw new RequestException(
           RequestException.Reason.NOT_FOUND,
           "There is no job %s, and the snapshot store has no checkpoint of a job with that id"
               .formatted(jobId));
     }
-    String manifestName = manifestNames.get(requested.checkpoint());
-    if (manifestName == null) {
+    CheckpointRef ref = refs.get(requested.checkpoint());
+    if (ref == null) {
       throw new RequestException(
           RequestException.Reason.NOT_FOUND,
           "The snapshot store has no intact checkpoint %d of the job with id %s; it has %s"
-              .formatted(requested.checkpoint(), jobId, manifestNames.keySet()));
+              .formatted(requested.checkpoint(), jobId, refs.keySet()));
     }
-    return new Command.Origin(
-        jobId,
-        new CheckpointRef(requested.checkpoint(), manifestName, epochMillis),
-        requested.isInputReplaced());
+    return new Command.Origin(jobId, ref, requested.isInputReplaced());
   }
 
   /** A resumed job stores a checkpoint again under a later number, so only the content tells. */
-  private static SortedMap<Long, String> listManifests(ObjectStore store, String jobId)
-      throws IOException {
+  private static SortedMap<Long, CheckpointRef> listCheckpoints(
+      ObjectStore store, String jobId, long epochMillis) throws IOException {
     ObjectStore objects = store.withPrefix(JobRecord.getPrefix(jobId));
-    SortedMap<Long, String> manifestNames = new TreeMap<>();
+    SortedMap<Long, CheckpointRef> refs = new TreeMap<>();
     for (ObjectInfo object : objects.listObjects(ObjectNames.DATA_PREFIX)) {
       if (!MANIFEST_PATTERN.matcher(object.name()).matches()) continue;
       try {
-        manifestNames.putIfAbsent(
-            CheckpointManifest.FORMAT.readDocument(objects, object.name()).checkpoint(),
-            object.name());
+        CheckpointManifest manifest =
+            CheckpointManifest.FORMAT.readDocument(objects, object.name());
+        refs.putIfAbsent(manifest.checkpoint(), manifest.createRef(object.name(), epochMillis));
       } catch (CorruptObjectException | ObjectNotFoundException _) {
         // One damaged manifest must not make the other checkpoints unusable.
       }
     }
-    return manifestNames;
+    return refs;
   }
 }

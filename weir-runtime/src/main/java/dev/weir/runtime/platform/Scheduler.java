@@ -16,6 +16,14 @@ public interface Scheduler {
   String createUniqueId();
 
   /**
+   * Returns 32 random bits as text, which keep apart the objects that copies of a job's state
+   * write.
+   */
+  default String createNonce() {
+    return Integer.toHexString(createUniqueId().hashCode());
+  }
+
+  /**
    * Returns the executor of coordinator and worker state machines, which busy tasks cannot starve.
    */
   Executor getControlExecutor();

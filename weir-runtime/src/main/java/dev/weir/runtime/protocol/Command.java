@@ -90,14 +90,14 @@ public sealed interface Command {
   record CheckInput(AttemptId attempt, List<SourceSnapshot> sources) implements AttemptCommand {}
 
   /**
-   * Begins the sink transaction of a saved checkpoint. {@code tryNumber} increases with each such
-   * command.
+   * Begins the sink transaction of the oldest unpublished one of {@code checkpoints}. {@code
+   * tryNumber} increases with each such command.
    */
   record BeginPublication(
       AttemptId attempt,
       long tryNumber,
       CommitRecord commit,
-      long previousCheckpoint,
+      CheckpointLog checkpoints,
       List<ShardRows> shards)
       implements AttemptCommand {}
 

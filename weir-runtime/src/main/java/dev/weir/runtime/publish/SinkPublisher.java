@@ -9,6 +9,7 @@ import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
+import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.platform.MetadataStore;
@@ -84,7 +85,7 @@ public final class SinkPublisher implements SessionContext {
    * retries a failure.
    */
   public void openSessionEarly() {
-    runStep(NO_TRY_NUMBER, this::getOrOpenSession);
+    runStep(NO_TRY_NUMBER, () -> getOrOpenSession());
   }
 
   public void beginPublication(Command.BeginPublication command) {
@@ -92,14 +93,10 @@ public final class SinkPublisher implements SessionContext {
         command.tryNumber(),
         () -> {
           if (open != null) closeSession();
-          SinkSession current = getOrOpenSession();
+          SinkSession current = getOrOpenSession(command.checkpoints());
           long checkpoint = command.commit().checkpoint();
           if (OutputCheck.checkLastCommit(
-                      graph.sink(),
-                      lastCommit,
-                      getJobId(),
-                      command.previousCheckpoint(),
-                      checkpoint)
+                      graph.sink(), lastCommit, getJobId(), command.checkpoints())
                   == checkpoint
               && !current.isLastCommitPartial()) {
             reporter.accept(new Report.Published(deployment.attempt(), command.tryNumber()));
@@ -189,6 +186,17 @@ public final class SinkPublisher implements SessionContext {
     if (currentEpoch != getEpoch())
       throw new FencedException(
           "Epoch %d was replaced by epoch %d".formatted(getEpoch(), currentEpoch));
+  }
+
+  /** A sink that refuses the job's current epoch has been opened by a copy of the job's state. */
+  private SinkSession getOrOpenSession(CheckpointLog log) throws IOException {
+    try {
+      return getOrOpenSession();
+    } catch (FencedException refusal) {
+      checkEpoch();
+      OutputCheck.checkNotAhead(graph.sink(), getJobId(), log);
+      throw refusal;
+    }
   }
 
   private SinkSession getOrOpenSession() throws IOException {

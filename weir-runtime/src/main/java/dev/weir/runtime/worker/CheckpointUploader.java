@@ -134,12 +134,9 @@ final class CheckpointUploader {
 
   private void uploadBundle(int stage, SnapshotBundle bundle, List<TaskPart> parts) {
     String stageName = environment.plan().getStageName(stage);
-    // The job's hash keeps the name apart from objects that were copied from another job.
-    String jobHash = Integer.toHexString(environment.deployment().attempt().jobId().hashCode());
+
     UploadNames names =
-        new UploadNames(
-            createName(
-                jobHash + "-" + stageName + "." + (int) parts.getFirst().taskKey() + "-bundle"));
+        new UploadNames(createName(stageName + "." + (int) parts.getFirst().taskKey() + "-bundle"));
     runStateUpload(
         stageName,
         () -> bundle.uploadBundle(objects, names),
@@ -162,7 +159,10 @@ final class CheckpointUploader {
   }
 
   private String createName(String suffix) {
-    return ObjectNames.createName(checkpoint, environment.deployment().attempt().epoch(), suffix);
+    return ObjectNames.createName(
+        checkpoint,
+        environment.deployment().attempt().epoch(),
+        suffix + "-" + environment.platform().scheduler().createNonce());
   }
 
   private void uploadOutput() {

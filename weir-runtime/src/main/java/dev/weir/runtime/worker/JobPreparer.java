@@ -76,12 +76,7 @@ final class JobPreparer {
       sources.add(discoverPartitions(node, saved));
     Sink sink = job.plan().getGraph().sink();
 
-    OutputCheck.checkLastCommit(
-        sink,
-        sink.readLastCommit(),
-        command.job().id(),
-        log.getPublishedNumber(),
-        log.getPublishingNumber());
+    OutputCheck.checkLastCommit(sink, sink.readLastCommit(), command.job().id(), log);
 
     Map<String, Integer> shardCounts =
         new TreeMap<>(
@@ -98,6 +93,7 @@ final class JobPreparer {
         new CheckpointManifest(
             command.job().id(),
             checkpoint,
+            savedRef == null ? null : savedRef.checkpointId(),
             new JobShape(
                 job.jobType(),
                 job.parameters(),
@@ -112,8 +108,7 @@ final class JobPreparer {
         objects.uploadObject(
             new UploadNames(createName(checkpoint, "manifest")),
             CheckpointManifest.FORMAT.encodeDocument(manifest));
-    return new CheckpointRef(
-        checkpoint,
+    return manifest.createRef(
         name,
         savedRef == null ? platform.scheduler().getEpochMillis() : savedRef.triggerEpochMillis());
   }

@@ -53,7 +53,7 @@ record TaskRestorer(
         new StoreSpec(
             deployment.attempt().jobId(),
             new RetryingReadStore(objects, retrier),
-            node.name() + "." + task,
+            node.name() + "." + task + "-" + environment.platform().scheduler().createNonce(),
             keyGroups,
             deployment.attempt().epoch(),
             deployment.firstCheckpoint(),

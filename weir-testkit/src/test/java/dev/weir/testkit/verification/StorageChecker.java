@@ -56,7 +56,7 @@ final class StorageChecker {
   /** Returns the objects that are no longer needed, and that the next collection may delete. */
   List<String> listGarbage() {
     String prefix = getJobPrefix();
-    long savedCheckpoint = latestRecord.checkpoints().saved().checkpoint();
+    long publishedCheckpoint = latestRecord.checkpoints().getPublishedNumber();
     return objects.listObjects(prefix).stream()
         .map(ObjectInfo::name)
         .filter(
@@ -64,7 +64,7 @@ final class StorageChecker {
         .filter(
             name ->
                 ObjectNames.parseCheckpoint(name.substring(prefix.length())).orElse(Long.MAX_VALUE)
-                    <= savedCheckpoint)
+                    <= publishedCheckpoint)
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
