@@ -24,11 +24,11 @@ groups:
 
       # Checkpoints of a job that falls behind its input still complete, so its lag stays low.
       - alert: WeirWatermarkBehind
-        expr: time() - max by (job_name) (weir_job_watermark_seconds and on (job_name) weir_job_state{state="running"} == 1) > 900
+        expr: time() - min by (job_name) (weir_stage_watermark_seconds and on (job_name) weir_job_state{state="running"} == 1) > 900
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.job_name }} is 15 minutes behind in event time: it has a backlog, or a partition is silent."
+          summary: "{{ $labels.job_name }} is 15 minutes behind in event time: it has a backlog, or a partition is silent. weir_stage_watermark_seconds names the slowest one."
 
       - alert: WeirFrequentRestarts
         expr: delta((max by (job_name) (weir_job_epoch))[30m:1m]) > 5

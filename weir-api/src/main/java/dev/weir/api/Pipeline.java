@@ -1,6 +1,7 @@
 package dev.weir.api;
 
 import dev.weir.api.graph.JobGraph;
+import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
@@ -9,9 +10,14 @@ import dev.weir.api.source.EventTime;
 import dev.weir.api.source.Source;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /**
@@ -24,6 +30,7 @@ public final class Pipeline {
   private final Sink sink;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<Port, String> messagesByRequiredPort = new LinkedHashMap<>();
+  private final Set<String> untimedSourceNames = new HashSet<>();
 
   /**
    * Creates a pipeline whose output streams all go to {@code sink}, in one atomic step for each
@@ -33,9 +40,15 @@ public final class Pipeline {
     this.sink = sink;
   }
 
-  /** Adds a source without event time: timers fire only at the end of bounded input. */
+  /**
+   * Adds a source without event time: timers fire only at the end of bounded input. It must not
+   * feed a keyed function or window that a source with event time also feeds.
+   */
   public <T> SourceStream<T> readSource(String name, Source<T> source) {
-    return readSource(name, source, EventTime.fromClock(_ -> EventTime.NO_CLOCK, Duration.ZERO));
+    SourceStream<T> stream =
+        readSource(name, source, EventTime.fromClock(_ -> EventTime.NO_CLOCK, Duration.ZERO));
+    untimedSourceNames.add(name);
+    return stream;
   }
 
   /** Adds a source. The commit record numbers the partitions of the first source from 0. */
@@ -44,7 +57,8 @@ public final class Pipeline {
   }
 
   /**
-   * Returns the graph, or throws {@link ConfigurationException} if it has no source or no output.
+   * Returns the graph, or throws {@link ConfigurationException} if it has no source or no output,
+   * or if a source without event time would stop the timers of one with event time.
    */
   public JobGraph buildGraph() {
     JobGraph graph = new JobGraph(List.copyOf(nodes), sink);
@@ -58,7 +72,31 @@ public final class Pipeline {
             throw new ConfigurationException(message);
           }
         });
+    checkEventTimes();
     return graph;
+  }
+
+  /**
+   * A function's watermark is the lowest of its sources'. The check ignores whether a source is
+   * bounded, so that a job which passes on files or in a test also passes on Kafka.
+   */
+  private void checkEventTimes() {
+    List<SortedSet<String>> sourceNamesByNode = new ArrayList<>();
+    for (Node node : nodes) {
+      SortedSet<String> names = new TreeSet<>();
+      if (node instanceof SourceNode<?>) names.add(node.name());
+      node.inputs().forEach(port -> names.addAll(sourceNamesByNode.get(port.nodeIndex())));
+      sourceNamesByNode.add(names);
+      Optional<String> untimedName =
+          names.stream().filter(untimedSourceNames::contains).findFirst();
+      Optional<String> timedName =
+          names.stream().filter(name -> !untimedSourceNames.contains(name)).findFirst();
+      if (node instanceof KeyedNode<?, ?, ?> && untimedName.isPresent() && timedName.isPresent()) {
+        throw new ConfigurationException(
+            "The function \"%s\" reads the source \"%s\", which has event time, and \"%s\", which has none and would keep all its timers from firing. Pass an EventTime to readSource for both."
+                .formatted(node.name(), timedName.get(), untimedName.get()));
+      }
+    }
   }
 
   /** Adds {@code node} and returns its index. */

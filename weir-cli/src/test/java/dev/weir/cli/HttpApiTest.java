@@ -95,6 +95,7 @@ class HttpApiTest extends ProcessTest {
   private static void checkMetrics(String metrics) throws Exception {
     assertThat(metrics)
         .contains("weir_job_state{job_name=\"counting\",state=\"running\"} 1.0")
+        .containsPattern("weir_stage_watermark_seconds\\{.*partition=\"\\d+\",source=\"numbers\"")
         .contains("weir_stale_writes_total{boundary=\"sink\"} 0.0");
     String rules = Files.readString(Path.of("../deploy/prometheus/alerts.yaml"));
     assertThat(Pattern.compile("weir_\\w+").matcher(rules).results())

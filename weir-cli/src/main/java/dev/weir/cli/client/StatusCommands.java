@@ -70,17 +70,41 @@ public final class StatusCommands {
                     formatMillis(recovery.durationMillis()),
                     formatLine(recovery.cause())));
       }
-      Table stages = new Table("STAGE", "RECORDS/S", "BUSY", "BUSIEST TASK", "BACK-PRESSURED");
+      Table stages =
+          new Table(
+              "STAGE",
+              "RECORDS/S",
+              "BUSY",
+              "BUSIEST TASK",
+              "BACK-PRESSURED",
+              "WATERMARK (SLOWEST PARTITION)");
       for (StageStatus stage : job.stages()) {
         stages.addRow(
             stage.name(),
             formatCount(stage.recordsPerSecond()),
             formatPercent(stage.busyFraction()),
             stage.busiestTask(),
-            formatPercent(stage.backPressuredFraction()));
+            formatPercent(stage.backPressuredFraction()),
+            describeWatermark(job, stage));
       }
       if (job.state().isActive() && !job.stages().isEmpty()) lines.add(stages.toString());
       return String.join("\n", lines);
+    }
+
+    private static String describeWatermark(JobStatus job, StageStatus stage) {
+      return job.watermarks().stream()
+          .filter(status -> status.stage().equals(stage.name()))
+          .findFirst()
+          .map(
+              status ->
+                  "%s (%s/%d)"
+                      .formatted(
+                          status.watermark() == Long.MIN_VALUE
+                              ? "none"
+                              : formatTime(status.watermark()),
+                          status.source(),
+                          status.partition()))
+          .orElse("");
     }
   }
 

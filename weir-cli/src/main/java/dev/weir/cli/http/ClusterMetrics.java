@@ -8,6 +8,7 @@ import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobStatus.CheckpointStatus;
 import dev.weir.runtime.control.JobStatus.RecoveryStatus;
 import dev.weir.runtime.control.JobStatus.StageStatus;
+import dev.weir.runtime.control.JobStatus.WatermarkStatus;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
@@ -119,6 +120,7 @@ final class ClusterMetrics {
           "The duration of the latest recovery");
     }
     job.stages().forEach(stage -> addStage(stage, tags.and("stage", stage.name())));
+    job.watermarks().forEach(watermark -> addWatermark(watermark, tags));
     if (!job.checkpoints().isEmpty()) addCheckpoint(job.checkpoints().getLast(), tags);
   }
 
@@ -134,6 +136,20 @@ final class ClusterMetrics {
         tags,
         stage.backPressuredFraction(),
         "The highest share of time in which a task waited for credit");
+  }
+
+  /** Leaves out a stage none of whose partitions has a clock, as in a job without event time. */
+  private void addWatermark(WatermarkStatus status, Tags tags) {
+    if (status.highestWatermark() == Long.MIN_VALUE) return;
+    addGauge(
+        "stage_watermark_seconds",
+        tags.and("stage", status.stage())
+            .and("source", status.source())
+            .and("partition", Integer.toString(status.partition())),
+        status.watermark() == Long.MIN_VALUE
+            ? Double.NEGATIVE_INFINITY
+            : status.watermark() / MILLIS_PER_SECOND,
+        "The saved watermark, in Unix time, and the partition that holds it back");
   }
 
   private void addCheckpoint(CheckpointStatus checkpoint, Tags tags) {

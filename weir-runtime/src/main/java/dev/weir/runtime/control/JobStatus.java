@@ -30,6 +30,7 @@ public record JobStatus(
     Map<String, Long> savedRowCounts,
     List<Long> savepoints,
     List<StageStatus> stages,
+    List<WatermarkStatus> watermarks,
     List<CheckpointStatus> checkpoints,
     List<RecoveryStatus> recoveries) {
   /**
@@ -60,6 +61,16 @@ public record JobStatus(
           Math.max(backPressuredFraction, other.backPressuredFraction));
     }
   }
+
+  /**
+   * The watermark of one stage at the latest saved checkpoint, and the partition that sets it: the
+   * slowest one of all sources that feed the stage. A watermark is {@link Long#MIN_VALUE} until its
+   * partition has had a record with a clock.
+   *
+   * @param highestWatermark the watermark of the fastest partition that feeds the stage
+   */
+  public record WatermarkStatus(
+      String stage, long watermark, String source, int partition, long highestWatermark) {}
 
   /**
    * The phases of one saved checkpoint. A phase of tasks gives the maximum over all tasks.

@@ -5,15 +5,11 @@ import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
-import dev.weir.runtime.checkpoint.PartitionState;
-import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobStatus.StageStatus;
+import dev.weir.runtime.control.JobStatus.WatermarkStatus;
 import dev.weir.runtime.protocol.AttemptMetrics;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 record JobStatusBuilder(JobContext job, @Nullable AttemptController attempt) {
   private static final long SLOW_PHASE_MILLIS = 5000;
   private static final double SATURATED_FRACTION = 0.8;
-  private static final Duration WATERMARK_SKEW = Duration.ofMinutes(5);
 
   /**
    * Builds the status of a job that has a configuration. {@code waitingReason} is why the job has
@@ -35,12 +30,15 @@ record JobStatusBuilder(JobContext job, @Nullable AttemptController attempt) {
     CheckpointLog log = record.checkpoints();
     Optional<CheckpointManifest> manifest = job.manifests().findManifest(log.saved());
     List<StageStatus> stages = mergeStages();
+    List<WatermarkStatus> watermarks =
+        StageWatermarks.listWatermarks(
+            stages, manifest.map(CheckpointManifest::sources).orElse(List.of()));
     String message =
         waitingReason
             .or(
                 () ->
                     Optional.ofNullable(attempt)
-                        .map(current -> describeAttempt(current, stages, manifest)))
+                        .map(current -> describeAttempt(current, stages, watermarks)))
             .orElse(record.goal().message());
     long latestCheckpoint =
         log.unpublished().isEmpty()
@@ -69,6 +67,7 @@ record JobStatusBuilder(JobContext job, @Nullable AttemptController attempt) {
         job.history().getSavedRowCounts(),
         log.savepoints().stream().map(CheckpointRef::checkpoint).toList(),
         stages,
+        watermarks,
         job.history().listCheckpoints(),
         job.history().listRecoveries());
   }
@@ -89,7 +88,7 @@ record JobStatusBuilder(JobContext job, @Nullable AttemptController attempt) {
   }
 
   private String describeAttempt(
-      AttemptController current, List<StageStatus> stages, Optional<CheckpointManifest> manifest) {
+      AttemptController current, List<StageStatus> stages, List<WatermarkStatus> watermarks) {
     if (!current.isRunning())
       return current.findOutage().orElse("Tasks are restoring their state.");
     return current
@@ -104,7 +103,8 @@ record JobStatusBuilder(JobContext job, @Nullable AttemptController attempt) {
                     .filter(channel -> !channel.isEmpty())
                     .findFirst()
                     .map(channel -> "The channel from " + channel + " is out of credit."))
-        .or(() -> manifest.flatMap(JobStatusBuilder::findLaggingPartition))
+        .or(() -> StageWatermarks.findLaggingPartition(watermarks))
+        .or(() -> StageWatermarks.findFunctionWithoutWatermark(stages, watermarks))
         .orElse("Nothing holds the job up.");
   }
 
@@ -139,29 +139,6 @@ record JobStatusBuilder(JobContext job, @Nullable AttemptController attempt) {
                             .get(current.getPlacement().taskOwners().get(stage.busiestTask()))
                             .getName(),
                         Math.round(100 * stage.busyFraction())));
-  }
-
-  private static Optional<String> findLaggingPartition(CheckpointManifest manifest) {
-    for (SourceSnapshot source : manifest.sources()) {
-      List<PartitionState> partitions =
-          source.partitions().stream()
-              .filter(partition -> !partition.position().isFinished())
-              .sorted(Comparator.comparingLong(PartitionState::watermark))
-              .toList();
-      if (partitions.isEmpty() || partitions.getLast().watermark() == Long.MIN_VALUE) continue;
-      PartitionState slowest = partitions.getFirst();
-      if (slowest.watermark() < partitions.getLast().watermark() - WATERMARK_SKEW.toMillis()) {
-        return Optional.of(
-            "Partition %d of %s holds the job watermark back: %s."
-                .formatted(
-                    slowest.position().partition(),
-                    source.name(),
-                    slowest.watermark() == Long.MIN_VALUE
-                        ? "it has had no record with a clock"
-                        : "its watermark is " + Instant.ofEpochMilli(slowest.watermark())));
-      }
-    }
-    return Optional.empty();
   }
 
   private long getEpochMillis() {
