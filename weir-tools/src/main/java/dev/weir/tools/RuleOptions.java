@@ -55,8 +55,9 @@ final class RuleOptions {
   @Option(
       names = "--on-clock-jump",
       split = ",",
-      paramLabel = "PARTITION:OFFSET=accept|reject",
-      description = "Every decision that the job was given.")
+      paramLabel = "RECORDS=accept|reject",
+      description =
+          "Every decision that the job was given, on PARTITION:OFFSET or on a range FROM..TO of received_at.")
   private List<String> clockJumpDecisions = new ArrayList<>();
 
   Rules createRules() throws IOException {

@@ -45,6 +45,11 @@ final class ClockModel {
   /** Applies a valid, published record, and returns false if a decision rejects it. */
   boolean applyRecord(Reading reading, long offset) {
     Decision decision = decisions.findRecordDecision(partition, offset);
+    // A range covers a first record, and one that halts the job at some wall-clock time.
+    if (decision == Decision.NONE
+        && (clock == NO_CLOCK || findHaltCause(reading, Long.MIN_VALUE) != null)) {
+      decision = decisions.findRangeDecision(reading.receivedAt());
+    }
     if (decision == Decision.REJECT) {
       run = null;
       return false;

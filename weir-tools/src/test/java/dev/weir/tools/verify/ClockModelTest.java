@@ -3,6 +3,7 @@ package dev.weir.tools.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobArguments;
 import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InputFormat;
@@ -17,6 +18,7 @@ import dev.weir.tools.load.GeneratorConnectorFactory;
 import dev.weir.tools.load.History;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times are seconds after {@link #START}. The allowed delay is 30 s. */
 class ClockModelTest {
@@ -86,6 +89,37 @@ class ClockModelTest {
     assertThatThrownBy(() -> applyHeartbeat(receivedAt))
         .isInstanceOf(VerificationException.class)
         .hasMessageContainingAll("partition=0 offset=2", cause);
+  }
+
+  @Test
+  void appliesShortestRangeToRecordsThatStartClockOrExceedLimit() {
+    model =
+        createModel(
+            Long.MIN_VALUE,
+            60,
+            formatRange(5000, 9000, "reject"),
+            formatRange(8000, 8100, "accept"));
+
+    assertThat(
+            LongStream.of(5000, 0, 5000, 5060, 5120, 8000, 8060, 8070)
+                .mapToObj(
+                    time -> model.applyRecord(Reading.createHeartbeat(toMillis(time)), offset++)))
+        .containsExactly(false, true, true, false, true, true, true, true);
+    assertThat(applyHeartbeat(0)).isEqualTo(8070);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0:1",
+        "0:1=skip",
+        "1..2=accept",
+        "2027-01-02T00:00:00Z..2027-01-01T00:00:00Z=accept"
+      })
+  void refusesMalformedDecision(String value) {
+    assertThatThrownBy(() -> new ClockDecisions(List.of(value)))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining(value);
   }
 
   @Test
@@ -179,6 +213,12 @@ class ClockModelTest {
         1000,
         Map.of(),
         new ClockDecisions(List.of(decisions)));
+  }
+
+  private static String formatRange(long from, long to, String action) {
+    return "%s..%s=%s"
+        .formatted(
+            Instant.ofEpochMilli(toMillis(from)), Instant.ofEpochMilli(toMillis(to)), action);
   }
 
   private static List<Long> parseTimes(String text) {
