@@ -26,6 +26,21 @@ public interface RecordContext<R> {
    */
   long getRecordWatermark();
 
+  /**
+   * Returns the time up to which, inclusive, the record's partition treats data as expired; see
+   * {@link dev.weir.api.source.EventTime#withRetention}. It depends only on the partition's log and
+   * the job's upgrades.
+   *
+   * @throws IllegalStateException after a shuffle, a combiner or a summation
+   */
+  long getExpiryLimit();
+
+  /**
+   * Adds one to the metric {@code weir_stage_events_total} with the label {@code event=name}. A task
+   * has at most 64 names. The count starts at zero in each epoch, so a replayed record counts again.
+   */
+  void countEvent(String name);
+
   /** Emits to the main output. */
   void emitRecord(R record);
 

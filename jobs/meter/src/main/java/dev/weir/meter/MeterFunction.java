@@ -56,6 +56,8 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     if (minuteEnd > context.getRecordWatermark()) {
       context.emitRecord(
           feederEnergy.setFields(reading.getFeederId(), minuteEnd, reading.getEnergyMilliwh()));
+    } else {
+      context.countEvent("reading_left_out_of_alarms");
     }
   }
 

@@ -65,6 +65,16 @@ class MeterFunctionTest {
         .hasSize(2);
   }
 
+  @Test
+  void countsAcceptedReadingWhoseMinuteHasEnded() {
+    task.processReading(START, START + Intervals.MINUTE_MILLIS - 1);
+    assertThat(task.events).isEmpty();
+
+    task.processReading(START + 15_000, START + Intervals.MINUTE_MILLIS);
+    task.processReading(START + 15_000, START + Intervals.MINUTE_MILLIS);
+    assertThat(task.events).containsExactly("reading_left_out_of_alarms");
+  }
+
   @Property(tries = 200, seed = "1")
   void countsEachTimestampOnceInAnyOrder(@ForAll long seed) {
     OneMeterTask randomTask = new OneMeterTask();
@@ -152,6 +162,7 @@ class MeterFunctionTest {
   /** Runs the function for meter 1, with state that passes through its codecs. */
   private static final class OneMeterTask
       implements StateRegistry, KeyedContext<Long, FeederEnergy> {
+    private final List<String> events = new ArrayList<>();
     private final Map<String, byte[]> encodedValues = new HashMap<>();
     private final TreeSet<Long> timers = new TreeSet<>();
     private final List<Object> rows = new ArrayList<>();
@@ -276,6 +287,16 @@ class MeterFunctionTest {
     @Override
     public long getRecordWatermark() {
       return watermark;
+    }
+
+    @Override
+    public long getExpiryLimit() {
+      throw new IllegalStateException();
+    }
+
+    @Override
+    public void countEvent(String name) {
+      events.add(name);
     }
 
     @Override

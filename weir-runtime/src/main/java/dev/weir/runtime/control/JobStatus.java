@@ -1,5 +1,6 @@
 package dev.weir.runtime.control;
 
+import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 
@@ -40,6 +41,7 @@ public record JobStatus(
    * @param recordCount the records that the stage has received in this epoch
    * @param busyFraction the share of time in which the busiest task ran
    * @param backPressuredFraction the highest share of time in which a task waited for credit
+   * @param eventCounts the events that the source and the functions have counted in this epoch
    */
   public record StageStatus(
       String name,
@@ -48,9 +50,11 @@ public record JobStatus(
       double recordsPerSecond,
       double busyFraction,
       int busiestTask,
-      double backPressuredFraction) {
+      double backPressuredFraction, Map<String, Long> eventCounts) {
     /** Returns the status of the tasks of both. */
     public StageStatus mergeWith(StageStatus other) {
+      Map<String, Long> mergedCounts = new TreeMap<>(eventCounts);
+      other.eventCounts.forEach((event, count) -> mergedCounts.merge(event, count, Long::sum));
       return new StageStatus(
           name,
           inputStages,
@@ -58,7 +62,7 @@ public record JobStatus(
           recordsPerSecond + other.recordsPerSecond,
           Math.max(busyFraction, other.busyFraction),
           other.busyFraction > busyFraction ? other.busiestTask : busiestTask,
-          Math.max(backPressuredFraction, other.backPressuredFraction));
+          Math.max(backPressuredFraction, other.backPressuredFraction), mergedCounts);
     }
   }
 

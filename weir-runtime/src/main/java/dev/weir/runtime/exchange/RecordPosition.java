@@ -12,6 +12,11 @@ public final class RecordPosition {
   public long offset = NONE;
   public long watermark = Long.MIN_VALUE;
 
+  /** True in a source task; a shuffle does not transfer {@link #expiryLimit}. */
+  public boolean hasExpiryLimit;
+
+  public long expiryLimit = Long.MIN_VALUE;
+
   /** True in a read-only checkpoint callback, whose barrier was sent already. */
   public boolean isBehindBarrier;
 

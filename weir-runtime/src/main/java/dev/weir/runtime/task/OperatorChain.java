@@ -34,6 +34,7 @@ final class OperatorChain {
   private final int stage;
   private final int task;
   private final RecordPosition position = new RecordPosition();
+  private final TaskMeter meter = new TaskMeter();
   private final Map<Integer, Operator<Object>> operatorsByNode = new HashMap<>();
   private final SortedMap<Integer, GroupingOperator<?>> groupingsByNode = new TreeMap<>();
   private final List<ShuffleWriter<?, ?>> writers = new ArrayList<>();
@@ -47,6 +48,10 @@ final class OperatorChain {
 
   RecordPosition getPosition() {
     return position;
+  }
+
+  TaskMeter getMeter() {
+    return meter;
   }
 
   List<? extends OutputTag<?>> listConsumedTags(int nodeIndex) {

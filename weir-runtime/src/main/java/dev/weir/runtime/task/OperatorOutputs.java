@@ -11,12 +11,14 @@ import java.util.Objects;
 /** Passes the results of one operator to its consumers. */
 class OperatorOutputs<R> implements RecordContext<R> {
   private final RecordPosition position;
+  private final TaskMeter meter;
   private final Operator<Object> mainConsumer;
   private final OutputTag<?>[] tags;
   private final List<Operator<Object>> tagConsumers = new ArrayList<>();
 
   OperatorOutputs(OperatorChain chain, int nodeIndex) {
     position = chain.getPosition();
+    meter = chain.getMeter();
     mainConsumer = chain.connectConsumers(new Port(nodeIndex, null));
     tags = chain.listConsumedTags(nodeIndex).toArray(OutputTag<?>[]::new);
     for (OutputTag<?> tag : tags)
@@ -36,6 +38,20 @@ class OperatorOutputs<R> implements RecordContext<R> {
   @Override
   public final long getRecordWatermark() {
     return position.watermark;
+  }
+
+  @Override
+  public final long getExpiryLimit() {
+    if (position.partition == RecordPosition.NONE || !position.hasExpiryLimit) {
+      throw new IllegalStateException(
+          "getExpiryLimit is not available after a shuffle, a combiner or a summation");
+    }
+    return position.expiryLimit;
+  }
+
+  @Override
+  public final void countEvent(String name) {
+    meter.countEvent(name);
   }
 
   @Override

@@ -35,7 +35,7 @@ public abstract sealed class Task permits SourceTask, KeyedTask {
   long recordCount;
 
   private final Queue<ExchangeMessage> inbox = new ConcurrentLinkedQueue<>();
-  private final TaskMeter meter = new TaskMeter();
+  private final TaskMeter meter;
   private final SerialRunner runner;
   private volatile boolean isStarted;
   private volatile boolean isFlushDue;
@@ -48,6 +48,7 @@ public abstract sealed class Task permits SourceTask, KeyedTask {
     this.task = task;
     chain = new OperatorChain(environment, stage, task);
     position = chain.getPosition();
+    meter = chain.getMeter();
     checkpoint = environment.deployment().firstCheckpoint();
     runner = new SerialRunner(environment.platform().scheduler().getTaskExecutor(), this::runSlice);
   }

@@ -1,5 +1,10 @@
 package dev.weir.runtime.task;
 
+import dev.weir.api.JobHaltedException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import dev.weir.runtime.exchange.Channel;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +18,9 @@ public final class TaskMeter {
       long blockedNanos,
       @Nullable Channel lastBlockedChannel) {}
 
+  private static final int MAX_EVENT_NAME_COUNT = 64;
+
+  private final Map<String, AtomicLong> eventCounts = new ConcurrentHashMap<>();
   private long recordCount;
   private long busyNanos;
   private long blockedNanos;
@@ -20,6 +28,28 @@ public final class TaskMeter {
   private boolean isBusy;
   private boolean isBlocked;
   private @Nullable Channel lastBlockedChannel;
+
+  /** Only the task calls this, so the increment needs no atomic instruction. */
+  void countEvent(String name) {
+    AtomicLong count = eventCounts.get(name);
+    if (count == null) {
+      if (eventCounts.size() == MAX_EVENT_NAME_COUNT) {
+        throw new JobHaltedException(
+            "countEvent(\"%s\") exceeds the limit of %d names in one task. Use constant names."
+                .formatted(name, MAX_EVENT_NAME_COUNT));
+      }
+      count = new AtomicLong();
+      eventCounts.put(name, count);
+    }
+    count.setRelease(count.getPlain() + 1);
+  }
+
+  /** Returns the count of each event that has occurred, by name. */
+  public Map<String, Long> getEventCounts() {
+    Map<String, Long> counts = new TreeMap<>();
+    eventCounts.forEach((name, count) -> counts.put(name, count.get()));
+    return counts;
+  }
 
   synchronized void beginSlice(long nowNanos) {
     accumulateTime(nowNanos);

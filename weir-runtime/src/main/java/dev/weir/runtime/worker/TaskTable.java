@@ -76,9 +76,10 @@ final class TaskTable {
           plan.getUpstreamStages().get(stage).stream().map(plan::getStageName).toList();
       JobStatus.StageStatus merged =
           new JobStatus.StageStatus(
-              plan.getStageName(stage), inputStages, 0, 0, 0, localTasks.getFirst(), 0);
+              plan.getStageName(stage), inputStages, 0, 0, 0, localTasks.getFirst(), 0, Map.of());
       for (int taskIndex : localTasks) {
-        TaskMeter.Sample sample = getTask(stage, taskIndex).getMeter().takeSample(nowNanos);
+        TaskMeter meter = getTask(stage, taskIndex).getMeter();
+ TaskMeter.Sample sample = meter.takeSample(nowNanos);
         TaskMeter.Sample previous =
             Objects.requireNonNullElse(
                 previousSamples.put(stage * parallelism + taskIndex, sample), sample);
@@ -97,7 +98,7 @@ final class TaskTable {
                     (sample.recordCount() - previous.recordCount()) * 1e9 / elapsedNanos,
                     Math.clamp((sample.busyNanos() - previous.busyNanos()) / elapsedNanos, 0, 1),
                     taskIndex,
-                    blockedFraction));
+                    blockedFraction, meter.getEventCounts()));
       }
       stages.add(merged);
     }
