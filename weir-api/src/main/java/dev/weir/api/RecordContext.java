@@ -36,8 +36,9 @@ public interface RecordContext<R> {
   long getExpiryLimit();
 
   /**
-   * Adds one to the metric {@code weir_stage_events_total} with the label {@code event=name}. A task
-   * has at most 64 names. The count starts at zero in each epoch, so a replayed record counts again.
+   * Adds one to the metric {@code weir_stage_events_total} with the label {@code event=name}. A
+   * task has at most 64 names. The count starts at zero in each epoch, so a replayed record counts
+   * again.
    */
   void countEvent(String name);
 

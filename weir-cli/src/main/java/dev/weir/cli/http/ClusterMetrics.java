@@ -126,7 +126,15 @@ final class ClusterMetrics {
 
   private void addStage(StageStatus stage, Tags tags) {
     addCounter("stage_records", tags, stage.recordCount(), "Records received in this epoch");
-    stage.eventCounts().forEach((event, count) -> addCounter("stage_events", tags.and("event", event), count, "Events that the source and the functions have counted in this epoch"));
+    stage
+        .eventCounts()
+        .forEach(
+            (event, count) ->
+                addCounter(
+                    "stage_events",
+                    tags.and("event", event),
+                    count,
+                    "Events that the source and the functions have counted in this epoch"));
     addGauge(
         "stage_busy_ratio",
         tags,

@@ -3,6 +3,7 @@ package dev.weir.cli.job;
 import dev.weir.api.ConfigurationException;
 import dev.weir.cli.job.JarJobLoader.JarFetcher;
 import dev.weir.cli.node.TemporaryDirectory;
+import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import java.io.IOException;
@@ -37,8 +38,7 @@ public final class JobOptions {
       docs/meter-job.md lists the flags of the built-in job meter.""";
 
   private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(10);
-  private static final Pattern DECISION_PATTERN =
-      Pattern.compile("((?:[\\w-]+/)?\\d+:\\d+)=(accept|reject)");
+  private static final Pattern DECISION_PATTERN = Pattern.compile("(.+)=(accept|reject)");
 
   @Option(names = "--jar", paramLabel = "FILE", description = "The jar that holds the job.")
   private @Nullable Path jarFile;
@@ -63,8 +63,9 @@ public final class JobOptions {
 
   @Option(
       names = "--on-clock-jump",
-      paramLabel = "PARTITION:OFFSET=accept|reject",
-      description = "What to do with a record at which the job halted. May be repeated.")
+      paramLabel = "RECORDS=accept|reject",
+      description =
+          "What to do with records at which the job halts: PARTITION:OFFSET, or FROM..TO for a range of clock values in all partitions. May be repeated.")
   private List<String> clockJumpDecisions = new ArrayList<>();
 
   private final List<String> jobArguments = new ArrayList<>();
@@ -103,9 +104,10 @@ public final class JobOptions {
       Matcher matcher = DECISION_PATTERN.matcher(decision);
       if (!matcher.matches()) {
         throw new ConfigurationException(
-            "Invalid --on-clock-jump=%s: expected PARTITION:OFFSET=accept or PARTITION:OFFSET=reject"
+            "Invalid --on-clock-jump=%s: expected PARTITION:OFFSET or FROM..TO, followed by =accept or =reject"
                 .formatted(decision));
       }
+      ClockJumpDecisions.checkKey(matcher.group(1));
       decisions.put(matcher.group(1), matcher.group(2).equals("accept"));
     }
     return new JobSettings(

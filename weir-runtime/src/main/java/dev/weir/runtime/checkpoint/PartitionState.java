@@ -1,14 +1,38 @@
 package dev.weir.runtime.checkpoint;
 
 import dev.weir.api.source.PartitionPosition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One input partition at a barrier. {@code clock} and {@code watermark} are {@link Long#MIN_VALUE}
  * until they start.
+ *
+ * @param run the clock values that are ahead of the clock, or null if there are none
+ * @param expiryLimit the time up to which, inclusive, data has expired, or null if none has
  */
-public record PartitionState(PartitionPosition position, long clock, long watermark) {
+public record PartitionState(
+    PartitionPosition position,
+    long clock,
+    long watermark,
+    @Nullable Run run,
+    @Nullable Long expiryLimit) {
+  /** The bounds of the clock values that were ahead since the clock last advanced. */
+  public record Run(long earliest, long latest) {}
+
   /** Returns the name of a partition in commit records and in {@code --on-clock-jump}. */
   public static String formatName(int sourceIndex, String sourceName, int partition) {
     return sourceIndex == 0 ? Integer.toString(partition) : sourceName + "/" + partition;
+  }
+
+  /** Returns {@link #expiryLimit}, or {@link Long#MIN_VALUE} if nothing has expired. */
+  public long getExpiryLimit() {
+    return expiryLimit == null ? Long.MIN_VALUE : expiryLimit;
+  }
+
+  /** Returns this state with an expiry limit of at least {@code minLimit}. */
+  public PartitionState raiseExpiryLimit(long minLimit) {
+    return minLimit <= getExpiryLimit()
+        ? this
+        : new PartitionState(position, clock, watermark, run, minLimit);
   }
 }

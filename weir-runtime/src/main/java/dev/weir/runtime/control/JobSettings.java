@@ -12,9 +12,7 @@ import java.util.TreeMap;
  *
  * @param parallelism the task count of each stage
  * @param minWorkerCount the job waits while fewer workers are available
- * @param clockJumpDecisions for records that exceed the clock limits: true accepts and false
- *     rejects; keyed as {@code PARTITION:OFFSET}, where {@code PARTITION} is written as in the
- *     commit record
+ * @param clockJumpDecisions see {@link ClockJumpDecisions}
  */
 public record JobSettings(
     int parallelism,

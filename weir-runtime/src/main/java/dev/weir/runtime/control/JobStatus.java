@@ -1,8 +1,8 @@
 package dev.weir.runtime.control;
 
-import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * One job. Histories are those of the current leader, oldest first.
@@ -50,7 +50,8 @@ public record JobStatus(
       double recordsPerSecond,
       double busyFraction,
       int busiestTask,
-      double backPressuredFraction, Map<String, Long> eventCounts) {
+      double backPressuredFraction,
+      Map<String, Long> eventCounts) {
     /** Returns the status of the tasks of both. */
     public StageStatus mergeWith(StageStatus other) {
       Map<String, Long> mergedCounts = new TreeMap<>(eventCounts);
@@ -62,7 +63,8 @@ public record JobStatus(
           recordsPerSecond + other.recordsPerSecond,
           Math.max(busyFraction, other.busyFraction),
           other.busyFraction > busyFraction ? other.busiestTask : busiestTask,
-          Math.max(backPressuredFraction, other.backPressuredFraction), mergedCounts);
+          Math.max(backPressuredFraction, other.backPressuredFraction),
+          mergedCounts);
     }
   }
 

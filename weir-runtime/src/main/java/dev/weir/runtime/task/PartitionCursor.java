@@ -1,6 +1,5 @@
 package dev.weir.runtime.task;
 
-import dev.weir.api.Durations;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.InvalidRecord;
@@ -9,11 +8,10 @@ import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.SourceReader;
 import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.exchange.RecordPosition;
 import java.io.IOException;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,19 +26,17 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   /** The pace watermark of a partition that has a backlog and has not delivered a record yet. */
   static final long UNKNOWN_PACE = Long.MIN_VALUE;
 
+  private static final String AHEAD_EVENT = "ahead_record";
+
   private final int partition;
   private final String partitionName;
   private final ToLongFunction<? super T> clockFunction;
-  private final long allowedDelayMillis;
-  private final long maxJumpMillis;
-  private final long maxRegressionMillis;
-  private final Map<String, Boolean> clockJumpDecisions;
+  private final PartitionClock clock;
+  private final ClockGuard<T> guard;
   private final RecordPosition position;
   private final Operator<Object> consumer;
   private final OperatorOutputs<T> outputs;
   private final PartitionPosition restoredPosition;
-  private long clock;
-  private long watermark;
   private long firstWatermark;
   private long recordCount;
   private ReadStatus status;
@@ -51,7 +47,8 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
       PartitionState restored,
       String partitionName,
       EventTime<T> eventTime,
-      Map<String, Boolean> clockJumpDecisions,
+      ClockJumpDecisions decisions,
+      LongSupplier wallClock,
       RecordPosition position,
       Operator<Object> consumer,
       OperatorOutputs<T> outputs) {
@@ -59,16 +56,12 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     partition = restoredPosition.partition();
     this.partitionName = partitionName;
     clockFunction = eventTime.clock();
-    allowedDelayMillis = eventTime.allowedDelay().toMillis();
-    maxJumpMillis = eventTime.maxClockJump().toMillis();
-    maxRegressionMillis = eventTime.maxClockRegression().toMillis();
-    this.clockJumpDecisions = clockJumpDecisions;
+    clock = new PartitionClock(restored, eventTime);
+    guard = new ClockGuard<>(eventTime, clock, decisions, partitionName, wallClock);
     this.position = position;
     this.consumer = consumer;
     this.outputs = outputs;
-    clock = restored.clock();
-    watermark = restored.watermark();
-    firstWatermark = watermark;
+    firstWatermark = clock.getWatermark();
     status = restoredPosition.isFinished() ? ReadStatus.FINISHED : ReadStatus.FETCHING;
     hasCaughtUp = isFinished();
   }
@@ -76,28 +69,22 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   /** Reads once, and returns the number of records consumed. */
   int readRecords(SourceReader<T> reader, int maxRecordCount) throws IOException {
     long previousCount = recordCount;
+    position.hasExpiryLimit = true;
     status = reader.readRecords(partition, maxRecordCount, this);
     position.partition = RecordPosition.NONE;
-    if (firstWatermark == Long.MIN_VALUE) firstWatermark = watermark;
+    if (firstWatermark == Long.MIN_VALUE) firstWatermark = clock.getWatermark();
     hasCaughtUp |= !hasBacklog();
     return (int) (recordCount - previousCount);
   }
 
   @Override
   public boolean acceptRecord(long offset, T record) {
-    position.moveTo(partition, offset, watermark);
-    long recordClock = clockFunction.applyAsLong(record);
-    if (recordClock != EventTime.NO_CLOCK) {
-      if (clock != EventTime.NO_CLOCK
-          && (recordClock - clock > maxJumpMillis || clock - recordClock > maxRegressionMillis)) {
-        Boolean isAccepted = clockJumpDecisions.get(partitionName + ":" + offset);
-        if (isAccepted == null || !isAccepted)
-          return refuseClockJump(offset, recordClock, isAccepted == null);
-      }
-      clock = Math.max(clock, recordClock);
-      watermark = Math.max(watermark, clock - allowedDelayMillis);
-      position.watermark = watermark;
-    }
+    position.moveTo(partition, offset, clock.getWatermark());
+    long clockValue = clockFunction.applyAsLong(record);
+    ClockGuard.Refusal refusal = guard.checkRecord(offset, record, clockValue);
+    if (refusal != null) return refuseRecord(offset, refusal);
+    if (clock.applyValue(clockValue)) outputs.countEvent(AHEAD_EVENT);
+    movePosition(offset);
     recordCount++;
     consumer.processRecord(record);
     return true;
@@ -111,27 +98,27 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
               .formatted(partitionName, offset, detail);
       return false;
     }
-    position.moveTo(partition, offset, watermark);
+    movePosition(offset);
     recordCount++;
     outputs.emitRecord(SourceNode.INVALID_RECORDS, new InvalidRecord(partition, offset, detail));
     return true;
   }
 
-  private boolean refuseClockJump(long offset, long recordClock, boolean isUndecided) {
-    boolean isAhead = recordClock > clock;
-    String cause =
-        "the record's clock %s is more than %s %s the partition's clock %s"
-            .formatted(
-                Instant.ofEpochMilli(recordClock),
-                Durations.formatDuration(
-                    Duration.ofMillis(isAhead ? maxJumpMillis : maxRegressionMillis)),
-                isAhead ? "after" : "before",
-                Instant.ofEpochMilli(clock));
-    if (!isUndecided) return acceptInvalidRecord(offset, cause);
-    haltMessage =
-        "Job halted before partition=%1$s offset=%2$d: %3$s. Resume with --on-clock-jump %1$s:%2$d=accept or --on-clock-jump %1$s:%2$d=reject."
-            .formatted(partitionName, offset, cause);
-    return false;
+  private void movePosition(long offset) {
+    position.moveTo(partition, offset, clock.getWatermark());
+    position.expiryLimit = clock.getExpiryLimit();
+  }
+
+  private boolean refuseRecord(long offset, ClockGuard.Refusal refusal) {
+    if (refusal.haltsJob()) {
+      haltMessage =
+          "Job halted before partition=%1$s offset=%2$d: %3$s. Resume with --on-clock-jump %1$s:%2$d=accept or --on-clock-jump %1$s:%2$d=reject. To decide on all such records in all partitions, replace %1$s:%2$d with a range of clock values, FROM..TO."
+              .formatted(partitionName, offset, refusal.cause());
+      return false;
+    }
+    if (!acceptInvalidRecord(offset, refusal.cause())) return false;
+    clock.clearRun();
+    return true;
   }
 
   /**
@@ -143,15 +130,13 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
         reader == null || restoredPosition.isFinished()
             ? restoredPosition
             : reader.getPosition(partition);
-    return new PartitionState(
-        new PartitionPosition(partition, current.offset(), isFinished(), current.details()),
-        clock,
-        watermark);
+    return clock.captureState(
+        new PartitionPosition(partition, current.offset(), isFinished(), current.details()));
   }
 
   /** Returns this partition's share in the job watermark. */
   long getWatermark() {
-    return isFinished() ? Long.MAX_VALUE : watermark;
+    return isFinished() ? Long.MAX_VALUE : clock.getWatermark();
   }
 
   /**
@@ -160,7 +145,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
    */
   long getPaceWatermark() {
     if (!hasBacklog()) return Long.MAX_VALUE;
-    if (watermark != Long.MIN_VALUE) return watermark;
+    if (clock.getWatermark() != Long.MIN_VALUE) return clock.getWatermark();
     return recordCount == 0 ? UNKNOWN_PACE : Long.MAX_VALUE;
   }
 
@@ -169,6 +154,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     long reference = paceWatermark == UNKNOWN_PACE ? firstWatermark : paceWatermark;
     long limitMillis =
         hasCaughtUp ? limit.maxDriftMillis() : limit.computeReplayLimit(firstWatermark, reference);
+    long watermark = clock.getWatermark();
     return watermark > reference && watermark - reference > limitMillis;
   }
 

@@ -6,6 +6,7 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.CheckpointTimings;
@@ -45,6 +46,8 @@ public final class SourceTask<T> extends Task {
     Command.Deploy deployment = environment.deployment();
     int sourceIndex = environment.plan().listSources().indexOf(node);
     int partitionCount = Objects.requireNonNull(deployment.partitionCounts().get(node.name()));
+    ClockJumpDecisions decisions =
+        new ClockJumpDecisions(deployment.configuration().settings().clockJumpDecisions());
     for (PartitionState state : deployment.sources().get(sourceIndex).partitions()) {
       int partition = state.position().partition();
       if (deployment.placement().findTask(partition, partitionCount) != task) continue;
@@ -53,7 +56,8 @@ public final class SourceTask<T> extends Task {
               state,
               PartitionState.formatName(sourceIndex, node.name(), partition),
               node.eventTime(),
-              deployment.configuration().settings().clockJumpDecisions(),
+              decisions,
+              environment.platform().scheduler()::getEpochMillis,
               position,
               consumer,
               outputs));

@@ -1,11 +1,11 @@
 package dev.weir.runtime.task;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.runtime.exchange.Channel;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import dev.weir.runtime.exchange.Channel;
 import org.jspecify.annotations.Nullable;
 
 /** The counters of one task. The task writes them, and the worker samples them for the status. */

@@ -218,7 +218,8 @@ final class JobPreparer {
             "The source %s returned partition %d at index %d"
                 .formatted(node.name(), positions.get(partition).partition(), partition));
       }
-      partitions.add(new PartitionState(positions.get(partition), EventTime.NO_CLOCK, watermark));
+      partitions.add(
+          new PartitionState(positions.get(partition), EventTime.NO_CLOCK, watermark, null, null));
     }
     return new SourceSnapshot(node.name(), partitions);
   }

@@ -79,7 +79,7 @@ final class TaskTable {
               plan.getStageName(stage), inputStages, 0, 0, 0, localTasks.getFirst(), 0, Map.of());
       for (int taskIndex : localTasks) {
         TaskMeter meter = getTask(stage, taskIndex).getMeter();
- TaskMeter.Sample sample = meter.takeSample(nowNanos);
+        TaskMeter.Sample sample = meter.takeSample(nowNanos);
         TaskMeter.Sample previous =
             Objects.requireNonNullElse(
                 previousSamples.put(stage * parallelism + taskIndex, sample), sample);
@@ -98,7 +98,8 @@ final class TaskTable {
                     (sample.recordCount() - previous.recordCount()) * 1e9 / elapsedNanos,
                     Math.clamp((sample.busyNanos() - previous.busyNanos()) / elapsedNanos, 0, 1),
                     taskIndex,
-                    blockedFraction, meter.getEventCounts()));
+                    blockedFraction,
+                    meter.getEventCounts()));
       }
       stages.add(merged);
     }

@@ -8,6 +8,7 @@ import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.SourceReader;
 import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.exchange.RecordPosition;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,10 +22,11 @@ class PartitionCursorTest {
   @SuppressWarnings("NullAway") // No record is invalid, so the side outputs are unused.
   private final PartitionCursor<Long> cursor =
       new PartitionCursor<>(
-          new PartitionState(START, EventTime.NO_CLOCK, Long.MIN_VALUE),
+          new PartitionState(START, EventTime.NO_CLOCK, Long.MIN_VALUE, null, null),
           "0",
           EventTime.<Long>fromClock(clock -> clock, Duration.ZERO),
-          Map.of(),
+          new ClockJumpDecisions(Map.of()),
+          () -> 0,
           new RecordPosition(),
           _ -> {},
           null);

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.BinaryOutput;
 import dev.weir.state.KeyGroups;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -42,6 +44,16 @@ public record StateDescriptor(
     return ((int) KeyGroups.hashKey(bytes, 0, bytes.length) << 2) | 2;
   }
 
+  /** Returns {@code retention} in milliseconds, or {@link Long#MAX_VALUE} if it is longer. */
+  public static long convertRetention(Duration retention) {
+    return TimeUnit.MILLISECONDS.convert(retention);
+  }
+
+  /** Returns {@code watermark - retentionMillis}, or {@link #NOT_EXPIRED} if that overflows. */
+  public static long computeExpiredTime(long watermark, long retentionMillis) {
+    return watermark < Long.MIN_VALUE + retentionMillis ? NOT_EXPIRED : watermark - retentionMillis;
+  }
+
   public static boolean isExpired(long time, long expiredTime) {
     return time <= expiredTime && expiredTime != NOT_EXPIRED;
   }
@@ -55,8 +67,8 @@ public record StateDescriptor(
   }
 
   public StateDescriptor applyWatermark(long watermark) {
-    if (kind != Kind.TIME_MAP || watermark < Long.MIN_VALUE + retentionMillis) return this;
-    long time = Math.max(expiredTime, watermark - retentionMillis);
+    if (kind != Kind.TIME_MAP) return this;
+    long time = Math.max(expiredTime, computeExpiredTime(watermark, retentionMillis));
     return new StateDescriptor(name, kind, keySchema, valueSchemas, retentionMillis, time);
   }
 

@@ -115,6 +115,7 @@ final class LedgerModel {
   private static Log createLog(long watermark) {
     Log log = new Log();
     log.watermark = watermark;
+    if (watermark != Long.MIN_VALUE) log.clock = watermark + ALLOWED_DELAY_MILLIS;
     return log;
   }
 

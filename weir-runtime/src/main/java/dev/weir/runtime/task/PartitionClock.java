@@ -1,0 +1,121 @@
+package dev.weir.runtime.task;
+
+import static dev.weir.api.source.EventTime.NO_CLOCK;
+
+import dev.weir.api.source.EventTime;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.state.snapshot.StateDescriptor;
+import java.time.Duration;
+
+/**
+ * One partition's clock, run, watermark and expiry limit, as {@link EventTime} defines them.
+ *
+ * <p>Invariant: the clock, the watermark and the expiry limit are never below the restored ones,
+ * whatever event time those were saved with.
+ */
+final class PartitionClock {
+  private static final long EMPTY_RUN_EARLIEST = Long.MAX_VALUE;
+  private static final long EMPTY_RUN_LATEST = Long.MIN_VALUE;
+
+  private final long allowedDelayMillis;
+  private final long confirmationMillis;
+  private final boolean hasRetention;
+  private final long retentionMillis;
+  private long clock = NO_CLOCK;
+  private long runEarliest = EMPTY_RUN_EARLIEST;
+  private long runLatest = EMPTY_RUN_LATEST;
+  private long watermark;
+  private long expiryLimit;
+
+  PartitionClock(PartitionState restored, EventTime<?> eventTime) {
+    allowedDelayMillis = eventTime.allowedDelay().toMillis();
+    confirmationMillis = eventTime.clockConfirmation().toMillis();
+    Duration retention = eventTime.retention();
+    hasRetention = retention != null;
+    retentionMillis = retention == null ? 0 : StateDescriptor.convertRetention(retention);
+    watermark = restored.watermark();
+    expiryLimit = restored.getExpiryLimit();
+    if (restored.clock() != NO_CLOCK) {
+      moveClock(restored.clock());
+    } else if (watermark != Long.MIN_VALUE) {
+      moveClock(watermark + allowedDelayMillis); // A partition that joined at the job watermark.
+    }
+    PartitionState.Run run = restored.run();
+    if (run != null && confirmationMillis > 0) {
+      runEarliest = run.earliest();
+      runLatest = run.latest();
+    }
+  }
+
+  /** Applies a record's clock value, and returns whether the record is still ahead afterwards. */
+  boolean applyValue(long value) {
+    while (value > clock) {
+      if (!isAhead(value)) {
+        moveClock(value);
+      } else if (confirmsRun(value)) {
+        moveClock(computeRunEarliest(value) + confirmationMillis);
+      } else {
+        runEarliest = computeRunEarliest(value);
+        runLatest = Math.max(runLatest, value);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code value} is ahead, and makes the run span the confirmation. */
+  boolean confirmsRun(long value) {
+    return isAhead(value)
+        && Math.max(runLatest, value) - computeRunEarliest(value) >= confirmationMillis;
+  }
+
+  /** Returns the earliest value of the run once {@code value} has joined it. */
+  long computeRunEarliest(long value) {
+    return Math.min(runEarliest, value);
+  }
+
+  /** Returns the highest of the clock and the values of the run. */
+  long getLatestValue() {
+    return Math.max(clock, runLatest);
+  }
+
+  void clearRun() {
+    runEarliest = EMPTY_RUN_EARLIEST;
+    runLatest = EMPTY_RUN_LATEST;
+  }
+
+  long getClock() {
+    return clock;
+  }
+
+  long getWatermark() {
+    return watermark;
+  }
+
+  long getExpiryLimit() {
+    return expiryLimit;
+  }
+
+  PartitionState captureState(PartitionPosition position) {
+    PartitionState.Run run =
+        runLatest == EMPTY_RUN_LATEST ? null : new PartitionState.Run(runEarliest, runLatest);
+    return new PartitionState(position, clock, watermark, run, null).raiseExpiryLimit(expiryLimit);
+  }
+
+  private boolean isAhead(long value) {
+    // The difference is unsigned, because it can exceed Long.MAX_VALUE.
+    return clock != NO_CLOCK
+        && value > clock
+        && Long.compareUnsigned(value - clock, confirmationMillis) > 0;
+  }
+
+  private void moveClock(long newClock) {
+    clock = newClock;
+    clearRun();
+    watermark = Math.max(watermark, clock - allowedDelayMillis);
+    if (hasRetention)
+      expiryLimit =
+          Math.max(expiryLimit, StateDescriptor.computeExpiredTime(watermark, retentionMillis));
+  }
+}

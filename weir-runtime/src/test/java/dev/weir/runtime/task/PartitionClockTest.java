@@ -1,0 +1,101 @@
+package dev.weir.runtime.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.api.source.EventTime;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.checkpoint.RecordJson;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PartitionClockTest {
+  private static final PartitionPosition POSITION = new PartitionPosition(0, 0, false, "");
+  private static final PartitionState NEW_JOB =
+      new PartitionState(POSITION, EventTime.NO_CLOCK, Long.MIN_VALUE, null, null);
+
+  /** The clock is saved and restored before each record. */
+  @ParameterizedTest
+  @CsvSource({
+    "60, 100 160 161 90, 100 160 161 161, 0",
+    "60, 100 161 101, 100 100 101, 1",
+    "60, 100 500 101 560, 100 100 101 101, 2",
+    "60, 100 500 100 559 560, 100 100 100 100 560, 2",
+    "60, 100 500 620, 100 100 620, 1",
+    "60, 100 500 621 681, 100 100 560 681, 2",
+    "60, 100 900 500, 100 100 560, 1",
+    "0, 100 900 500 901, 100 900 900 901, 0",
+  })
+  void followsOnlyConfirmedJumps(
+      long confirmation, String values, String expectedClocks, int expectedAheadCount)
+      throws IOException {
+    PartitionState state = NEW_JOB;
+    List<Long> clocks = new ArrayList<>();
+    int aheadCount = 0;
+    for (long value : parseValues(values)) {
+      PartitionClock clock = new PartitionClock(state, createEventTime(30, confirmation, 1000));
+      if (clock.applyValue(value)) aheadCount++;
+      clocks.add(clock.getClock());
+      assertThat(clock.getWatermark()).isEqualTo(clock.getClock() - 30);
+      assertThat(clock.getExpiryLimit()).isEqualTo(clock.getClock() - 1030);
+      state =
+          RecordJson.decodeRecord(
+              RecordJson.prependHeader("", RecordJson.encodeRecord(clock.captureState(POSITION))),
+              "",
+              PartitionState.class);
+    }
+
+    assertThat(clocks).isEqualTo(parseValues(expectedClocks));
+    assertThat(aheadCount).isEqualTo(expectedAheadCount);
+  }
+
+  @Test
+  void startsNewPartitionAtJobWatermarkPlusAllowedDelay() {
+    PartitionClock clock =
+        new PartitionClock(
+            new PartitionState(POSITION, EventTime.NO_CLOCK, 100, null, null),
+            createEventTime(30, 60, 1000));
+
+    assertThat(clock.applyValue(191)).isTrue();
+    assertThat(clock.getClock()).isEqualTo(130);
+    assertThat(clock.getWatermark()).isEqualTo(100);
+  }
+
+  @Test
+  void movesNothingBackWhenParametersChange() {
+    Random random = new Random(1);
+    PartitionState previous = NEW_JOB;
+    for (int step = 0; step < 20_000; step++) {
+      int delay = random.nextInt(200);
+      int retention = random.nextInt(2000);
+      PartitionClock clock =
+          new PartitionClock(previous, createEventTime(delay, 30L * random.nextInt(4), retention));
+      clock.applyValue(20L * step + random.nextInt(-300, 300));
+      PartitionState state = clock.captureState(POSITION);
+
+      assertThat(state.clock()).isGreaterThanOrEqualTo(previous.clock());
+      assertThat(state.watermark())
+          .isEqualTo(Math.max(previous.watermark(), state.clock() - delay));
+      assertThat(state.getExpiryLimit())
+          .isEqualTo(Math.max(previous.getExpiryLimit(), state.watermark() - retention));
+      previous = state;
+    }
+  }
+
+  private static EventTime<Long> createEventTime(long delay, long confirmation, long retention) {
+    return EventTime.<Long>fromClock(value -> value, Duration.ofMillis(delay))
+        .withClockConfirmation(Duration.ofMillis(confirmation))
+        .withRetention(Duration.ofMillis(retention));
+  }
+
+  private static List<Long> parseValues(String text) {
+    return Stream.of(text.split(" ")).map(Long::valueOf).toList();
+  }
+}
