@@ -15,7 +15,7 @@ public final class MessageCodec<T> {
   public static final MessageCodec<Report> REPORTS = new MessageCodec<>(Report.class);
 
   /** Starts every message. It changes whenever a message does. */
-  public static final String VERSION_PREFIX = "2 ";
+  public static final String VERSION_PREFIX = "3 ";
 
   private final Map<String, Class<? extends T>> typesByHeader = new HashMap<>();
 
