@@ -44,7 +44,7 @@ final class HeldWatermarkTest {
   private static final RowFormat<Long> FORMAT =
       new RowFormat<Long>().withLong("time", time -> time);
 
-  private enum Topology {
+  enum Topology {
     TWO_INPUTS,
     UNION,
     THROUGH_FUNCTION,
