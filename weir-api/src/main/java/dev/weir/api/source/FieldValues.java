@@ -6,7 +6,12 @@ package dev.weir.api.source;
 public interface FieldValues {
   boolean isPresent(int index);
 
-  /** Returns an integer, which may be quoted. */
+  /** Returns whether the field is present as a JSON null. */
+  default boolean isNull(int index) {
+    return false;
+  }
+
+  /** Returns an integer, which may be quoted or have a zero fraction, as {@code 24690.0} does. */
   long getLong(int index) throws InvalidRecordException;
 
   double getDouble(int index) throws InvalidRecordException;

@@ -6,7 +6,6 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.internal.RecordReflection;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.RecordComponent;
-import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,7 +53,7 @@ final class RecordInputFormat<T> implements InputFormat<T> {
     @Nullable Object[] arguments = new Object[fields.size()];
     for (int index = 0; index < arguments.length; index++) {
       Field field = fields.get(index);
-      if (!field.isNullable() || values.isPresent(index)) {
+      if (!field.isNullable() || (values.isPresent(index) && !values.isNull(index))) {
         arguments[index] = field.decoder().decodeField(values, index);
       }
     }
@@ -76,7 +75,7 @@ final class RecordInputFormat<T> implements InputFormat<T> {
     if (type == String.class) return FieldValues::getString;
     if (type == int.class) return (values, index) -> narrowToInt(name, values.getLong(index));
     if (type == Instant.class)
-      return (values, index) -> parseInstant(name, values.getString(index));
+      return (values, index) -> InstantParser.parseInstant(name, values.getString(index));
     if (type.isEnum()) return deriveEnumDecoder(name, type);
     throw new ConfigurationException(
         ("Cannot derive an input field: %s has the type %s; expected long, int, double, boolean,"
@@ -102,17 +101,5 @@ final class RecordInputFormat<T> implements InputFormat<T> {
   private static int narrowToInt(String name, long value) throws InvalidRecordException {
     if (value == (int) value) return (int) value;
     throw new InvalidRecordException("%s=%d exceeds the range of int".formatted(name, value));
-  }
-
-  /** Parses an instant that has a value in epoch milliseconds, so that it can be an event time. */
-  private static Instant parseInstant(String name, String text) throws InvalidRecordException {
-    try {
-      Instant instant = Instant.parse(text);
-      var _ = instant.toEpochMilli();
-      return instant;
-    } catch (DateTimeException | ArithmeticException _) {
-      throw new InvalidRecordException(
-          name + " is not an ISO 8601 time with an offset, such as 2027-01-31T08:00:00Z");
-    }
   }
 }

@@ -5,14 +5,15 @@ import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +23,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Reads one file, or the files of one directory, as one partition each in file-name order. The set
- * of files and their content are fixed at the first start.
+ * Reads one file, or the files below one directory, as one partition each in the order of their
+ * relative paths. The set of files and their content are fixed at the first start.
  */
 public final class FileSource<T> implements Source<T> {
+  /** Bounds the memory of a task's decompressors, which cannot be saved and reopened. */
+  static final int MAX_GZIP_FILES_PER_READER = 1024;
+
   private final Path inputPath;
   private final InputFormat<T> format;
 
@@ -67,33 +71,75 @@ public final class FileSource<T> implements Source<T> {
   @Override
   public SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
       throws IOException {
-    Map<Integer, FileCursor<T>> cursors = new HashMap<>();
-    for (PartitionPosition position : positions) {
-      FilePosition savedFile = FilePosition.parseDetails(position);
-      cursors.put(
-          position.partition(),
-          new FileCursor<>(
-              verifyFile(savedFile), format, position.offset(), savedFile.bytePosition()));
+    checkGzipCount(positions);
+    FileSourceReader<T> reader = new FileSourceReader<>();
+    try {
+      for (PartitionPosition position : positions) {
+        FilePosition savedFile = FilePosition.parseDetails(position);
+        reader.addCursor(
+            position.partition(),
+            new FileCursor<>(verifyFile(savedFile), format, position.offset(), savedFile));
+      }
+      return reader;
+    } catch (IOException | RuntimeException exception) {
+      reader.close();
+      throw exception;
     }
-    return new FileSourceReader<>(cursors);
+  }
+
+  private void checkGzipCount(List<PartitionPosition> positions) {
+    long gzipCount =
+        positions.stream()
+            .map(position -> Path.of(FilePosition.parseDetails(position).fileName()))
+            .filter(InputFile::isCompressed)
+            .count();
+    if (gzipCount <= MAX_GZIP_FILES_PER_READER) return;
+    throw new JobHaltedException(
+        "One task has %d gzip files of the input %s; the limit is %d. Raise --parallelism, or concatenate the files and start a new job."
+            .formatted(gzipCount, inputPath, MAX_GZIP_FILES_PER_READER));
   }
 
   private List<Path> listFiles() throws IOException {
     if (!Files.isDirectory(inputPath)) return List.of(inputPath);
-    try (Stream<Path> entries = Files.list(inputPath)) {
-      return entries
-          .filter(path -> !getFileName(path).startsWith(".") && !getFileName(path).startsWith("_"))
-          .sorted(Comparator.comparing(FileSource::getFileName))
-          .toList();
+    List<Path> paths = new ArrayList<>();
+    collectFiles(inputPath, new HashSet<>(), paths);
+    paths.sort(Comparator.comparing(this::getFileName));
+    return paths;
+  }
+
+  /** A directory that links make reachable twice is refused, because its records would repeat. */
+  private static void collectFiles(Path directory, Set<Path> realDirectories, List<Path> paths)
+      throws IOException {
+    List<Path> entries;
+    try (Stream<Path> stream = Files.list(directory)) {
+      if (!realDirectories.add(directory.toRealPath())) {
+        throw new JobHaltedException(
+            "Input directory %s is reached twice, through a symbolic link. Remove the link."
+                .formatted(directory.toRealPath()));
+      }
+      entries = stream.filter(path -> !isIgnored(path)).toList();
     } catch (IOException exception) {
-      throw InputFile.convertReadFailure(inputPath, exception);
+      throw InputFile.convertReadFailure(directory, exception);
     }
+    for (Path entry : entries) {
+      if (Files.isDirectory(entry)) {
+        collectFiles(entry, realDirectories, paths);
+      } else {
+        paths.add(entry);
+      }
+    }
+  }
+
+  private static boolean isIgnored(Path path) {
+    String name = String.valueOf(path.getFileName());
+    return name.startsWith(".") || name.startsWith("_");
   }
 
   private List<PartitionPosition> createStartPositions(List<Path> paths) throws IOException {
     if (paths.isEmpty()) {
       throw new JobHaltedException(
-          "Input directory %s has no .jsonl or .csv file.".formatted(inputPath));
+          "Input directory %s has no file with the extension %s."
+              .formatted(inputPath, InputFile.KNOWN_EXTENSIONS));
     }
     for (Path path : paths) checkFileType(path);
     try {
@@ -109,8 +155,8 @@ public final class FileSource<T> implements Source<T> {
   private PartitionPosition createStartPosition(int partition, Path path) {
     try {
       InputFile file = new InputFile(path, FileFingerprint.computeFingerprint(path));
-      long dataPosition = file.openText(format).getDataPosition();
-      FilePosition position = new FilePosition(getFileName(path), file.fingerprint(), dataPosition);
+      FilePosition position =
+          new FilePosition(getFileName(path), file.fingerprint(), file.findDataPosition(format), 0);
       return new PartitionPosition(partition, 0, false, position.formatDetails());
     } catch (IOException exception) {
       IOException failure = InputFile.convertReadFailure(path, exception);
@@ -122,17 +168,17 @@ public final class FileSource<T> implements Source<T> {
   private static void checkFileType(Path path) throws IOException {
     try {
       if (Files.readAttributes(path, BasicFileAttributes.class).isRegularFile()
-          && InputFile.hasKnownExtension(path)) return;
+          && InputFile.findSyntax(path).isPresent()) return;
     } catch (IOException exception) {
       throw InputFile.convertReadFailure(path, exception);
     }
     throw new JobHaltedException(
-        "Input %s is not a regular file with the extension .jsonl or .csv. In an input directory, only entries whose name starts with . or _ are ignored."
-            .formatted(path));
+        "Input %s is not a regular file with the extension %s. In an input directory, only entries whose name starts with . or _ are ignored."
+            .formatted(path, InputFile.KNOWN_EXTENSIONS));
   }
 
   private void checkFileNames(List<Path> paths, List<FilePosition> savedFiles) {
-    Set<String> addedNames = new HashSet<>(paths.stream().map(FileSource::getFileName).toList());
+    Set<String> addedNames = new HashSet<>(paths.stream().map(this::getFileName).toList());
     for (FilePosition savedFile : savedFiles) {
       if (!addedNames.remove(savedFile.fileName())) {
         throw createFileSetException(savedFile.fileName() + " was removed or renamed");
@@ -162,7 +208,8 @@ public final class FileSource<T> implements Source<T> {
             .formatted(inputPath, difference));
   }
 
-  private static String getFileName(Path path) {
-    return String.valueOf(path.getFileName());
+  private String getFileName(Path path) {
+    if (path.equals(inputPath)) return String.valueOf(path.getFileName());
+    return inputPath.relativize(path).toString().replace(File.separatorChar, '/');
   }
 }

@@ -5,12 +5,12 @@ import dev.weir.api.ConfigurationException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The first line of a CSV file that names every field.
+ * A line of a CSV file that names every field.
  *
  * @param fieldIndexes for each column, the index of its field, or -1 if it is unknown
  */
@@ -55,27 +55,67 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
                 String.join(", ", fieldNames)));
   }
 
+  /**
+   * Returns the header that {@code cells} form below this one, or null if they are a record. Throws
+   * {@link ConfigurationException} if they are neither, because the columns below are then unknown.
+   */
+  @Nullable CsvHeader findRecurrence(String fileName, List<String> cells, List<String> fieldNames) {
+    int nameCount = 0;
+    for (String name : fieldNames) {
+      if (containsName(cells, name)) nameCount++;
+    }
+    boolean hasSameCount = cells.size() == fieldIndexes.size();
+    if (nameCount == fieldNames.size() && hasSameCount) {
+      return matchCells(cells, separator, fieldNames).checkUniqueColumns(fileName, fieldNames);
+    }
+    if (2 * nameCount < fieldNames.size() || (nameCount == 1 && hasSameCount)) return null;
+    throw new ConfigurationException(
+        ("%s: the line %s is a second CSV header with other columns: it has %d cells and names %d"
+                + " fields; expected %d cells and the fields %s. Save each export as a file of its"
+                + " own, and start a new job.")
+            .formatted(
+                fileName,
+                TextFields.quoteText(String.join(String.valueOf(separator), cells)),
+                cells.size(),
+                nameCount,
+                fieldIndexes.size(),
+                String.join(", ", fieldNames)));
+  }
+
   /** Returns whether {@code line} declares the separator, as {@code sep=;} does. */
   static boolean isSeparatorLine(String line) {
     return SEPARATOR_LINE.matcher(line).matches();
   }
 
   private static CsvHeader parseHeader(String line, char separator, List<String> fieldNames) {
-    List<String> normalNames = fieldNames.stream().map(CsvHeader::normalizeName).toList();
     try {
-      return new CsvHeader(
-          separator,
-          new CsvSplitter(separator)
-              .splitLine(line).stream()
-                  .map(cell -> normalNames.indexOf(normalizeName(cell)))
-                  .toList());
+      return matchCells(new CsvSplitter(separator).splitLine(line), separator, fieldNames);
     } catch (CsvParseException _) {
       return new CsvHeader(separator, List.of());
     }
   }
 
-  private static String normalizeName(String name) {
-    return name.strip().toLowerCase(Locale.ROOT);
+  private static CsvHeader matchCells(List<String> cells, char separator, List<String> fieldNames) {
+    return new CsvHeader(
+        separator, cells.stream().map(cell -> findField(cell, fieldNames)).toList());
+  }
+
+  private static int findField(String cell, List<String> fieldNames) {
+    for (int index = 0; index < fieldNames.size(); index++) {
+      if (matchesName(cell, fieldNames.get(index))) return index;
+    }
+    return -1;
+  }
+
+  private static boolean containsName(List<String> cells, String name) {
+    for (int column = 0; column < cells.size(); column++) {
+      if (matchesName(cells.get(column), name)) return true;
+    }
+    return false;
+  }
+
+  private static boolean matchesName(String cell, String name) {
+    return cell.strip().equalsIgnoreCase(name.strip());
   }
 
   private List<String> findMissingNames(List<String> fieldNames) {

@@ -6,14 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.List;
 
-/** Decodes the lines below one CSV header. An empty cell is an absent field. */
+/**
+ * Decodes the records below one CSV header. An empty cell is an absent field. {@link CsvFile} calls
+ * the steps of {@link #decodeRecord} separately, so that it parses each record once.
+ */
 final class CsvRecordDecoder<T> implements RecordDecoder<T> {
-  private static final char REPLACEMENT_CHARACTER = '\ufffd';
-
   private final InputFormat<T> format;
   private final char separator;
   private final int[] fieldIndexes;
@@ -30,17 +29,13 @@ final class CsvRecordDecoder<T> implements RecordDecoder<T> {
 
   @Override
   public T decodeRecord(byte[] bytes, int offset, int length) throws InvalidRecordException {
-    if (!scanIntegers(bytes, offset, offset + length)) parseCells(bytes, offset, length);
-    return format.decodeFields(fields);
-  }
-
-  @Override
-  public boolean isBlankByte(byte value) {
-    return value != separator && RecordDecoder.super.isBlankByte(value);
+    return scanIntegers(bytes, offset, offset + length)
+        ? decodeIntegers()
+        : decodeCells(splitRecord(bytes, offset, length), bytes, offset, length);
   }
 
   /** The fast path (journal/text-decoding.md): every cell is an integer, with no spaces. */
-  private boolean scanIntegers(byte[] bytes, int start, int end) {
+  boolean scanIntegers(byte[] bytes, int start, int end) {
     int index = start;
     for (int column = 0; column < fieldIndexes.length; column++) {
       if (column > 0 && (index == end || bytes[index++] != separator)) return false;
@@ -53,8 +48,24 @@ final class CsvRecordDecoder<T> implements RecordDecoder<T> {
     return index == end;
   }
 
-  private void parseCells(byte[] bytes, int offset, int length) throws InvalidRecordException {
-    List<String> cells = splitLine(new String(bytes, offset, length, UTF_8));
+  /** Decodes the record that {@link #scanIntegers} has just accepted. */
+  T decodeIntegers() throws InvalidRecordException {
+    return format.decodeFields(fields);
+  }
+
+  /** Decodes {@code cells}, which {@link #splitRecord} returned for the same bytes. */
+  T decodeCells(List<String> cells, byte[] bytes, int offset, int length)
+      throws InvalidRecordException {
+    try {
+      storeCells(cells, bytes, offset, length);
+      return format.decodeFields(fields);
+    } finally {
+      fields.releaseTexts();
+    }
+  }
+
+  private void storeCells(List<String> cells, byte[] bytes, int offset, int length)
+      throws InvalidRecordException {
     if (cells.stream().allMatch(String::isBlank)) {
       throw new InvalidRecordException("every cell is empty");
     }
@@ -67,27 +78,19 @@ final class CsvRecordDecoder<T> implements RecordDecoder<T> {
     for (int column = 0; column < fieldIndexes.length; column++) {
       String cell = cells.get(column);
       if (fieldIndexes[column] < 0 || cell.isBlank()) continue;
-      if (cell.indexOf(REPLACEMENT_CHARACTER) >= 0) checkUtf8(bytes, offset, length);
+      if (cell.indexOf(REPLACEMENT_CHARACTER) >= 0) RecordDecoder.checkUtf8(bytes, offset, length);
       fields.setText(fieldIndexes[column], TextFields.Kind.CELL, cell);
     }
   }
 
-  private List<String> splitLine(String line) throws InvalidRecordException {
+  List<String> splitRecord(byte[] bytes, int offset, int length) throws InvalidRecordException {
+    String line = new String(bytes, offset, length, UTF_8);
     try {
       return splitter.splitLine(line);
     } catch (CsvParseException _) {
       throw new InvalidRecordException(
-          "malformed CSV in %s: a quoted cell must close on its line, just before a separator, and a line has at most 16384 cells"
+          "malformed CSV in %s: a quoted cell must close just before a separator, and a record has at most 16384 cells"
               .formatted(TextFields.quoteText(line)));
-    }
-  }
-
-  private static void checkUtf8(byte[] bytes, int offset, int length)
-      throws InvalidRecordException {
-    try {
-      UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length));
-    } catch (CharacterCodingException _) {
-      throw new InvalidRecordException("the line is not valid UTF-8; save the file as UTF-8");
     }
   }
 }

@@ -6,10 +6,9 @@ import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldModifier;
 import java.util.List;
 
-/** Splits one line into cells by RFC 4180, and removes the spaces around each cell. */
+/** Splits one record into cells by RFC 4180, and removes the spaces around each cell. */
 final class CsvSplitter implements FieldModifier {
   private final CsvReader.CsvReaderBuilder readerBuilder;
-  private final CsvRecordHandler recordHandler;
 
   CsvSplitter(char separator) {
     readerBuilder =
@@ -18,16 +17,20 @@ final class CsvSplitter implements FieldModifier {
             .skipEmptyLines(false)
             .allowUnclosedQuote(false)
             .trimWhitespacesAroundQuotes(true);
-    recordHandler = CsvRecordHandler.of(handler -> handler.fieldModifier(this));
   }
 
   /**
-   * Returns the cells of {@code line}, which is not empty.
+   * Returns the cells of {@code line}, which is not empty and may start with a byte order mark.
    *
    * @throws CsvParseException if its quoting is malformed
    */
   List<String> splitLine(String line) {
-    return readerBuilder.ofSingleCsvRecord(recordHandler, line).getFields();
+    // A reused handler would retain the cells of its last line.
+    CsvRecordHandler recordHandler = CsvRecordHandler.of(handler -> handler.fieldModifier(this));
+    boolean hasByteOrderMark = line.length() > 1 && line.charAt(0) == '\ufeff';
+    return readerBuilder
+        .ofSingleCsvRecord(recordHandler, hasByteOrderMark ? line.substring(1) : line)
+        .getFields();
   }
 
   @Override

@@ -20,25 +20,30 @@ public final class CsvTable {
 
   /** Returns all rows, or throws {@link ConfigurationException} for the first invalid one. */
   public static <T> List<T> parseRows(String fileName, byte[] content, InputFormat<T> format) {
-    LineReader.ByteSource source =
-        (position, target, offset, length) ->
-            System.arraycopy(content, (int) position, target, offset, length);
+    ByteSource source =
+        (position, target, offset, length) -> {
+          int count = (int) Math.min(length, content.length - position);
+          System.arraycopy(content, (int) position, target, offset, count);
+          return count;
+        };
     try {
-      TextFile<T> file = TextFile.openCsv(fileName, source, content.length, format);
-      LineReader lines = new LineReader(source, content.length, file.getDataPosition());
+      TextFile<T> file = CsvFile.openFile(fileName, source, format);
+      LineReader lines = new LineReader(source, file.getDataPosition());
       List<T> rows = new ArrayList<>();
-      while (file.readRecordLine(lines)) {
-        if (!lines.isLineOversized() && EMPTY_ROW.matcher(lines.getLineText()).matches()) continue;
+      while (true) {
         try {
-          rows.add(file.decodeLine(lines));
+          T row = file.readRecord(lines);
+          if (row == null) return rows;
+          rows.add(row);
         } catch (InvalidRecordException exception) {
+          if (!lines.isLineOversized() && EMPTY_ROW.matcher(lines.getLineText()).matches())
+            continue;
           long lineNumber =
               new String(content, 0, (int) lines.getLinePosition(), UTF_8).lines().count() + 1;
           throw new ConfigurationException(
               "%s, line %d: %s".formatted(fileName, lineNumber, exception.getMessage()), exception);
         }
       }
-      return rows;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

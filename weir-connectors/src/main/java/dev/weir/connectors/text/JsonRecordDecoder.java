@@ -1,5 +1,7 @@
 package dev.weir.connectors.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -23,12 +25,10 @@ public final class JsonRecordDecoder<T> implements RecordDecoder<T> {
 
   private static final int MAX_CAUSE_CHARS = 200;
 
-  // The symbol table outlives a record, so its overflow must not decide whether one is valid.
+  // The table of canonical names would retain every distinct name, whatever its length.
   private static final JsonFactory JSON_FACTORY =
       JsonFactory.builder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
           .build();
@@ -51,15 +51,31 @@ public final class JsonRecordDecoder<T> implements RecordDecoder<T> {
     if (length > MAX_RECORD_BYTES) {
       throw new InvalidRecordException(RecordDecoder.describeOversizedRecord(length));
     }
-    if (!flatScanner.scanRecord(bytes, offset, offset + length)) parseRecord(bytes, offset, length);
-    return format.decodeFields(fields);
+    if (flatScanner.scanRecord(bytes, offset, offset + length)) return format.decodeFields(fields);
+    try {
+      parseRecord(bytes, offset, length);
+      return format.decodeFields(fields);
+    } finally {
+      fields.releaseTexts();
+    }
+  }
+
+  /** Returns whether {@code line} is one whole JSON object, whatever its fields. */
+  static boolean isObject(String line) {
+    try (JsonParser parser = JSON_FACTORY.createParser(line)) {
+      return parser.nextToken() == JsonToken.START_OBJECT
+          && parser.skipChildren().nextToken() == null;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private void parseRecord(byte[] bytes, int offset, int length) throws InvalidRecordException {
     fields.clearFields();
     int markLength = RecordDecoder.getByteOrderMarkLength(bytes, offset, length);
-    try (JsonParser parser =
-        JSON_FACTORY.createParser(bytes, offset + markLength, length - markLength)) {
+    String text = new String(bytes, offset + markLength, length - markLength, UTF_8);
+    if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) RecordDecoder.checkUtf8(bytes, offset, length);
+    try (JsonParser parser = JSON_FACTORY.createParser(text)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw new InvalidRecordException("the record is not a JSON object");
       }
@@ -81,7 +97,7 @@ public final class JsonRecordDecoder<T> implements RecordDecoder<T> {
     if (index != null) {
       if (fields.isPresent(index)) throw new InvalidRecordException(name + " is repeated");
       switch (token) {
-        case VALUE_NULL -> fields.setText(index, Kind.UNSUPPORTED, "null");
+        case VALUE_NULL -> fields.setText(index, Kind.NULL, "null");
         case START_ARRAY -> fields.setText(index, Kind.UNSUPPORTED, "an array");
         case START_OBJECT -> fields.setText(index, Kind.UNSUPPORTED, "an object");
         case VALUE_STRING -> fields.setText(index, Kind.STRING, parser.getText());

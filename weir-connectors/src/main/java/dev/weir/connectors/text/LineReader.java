@@ -5,24 +5,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits bytes into lines, in a buffer of bounded size. Both CR and LF end a line, so CRLF yields
  * an additional empty line; no text format has empty records.
  */
 public final class LineReader {
-  /** Bytes of a known size, with random access. */
-  @FunctionalInterface
-  public interface ByteSource {
-    /** Copies exactly {@code length} bytes, starting at {@code position}, to {@code target}. */
-    void readBytes(long position, byte[] target, int offset, int length) throws IOException;
-  }
-
-  private static final int INITIAL_BUFFER_BYTES = 128 << 10;
+  private static final int MIN_READ_BYTES = 8 << 10;
+  private static final int MAX_READ_BYTES = 128 << 10;
 
   private final ByteSource source;
-  private final long size;
-  private byte[] buffer;
+
+  /** A sequential source is read in small steps, because its unread bytes must be kept. */
+  private final int maxReadBytes;
+
+  private byte[] buffer = new byte[0];
 
   /** The position in the source of {@code buffer[0]}. */
   private long bufferPosition;
@@ -32,28 +30,37 @@ public final class LineReader {
   private long linePosition;
   private long lineLength;
 
-  public LineReader(ByteSource source, long size, long startPosition) {
+  public LineReader(ByteSource source, long startPosition) {
     this.source = source;
-    this.size = size;
-    buffer = new byte[Math.clamp(size - startPosition, 1, INITIAL_BUFFER_BYTES)];
+    maxReadBytes = source.isSequential() ? MIN_READ_BYTES : MAX_READ_BYTES;
     bufferPosition = startPosition;
   }
 
   /** Advances to the next line, or returns false at the end of the source. */
-  public boolean readLine() throws IOException {
-    if (isAtEnd()) return false;
-    linePosition = getNextPosition();
-    int endIndex = findLineEnd(nextIndex);
-    while (endIndex == bufferLimit && bufferPosition + bufferLimit < size) {
-      endIndex = findLineEnd(fillBuffer());
-    }
-    lineLength = bufferPosition + endIndex - linePosition;
-    nextIndex = Math.min(endIndex + 1, bufferLimit);
-    return true;
+  boolean readLine() throws IOException {
+    return readLine(null);
   }
 
-  public boolean isAtEnd() {
-    return getNextPosition() == size;
+  /**
+   * Reads the current line again, and extends it over the line breaks within its quoted cells if
+   * {@code scanner} accepts the result.
+   */
+  void joinQuotedLines(CsvQuoteScanner scanner) throws IOException {
+    seekTo(linePosition);
+    readLine(scanner);
+    if (scanner.hasLineBreak() && !scanner.isWellFormed()) {
+      seekTo(linePosition);
+      readLine();
+    }
+  }
+
+  /** Makes the next line start at {@code position}. */
+  public void seekTo(long position) {
+    if (position < bufferPosition || position > bufferPosition + bufferLimit) {
+      bufferPosition = position;
+      bufferLimit = 0;
+    }
+    nextIndex = (int) (position - bufferPosition);
   }
 
   /** Returns the position in the source of the current line. */
@@ -66,9 +73,34 @@ public final class LineReader {
     return bufferPosition + nextIndex;
   }
 
+  /** Returns the size of the buffer, less what {@link #releaseBuffer} may keep. */
+  public int countReleasableBytes() {
+    return Math.max(0, buffer.length - getMaxKeptBytes());
+  }
+
+  /** Discards the current line and the bytes that were read ahead. The next position stays. */
+  public void releaseBuffer() {
+    int unreadLength = bufferLimit - nextIndex;
+    int keptLength = unreadLength <= getMaxKeptBytes() ? unreadLength : 0;
+    buffer = Arrays.copyOfRange(buffer, nextIndex, nextIndex + keptLength);
+    bufferPosition += nextIndex;
+    bufferLimit = keptLength;
+    nextIndex = 0;
+  }
+
   /** Returns whether the current line exceeds the record limit. Its bytes are then unavailable. */
   boolean isLineOversized() {
     return lineLength > MAX_RECORD_BYTES;
+  }
+
+  /** Returns whether the current line has this ASCII character, or is too long to tell. */
+  boolean mayContainByte(char value) {
+    if (isLineOversized()) return true;
+    int start = getLineOffset();
+    for (int index = start; index < start + (int) lineLength; index++) {
+      if (buffer[index] == value) return true;
+    }
+    return false;
   }
 
   byte[] getBuffer() {
@@ -87,19 +119,43 @@ public final class LineReader {
     return new String(buffer, getLineOffset(), (int) lineLength, UTF_8);
   }
 
+  private int getMaxKeptBytes() {
+    return source.isSequential() ? maxReadBytes : 0;
+  }
+
+  private boolean readLine(@Nullable CsvQuoteScanner scanner) throws IOException {
+    linePosition = getNextPosition();
+    int endIndex = nextIndex;
+    while (true) {
+      endIndex =
+          scanner == null
+              ? findLineEnd(endIndex)
+              : scanner.findRecordEnd(buffer, endIndex, bufferLimit);
+      if (endIndex < bufferLimit) break;
+      endIndex = fillBuffer();
+      if (endIndex == bufferLimit) break;
+    }
+    lineLength = bufferPosition + endIndex - linePosition;
+    nextIndex = Math.min(endIndex + 1, bufferLimit);
+    return getNextPosition() > linePosition;
+  }
+
   /** Keeps the incomplete line unless it is oversized. Returns the index of the first new byte. */
   private int fillBuffer() throws IOException {
     long readPosition = bufferPosition + bufferLimit;
     long partialLength = readPosition - linePosition;
     int keptLength = partialLength > MAX_RECORD_BYTES ? 0 : (int) partialLength;
-    if (keptLength == buffer.length) {
-      buffer = Arrays.copyOf(buffer, Math.min(2 * buffer.length, MAX_RECORD_BYTES + 1));
+    byte[] previous = buffer;
+    if (keptLength == buffer.length || buffer.length < maxReadBytes) {
+      int doubledLength = Math.max(2 * buffer.length, MIN_READ_BYTES);
+      int maxLength = keptLength < maxReadBytes ? maxReadBytes : MAX_RECORD_BYTES + 1;
+      buffer = new byte[Math.min(doubledLength, maxLength)];
     }
-    System.arraycopy(buffer, bufferLimit - keptLength, buffer, 0, keptLength);
-    int readLength = (int) Math.min(buffer.length - keptLength, size - readPosition);
-    source.readBytes(readPosition, buffer, keptLength, readLength);
+    System.arraycopy(previous, bufferLimit - keptLength, buffer, 0, keptLength);
     bufferPosition = readPosition - keptLength;
-    bufferLimit = keptLength + readLength;
+    bufferLimit = keptLength;
+    int readLength = Math.min(buffer.length - keptLength, maxReadBytes);
+    bufferLimit += source.readBytes(readPosition, buffer, keptLength, readLength);
     return keptLength;
   }
 

@@ -1,6 +1,10 @@
 package dev.weir.connectors.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.weir.api.source.InvalidRecordException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 
 /**
  * Decodes UTF-8 text records on one thread. The result depends only on the record's bytes, never on
@@ -10,11 +14,17 @@ public interface RecordDecoder<T> {
   /** A longer record is invalid. */
   int MAX_RECORD_BYTES = 1 << 20;
 
+  /** Stands for malformed UTF-8 in a decoded string, but is also a valid character. */
+  char REPLACEMENT_CHARACTER = '\ufffd';
+
   T decodeRecord(byte[] bytes, int offset, int length) throws InvalidRecordException;
 
-  /** Returns whether a line that has only such bytes is blank, and therefore not a record. */
-  default boolean isBlankByte(byte value) {
-    return value == ' ' || value == '\t';
+  static void checkUtf8(byte[] bytes, int offset, int length) throws InvalidRecordException {
+    try {
+      UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length));
+    } catch (CharacterCodingException _) {
+      throw new InvalidRecordException("the line is not valid UTF-8; save the input as UTF-8");
+    }
   }
 
   /** Returns the cause for which a record above {@link #MAX_RECORD_BYTES} is invalid. */

@@ -20,12 +20,22 @@ final class TextFields implements FieldValues {
     CELL,
     /** Any other JSON number, or a JSON boolean. */
     LITERAL,
-    /** A JSON null, array or object. */
+    /** A JSON null. */
+    NULL,
+    /** A JSON array or object. */
     UNSUPPORTED
   }
 
   private static final int MAX_QUOTED_CHARS = 60;
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d++");
+  private static final Pattern ZERO_FRACTION = Pattern.compile("[+-]?\\d++\\.0++");
+
+  /** Such as {@code 24.000}, which is 24,000 where the point separates thousands. */
+  private static final Pattern THOUSANDS = Pattern.compile("[+-]?[1-9]\\d{0,2}\\.000");
+
+  /** From this magnitude on, several integers round to one {@code double}. */
+  private static final double MIN_INEXACT_DOUBLE = 0x1p53;
+
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?");
   private static final Pattern SCIENTIFIC = Pattern.compile("[+-]?\\d++[.,]?+\\d*+[eE][+-]?\\d++");
@@ -57,6 +67,11 @@ final class TextFields implements FieldValues {
     Arrays.fill(kinds, Kind.ABSENT);
   }
 
+  /** Drops the last record's strings, which each of many open files would otherwise retain. */
+  void releaseTexts() {
+    Arrays.fill(texts, "");
+  }
+
   void setInteger(int index, long value) {
     kinds[index] = Kind.INTEGER;
     integers[index] = value;
@@ -70,6 +85,11 @@ final class TextFields implements FieldValues {
   @Override
   public boolean isPresent(int index) {
     return kinds[index] != Kind.ABSENT;
+  }
+
+  @Override
+  public boolean isNull(int index) {
+    return kinds[index] == Kind.NULL;
   }
 
   @Override
@@ -109,6 +129,15 @@ final class TextFields implements FieldValues {
         throw rejectValue(index, text, "is outside the range of a 64-bit integer");
       }
     }
+    if (ZERO_FRACTION.matcher(text).matches()
+        && (kinds[index] == Kind.LITERAL || !THOUSANDS.matcher(text).matches())) {
+      double value = Double.parseDouble(text);
+      if (Math.abs(value) < MIN_INEXACT_DOUBLE) return (long) value;
+      throw rejectValue(
+          index,
+          text,
+          "is a floating-point number of 2^53 or more, which may have lost digits; write it as an integer");
+    }
     if (SCIENTIFIC.matcher(text).matches()) {
       throw rejectValue(
           index,
@@ -128,7 +157,7 @@ final class TextFields implements FieldValues {
       case STRING, LITERAL -> texts[index];
       case CELL -> texts[index].strip();
       case ABSENT -> throw new InvalidRecordException(names.get(index) + " is absent");
-      case UNSUPPORTED ->
+      case NULL, UNSUPPORTED ->
           throw new InvalidRecordException(names.get(index) + " is " + texts[index]);
     };
   }

@@ -1,5 +1,12 @@
 package dev.weir.connectors.file;
 
+import static dev.weir.connectors.file.SourceDriver.assertRefused;
+import static dev.weir.connectors.file.SourceDriver.compressText;
+import static dev.weir.connectors.file.SourceDriver.createSource;
+import static dev.weir.connectors.file.SourceDriver.readPartitions;
+import static dev.weir.connectors.file.SourceDriver.readRemainder;
+import static dev.weir.connectors.file.SourceDriver.readWithRestarts;
+import static dev.weir.connectors.file.SourceDriver.writeFile;
 import static dev.weir.connectors.text.RecordDecoder.MAX_RECORD_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -10,24 +17,27 @@ import dev.weir.api.Connectors;
 import dev.weir.api.JobArguments;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.PartitionPosition;
-import dev.weir.api.source.ReadStatus;
-import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
+import dev.weir.connectors.file.SourceDriver.RecordList;
 import dev.weir.connectors.text.TestFormats;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileSourceTest {
   @TempDir Path directory;
@@ -87,38 +97,21 @@ class FileSourceTest {
       content.append(List.of("\n", "\r", "\r\n", "\n \n").get(random.nextInt(4)));
       expectedRecords.add(offset + ":" + (isValid ? offset + "/7" : "invalid"));
     }
-    Path file =
-        Files.writeString(Files.createTempFile("input", isCsv ? ".csv" : ".jsonl"), content);
-    try {
-      Source<String> source = createSource(file);
-      List<PartitionPosition> positions = source.discoverPartitions(List.of());
-      RecordList consumer = new RecordList(() -> random.nextInt(20) > 0);
-      while (!positions.getFirst().isFinished()) {
-        try (SourceReader<String> reader =
-            source.openReader(source.discoverPartitions(positions), () -> {})) {
-          for (int readCount = random.nextInt(40); readCount > 0; readCount--) {
-            reader.readRecords(0, 1 + random.nextInt(50), consumer);
-          }
-          positions = List.of(reader.getPosition(0));
-          assertThat(positions.getFirst().offset()).isEqualTo(consumer.records.size());
-        }
-      }
-      assertThat(consumer.records).isEqualTo(expectedRecords);
-    } finally {
-      Files.delete(file);
-    }
+    String extension = (isCsv ? ".csv" : ".jsonl") + (random.nextBoolean() ? ".gz" : "");
+    assertThat(readWithRestarts(content, extension, TestFormats.ID_AND_AMOUNT, random))
+        .isEqualTo(expectedRecords);
   }
 
   @Test
   void refusesUnusableInputAtStart() throws IOException {
     assertRefused(directory.resolve("missing"), List.of(), "missing: no such file");
-    assertRefused(directory, List.of(), "has no .jsonl or .csv file");
+    assertRefused(directory, List.of(), "has no file with the extension .jsonl");
     Path file = Files.writeString(directory.resolve("a.csv"), "id,total\n1,2\n");
     assertRefused(directory, List.of(), "a.csv: the CSV header 'id,total' lacks the column amount");
     Files.writeString(file, "id,amount\n", UTF_16);
     assertRefused(directory, List.of(), "a.csv: the file is encoded as UTF-16");
-    Files.move(file, directory.resolve("a.csv.gz"));
-    assertRefused(directory, List.of(), "a.csv.gz is not a regular file with the extension");
+    Files.move(file, directory.resolve("a.csv.zip"));
+    assertRefused(directory, List.of(), "a.csv.zip is not a regular file with the extension");
   }
 
   @Test
@@ -174,52 +167,104 @@ class FileSourceTest {
     assertThat(consumer.records).allMatch(record -> record.endsWith(":1/-"));
   }
 
-  private static void assertRefused(
-      Path input, List<PartitionPosition> positions, String expectedMessage) {
-    assertThatThrownBy(() -> createSource(input).discoverPartitions(positions))
+  @Test
+  void haltsWhenFinishedFileIsCompletedButNotWhenItIsTouched() throws IOException {
+    Path file = Files.writeString(directory.resolve("a.csv"), "id,amount\n1,24");
+    Source<String> source = createSource(directory);
+    List<PartitionPosition> positions;
+    try (SourceReader<String> reader =
+        source.openReader(source.discoverPartitions(List.of()), () -> {})) {
+      reader.readRecords(0, 2, new RecordList(() -> true));
+      positions = List.of(reader.getPosition(0));
+    }
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    source.checkFinishedPartitions(positions);
+    Files.writeString(file, "690\n", APPEND);
+    assertThatThrownBy(() -> source.checkFinishedPartitions(positions))
         .isInstanceOf(JobHaltedException.class)
-        .hasMessageContaining(expectedMessage);
+        .hasMessageContaining("a.csv has changed since the job started: it has 18 bytes, not 14");
   }
 
-  private static Source<String> createSource(Path input) {
-    return new FileSource<>(input, TestFormats.ID_AND_AMOUNT);
+  @Test
+  void readsNestedCompressedAndEmptyFilesInPathOrder() throws IOException {
+    Path nested = Files.createDirectories(directory.resolve("a/day=1"));
+    Files.writeString(directory.resolve("a.ndjson"), "{\"id\":1}\n");
+    Files.writeString(nested.resolve("part-0.json"), "\n{\"id\":2}\n{\n");
+    Files.writeString(nested.resolve("part-1.csv"), "");
+    Files.writeString(nested.resolve("part-2.csv.gz"), "");
+    Files.write(nested.resolve("part-3.csv.gz"), compressText("\ufeff\r\n"));
+    Path members = Files.write(directory.resolve("b.TSV.GZ"), compressText("id\tamount\n3\t"));
+    Files.write(members, compressText("4\n5\t6.0\n"), APPEND);
+    Files.writeString(Files.createDirectory(nested.resolve("_temporary")).resolve("x.txt"), "x");
+    assertThat(readPartitions(directory))
+        .containsExactly(
+            List.of("0:1/-"),
+            List.of("0:2/-", "1:invalid"),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of("0:3/4", "1:5/6"));
+    List<PartitionPosition> positions = createSource(directory).discoverPartitions(List.of());
+    Files.move(nested.resolve("part-0.json"), directory.resolve("part-0.json"));
+    assertRefused(directory, positions, "a/day=1/part-0.json was removed or renamed");
+    Files.createSymbolicLink(directory.resolve("latest"), nested);
+    assertRefused(directory, List.of(), "day=1 is reached twice");
   }
 
-  private static List<List<String>> readPartitions(Path input) throws IOException {
-    Source<String> source = createSource(input);
-    List<List<String>> partitions = new ArrayList<>();
-    for (PartitionPosition position : source.discoverPartitions(List.of())) {
-      partitions.add(readRemainder(source, position));
-    }
-    return partitions;
+  @ParameterizedTest
+  @ValueSource(strings = {"[{\"id\":1}]", "[\n{\"id\":1}\n]", "{\"rows\":[\n{\"id\":1}\n]}"})
+  void refusesJsonDocument(String content) throws IOException {
+    Files.writeString(directory.resolve("a.json"), content);
+    assertRefused(directory, List.of(), "a.json: the first line is not one whole JSON object");
   }
 
-  private static List<String> readRemainder(Source<String> source, PartitionPosition position)
-      throws IOException {
-    RecordList consumer = new RecordList(() -> true);
-    try (SourceReader<String> reader = source.openReader(List.of(position), () -> {})) {
-      assertThat(reader.readRecords(position.partition(), 1000, consumer))
-          .isEqualTo(ReadStatus.FINISHED);
+  @Test
+  void refusesEachTruncationAndDamagedMemberOfGzipFile() throws IOException {
+    byte[] member = compressText("{\"id\":1}\n");
+    Path file = directory.resolve("a.jsonl.gz");
+    for (int length = 1; length < member.length; length++) {
+      Files.write(Files.write(file, member), Arrays.copyOf(member, length), APPEND);
+      assertRefused(directory, List.of(), "a.jsonl.gz is not a complete gzip file");
     }
-    return consumer.records;
+    member[member.length - 5] ^= 1;
+    Files.write(file, member);
+    assertRefused(directory, List.of(), "a.jsonl.gz is not a complete gzip file");
   }
 
-  private static final class RecordList implements RecordConsumer<String> {
-    final List<String> records = new ArrayList<>();
-    private final BooleanSupplier hasCapacity;
+  @Test
+  void refusesTooManyGzipFilesForOneReader() throws IOException {
+    Files.write(directory.resolve("a.jsonl.gz"), compressText("{\"id\":1}\n"));
+    Source<String> source = createSource(directory);
+    List<PartitionPosition> positions =
+        Collections.nCopies(1025, source.discoverPartitions(List.of()).getFirst());
+    assertThatThrownBy(() -> source.openReader(positions, () -> {}))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("the limit is 1024. Raise --parallelism");
+  }
 
-    RecordList(BooleanSupplier hasCapacity) {
-      this.hasCapacity = hasCapacity;
+  /** The buffers of 40 such files exceed the budget, so most are released after each read. */
+  @Test
+  void readsManyFilesInTurnWithNoGapOrRepeat() throws IOException {
+    int fileCount = 40;
+    StringBuilder content = new StringBuilder("id,amount\n");
+    List<String> expectedRecords = new ArrayList<>();
+    for (int offset = 0; offset < 20; offset++) {
+      boolean isUnclosed = offset % 9 == 3;
+      content.append(offset + (isUnclosed ? ",\"7" : ",7") + " ".repeat(offset * 2000) + "\n");
+      expectedRecords.add(offset + ":" + (isUnclosed ? "invalid" : offset + "/7"));
     }
-
-    @Override
-    public boolean acceptRecord(long offset, String record) {
-      return hasCapacity.getAsBoolean() && records.add(offset + ":" + record);
+    for (int index = 0; index < fileCount; index++) {
+      writeFile(directory.resolve(index + (index % 2 == 0 ? ".csv" : ".csv.gz")), content);
     }
-
-    @Override
-    public boolean acceptInvalidRecord(long offset, String detail) {
-      return acceptRecord(offset, "invalid");
+    Source<String> source = createSource(directory);
+    List<RecordList> consumers =
+        Stream.generate(() -> new RecordList(() -> true)).limit(fileCount).toList();
+    try (SourceReader<String> reader =
+        source.openReader(source.discoverPartitions(List.of()), () -> {})) {
+      for (int step = 0; step < 21 * fileCount; step++) {
+        reader.readRecords(step % fileCount, 1, consumers.get(step % fileCount));
+      }
     }
+    assertThat(consumers).allSatisfy(each -> assertThat(each.records).isEqualTo(expectedRecords));
   }
 }

@@ -31,6 +31,7 @@ class CsvTableTest {
         "\ufeffid,amount\n1,-20\n3,\n",
         "id;amount\n1;-20\n3;\n",
         "id\tamount\n\"1\"\t\"-20\"\n3\t\n",
+        "id,amount\n1.0,-20.00\n\ufeffAmount,Id\n,3.0000\n",
         "id|amount\n1|-20\n3|\n",
         "sep=:\nid:amount\n1:-20\n3:\n",
         "\ufeff\"sep=;\"\r\nid;amount\r\n1;-20\r\n3;\r\n",
@@ -57,7 +58,8 @@ class CsvTableTest {
         arguments("id;amount\n1;2.000\n", "line 2: amount='2.000' has a fraction or a thousands"),
         arguments("id,amount\n1,2,000\n", "line 2: the line has 3 columns, but the header has 2"),
         arguments("id,amount\n1\n", "line 2: the line has 1 columns"),
-        arguments("id,amount\n1,\"2\n\"\n", "line 2: malformed CSV"),
+        arguments("id,amount\n1,\"2\n3,4\n", "line 2: malformed CSV"),
+        arguments("id,amount\n1,\"2\n\"\nx,4\n", "line 4: id='x' is not an integer"),
         arguments("id,amount\n1,\"2\"3\n", "line 2: malformed CSV"),
         arguments("id,amount\n1" + ",".repeat(100_000), "line 2: malformed CSV"),
         arguments("PK\3\4", "workbook"));

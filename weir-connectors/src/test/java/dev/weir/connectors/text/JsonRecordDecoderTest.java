@@ -1,8 +1,10 @@
 package dev.weir.connectors.text;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.source.InvalidRecordException;
 import java.util.Random;
@@ -31,7 +33,11 @@ class JsonRecordDecoderTest {
           {"id":9223372036854775807,"amount":-9223372036854775808} | 9223372036854775807/-9223372036854775808
           {"id":9223372036854775808}                    | invalid: id='9223372036854775808' is outside the range
           {"id":1,"amount":null}                        | invalid: amount is null
-          {"id":1,"amount":2.0}                         | invalid: amount='2.0' has a fraction
+          {"id":"1.0","amount":-2.000}                  | 1/-2
+          {"id":9007199254740991.0,"amount":"0.000"}    | 9007199254740991/0
+          {"id":9007199254740992.0}                     | invalid: id='9007199254740992.0' is a floating-point
+          {"id":"2.000"}                                | invalid: id='2.000' has a fraction or a thousands
+          {"id":1,"amount":2.00000000000000000001}      | invalid: amount='2.00000000000000000001' has a fraction
           {"id":1e3}                                    | invalid: id='1e3' is in scientific notation
           {"id":1,"id":1}                               | invalid: id is repeated
           {"id":[1]}                                    | invalid: id is an array
@@ -70,6 +76,14 @@ class JsonRecordDecoderTest {
     assertThat(decodeText(decoder, "\ufeff{\"id\":1}")).isEqualTo("1/-");
     assertThat(decodeText(decoder, new String("{\"id\":1}".getBytes(UTF_16LE), UTF_8)))
         .startsWith("invalid");
+  }
+
+  @Test
+  void refusesMalformedUtf8ButNotReplacementCharacter() {
+    assertThat(decodeText(decoder, "{\"id\":1,\"x\":\"\ufffd\"}")).isEqualTo("1/-");
+    byte[] bytes = "{\"id\":1,\"x\":\"é\"}".getBytes(ISO_8859_1);
+    assertThatThrownBy(() -> decoder.decodeRecord(bytes, 0, bytes.length))
+        .hasMessageContaining("not valid UTF-8");
   }
 
   @Test

@@ -13,6 +13,10 @@ public final class TestFormats {
           List.of("id", "amount"),
           fields -> fields.getLong(0) + "/" + (fields.isPresent(1) ? fields.getLong(1) : "-"));
 
+  /** Decodes to {@code ID/NOTE}. */
+  public static final InputFormat<String> ID_AND_NOTE =
+      createFormat(List.of("id", "note"), fields -> fields.getLong(0) + "/" + fields.getString(1));
+
   /** Decodes to {@code TEXT/RATIO/FLAG}. */
   static final InputFormat<String> OTHER_TYPES =
       createFormat(

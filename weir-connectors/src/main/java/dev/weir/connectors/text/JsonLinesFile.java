@@ -1,0 +1,33 @@
+package dev.weir.connectors.text;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.InvalidRecordException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A file with one JSON object on each line. */
+final class JsonLinesFile<T> extends TextFile<T> {
+  private final JsonRecordDecoder<T> decoder;
+
+  JsonLinesFile(InputFormat<T> format, long dataPosition) {
+    super(dataPosition);
+    decoder = new JsonRecordDecoder<>(format);
+  }
+
+  /** Refuses an array or an indented document, some of whose lines could pass for records. */
+  static void checkFirstLine(String fileName, LineReader lines) {
+    if (!lines.isLineOversized() && JsonRecordDecoder.isObject(lines.getLineText())) return;
+    throw new ConfigurationException(
+        fileName
+            + ": the first line is not one whole JSON object of at most 1 MiB. Write one object on"
+            + " each line, as jq -c '.[]' does for an array; if the file has that form, rename it"
+            + " to .jsonl");
+  }
+
+  @Override
+  public @Nullable T readRecord(LineReader lines) throws IOException, InvalidRecordException {
+    if (!skipBlankLines(lines, NO_SEPARATOR)) return null;
+    return decoder.decodeRecord(lines.getBuffer(), lines.getLineOffset(), checkLineLength(lines));
+  }
+}
