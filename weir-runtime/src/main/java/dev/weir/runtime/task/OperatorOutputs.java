@@ -60,10 +60,9 @@ class OperatorOutputs<R> implements RecordContext<R> {
   }
 
   @Override
-  @SuppressWarnings("ReferenceEquality")
   public final <S> void emitRecord(OutputTag<S> tag, S record) {
     for (int index = 0; index < tags.length; index++) {
-      if (tags[index] == tag)
+      if (tags[index].equals(tag))
         tagConsumers
             .get(index)
             .processRecord(Objects.requireNonNull(record, "A function emitted null"));
