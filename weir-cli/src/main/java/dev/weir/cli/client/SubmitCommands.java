@@ -5,6 +5,7 @@ import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.job.JobJar;
 import dev.weir.cli.job.JobOptions;
 import dev.weir.cli.job.JobWatcher;
+import dev.weir.cli.job.SubmittedFiles;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.ClusterStatus.WorkerStatus;
 import dev.weir.runtime.control.JobDefinition;
@@ -129,7 +130,7 @@ public final class SubmitCommands {
   /** {@code weir resume}. */
   @Command(
       description =
-          "Continue a stopped, cancelled or halted job. A new --jar or job flag upgrades it;"
+          "Continue a stopped, cancelled or halted job. A new --jar, job flag or content of a flag's file upgrades it;"
               + " the other flags keep their values.")
   public static final class Resume extends SubmissionCommand {
     @Option(
@@ -143,7 +144,11 @@ public final class SubmitCommands {
       JobSubmission previous = client.getSubmission(job);
       JobDefinition definition = previous.definition();
       Map<String, String> newFlags = options.parseJobFlags();
-      boolean isUpgrade = jar.isPresent() || !newFlags.isEmpty() || !removedFlags.isEmpty();
+      boolean isUpgrade =
+          jar.isPresent()
+              || !newFlags.isEmpty()
+              || !removedFlags.isEmpty()
+              || SubmittedFiles.hasChangedFile(definition, System.err);
       if (isUpgrade) {
         Map<String, String> flags = new TreeMap<>(definition.flags());
         for (String flag : removedFlags) {

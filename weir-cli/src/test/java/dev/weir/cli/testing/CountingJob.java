@@ -1,5 +1,7 @@
 package dev.weir.cli.testing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.weir.api.Connectors;
 import dev.weir.api.Job;
 import dev.weir.api.JobArguments;
@@ -30,7 +32,11 @@ public final class CountingJob implements Job {
 
   @Override
   public Pipeline buildPipeline(JobArguments arguments) {
-    String label = arguments.getString("label", "first");
+    String label =
+        arguments
+            .getFileContent("label-file")
+            .map(content -> new String(content, UTF_8))
+            .orElse(arguments.getString("label", "first"));
     long recordsPerSecond = arguments.getSetting("rate", "500", Long::valueOf);
     long slowKeyDelayNanos = arguments.getSetting("slow-key-delay-nanos", "0", Long::valueOf);
     Path failureFile = arguments.resolvePath("fail");
