@@ -43,7 +43,7 @@ public final class WindowedStream<K, T> {
     OutputTag<T> lateTag = new OutputTag<>("late-records");
     FunctionStream<Pane<K, A>> panes =
         input.applyFunction(name, createPaneAssigner(aggregate, lateTag));
-    Combiner<Pane<K, A>> combiner = Pane.createCombiner(aggregate);
+    Combiner<Pane<K, A>> combiner = Pane.createCombiner(keyCodec, aggregate);
     DataStream<R> results =
         new FunctionStream<Pane<K, A>>(
                 pipeline, pipeline.addNode(new CombinerNode<>(name, panes.ports, combiner)))

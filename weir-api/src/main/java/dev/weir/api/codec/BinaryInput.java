@@ -1,7 +1,5 @@
 package dev.weir.api.codec;
 
-import java.nio.charset.StandardCharsets;
-
 /** Reads what a {@link BinaryOutput} wrote. */
 public interface BinaryInput {
   byte readByte();
@@ -33,6 +31,6 @@ public interface BinaryInput {
   }
 
   default String readString() {
-    return new String(readByteArray(), StandardCharsets.UTF_8);
+    return Utf8.decodeString(readByteArray());
   }
 }

@@ -1,7 +1,5 @@
 package dev.weir.api.codec;
 
-import java.nio.charset.StandardCharsets;
-
 /** A growable sequence of bytes. Fixed-width numbers are little-endian. */
 public interface BinaryOutput {
   void writeByte(int value);
@@ -33,8 +31,8 @@ public interface BinaryOutput {
     writeBytes(bytes, 0, bytes.length);
   }
 
-  /** Writes the length and the UTF-8 bytes. */
+  /** Writes the length and the bytes of {@link Utf8#encodeString}. */
   default void writeString(String value) {
-    writeByteArray(value.getBytes(StandardCharsets.UTF_8));
+    writeByteArray(Utf8.encodeString(value));
   }
 }

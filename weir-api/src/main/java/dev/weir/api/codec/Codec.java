@@ -2,7 +2,7 @@ package dev.weir.api.codec;
 
 /**
  * A binary encoding. {@link #readValue} must consume exactly the bytes that {@link #writeValue}
- * wrote. A key codec must give equal keys equal bytes. One instance may serve several threads.
+ * wrote. Two keys are equal exactly if their bytes are. One instance may serve several threads.
  */
 public interface Codec<T> {
   void writeValue(T value, BinaryOutput output);

@@ -2,8 +2,10 @@ package dev.weir.api.internal;
 
 import dev.weir.api.AggregateFunction;
 import dev.weir.api.Combiner;
+import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +14,12 @@ import org.jspecify.annotations.Nullable;
  * or the session gap. All such records belong to the same windows, so panes are what is shuffled.
  */
 public final class Pane<K, A> {
+  private static final int USUAL_KEY_BYTES = 32;
+
   /** Null after the shuffle, which transfers the key by itself. */
   private final @Nullable K key;
+
+  private byte @Nullable [] encodedKey;
 
   final long end;
   long minTimestamp;
@@ -32,7 +38,28 @@ public final class Pane<K, A> {
     return Objects.requireNonNull(key, "The key selector returned null");
   }
 
-  public static <K, A> Combiner<Pane<K, A>> createCombiner(AggregateFunction<?, A> aggregate) {
+  /** Compares encodings, as the shuffle does, because a key's {@code equals} may be coarser. */
+  private boolean hasSameKey(Pane<K, A> other, Codec<K> keyCodec) {
+    if (!getKey().equals(other.key)) return false;
+    // No codec can distinguish equal values of these types.
+    return key instanceof Long
+        || key instanceof String
+        || key instanceof Integer
+        || key instanceof Enum
+        || Arrays.equals(encodeKey(keyCodec), other.encodeKey(keyCodec));
+  }
+
+  private byte[] encodeKey(Codec<K> keyCodec) {
+    if (encodedKey == null) {
+      ByteArrayOutput output = new ByteArrayOutput(USUAL_KEY_BYTES);
+      keyCodec.writeValue(getKey(), output);
+      encodedKey = output.toByteArray();
+    }
+    return encodedKey;
+  }
+
+  public static <K, A> Combiner<Pane<K, A>> createCombiner(
+      Codec<K> keyCodec, AggregateFunction<?, A> aggregate) {
     return new Combiner<>() {
       @Override
       public long hashGroup(Pane<K, A> pane) {
@@ -41,7 +68,7 @@ public final class Pane<K, A> {
 
       @Override
       public boolean isSameGroup(Pane<K, A> first, Pane<K, A> second) {
-        return first.end == second.end && first.getKey().equals(second.key);
+        return first.end == second.end && first.hasSameKey(second, keyCodec);
       }
 
       @Override

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.codec.Utf8;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.RowFormat;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.List;
  * thread-safe.
  *
  * <p>JSON has no non-finite numbers, so those are written as the strings {@code "NaN"}, {@code
- * "Infinity"} and {@code "-Infinity"}. UTF-8 has no unpaired surrogates, so those become {@code ?}.
+ * "Infinity"} and {@code "-Infinity"}. UTF-8 has no unpaired surrogates, so those are escaped.
  */
 public final class JsonRowEncoder<T> {
   private static final int MAX_LONG_BYTES = 20;
@@ -88,7 +89,7 @@ public final class JsonRowEncoder<T> {
   private static String quoteString(String text) {
     StringBuilder quoted = new StringBuilder(text.length() + 16).append('"');
     JsonStringEncoder.getInstance().quoteAsString(text, quoted);
-    return quoted.append('"').toString();
+    return Utf8.escapeUnstorableCharacters(quoted.append('"').toString());
   }
 
   private static void writeBytes(byte[] bytes, ByteArrayOutput output) {

@@ -1,6 +1,7 @@
 package dev.weir.connectors.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,9 +9,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.sink.RowFormat;
 import java.io.IOException;
+import java.util.List;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 
 class JsonRowEncoderTest {
   private record Row(long count, double ratio, boolean isValid, String label) {}
@@ -37,12 +40,23 @@ class JsonRowEncoderTest {
   }
 
   @Example
-  void writesNonFiniteDoublesAsStringsAndReplacesUnpairedSurrogates() {
+  void writesNonFiniteDoublesAsStringsAndEscapesUnpairedSurrogates() {
     assertThat(encodeRow(FORMAT, new Row(Long.MIN_VALUE, Double.NaN, true, "😀\uD800")))
         .isEqualTo(
             """
-            {"count":-9223372036854775808,"ratio":"NaN","is \\"valid\\"":true,"label":"😀?"}\
+            {"count":-9223372036854775808,"ratio":"NaN","is \\"valid\\"":true,"label":"😀\\ud800"}\
             """);
+  }
+
+  @Property(seed = "1")
+  void writesAnySequenceOfSurrogatesExactly(@ForAll List<@IntRange(max = 5) Integer> indexes)
+      throws IOException {
+    String label =
+        indexes.stream()
+            .map(index -> "a?\0\\\ude00\ud83d".substring(index, index + 1))
+            .collect(joining());
+    JsonNode parsed = MAPPER.readTree(encodeRow(FORMAT, new Row(0, 0, true, label)));
+    assertThat(parsed.get("label").textValue()).isEqualTo(label);
   }
 
   @Example

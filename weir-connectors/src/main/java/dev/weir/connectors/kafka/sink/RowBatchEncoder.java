@@ -3,6 +3,7 @@ package dev.weir.connectors.kafka.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.codec.Utf8;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
@@ -87,7 +88,7 @@ final class RowBatchEncoder<T> implements ChunkEncoder<T> {
   }
 
   private static void writeText(String text, ByteArrayOutput output) {
-    byte[] bytes = text.getBytes(UTF_8);
+    byte[] bytes = Utf8.encodeString(text);
     Varints.writeVarint(bytes.length, output);
     output.writeBytes(bytes, 0, bytes.length);
   }
