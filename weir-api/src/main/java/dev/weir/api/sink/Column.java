@@ -18,6 +18,16 @@ public sealed interface Column<T> {
   /** A boolean column. */
   record OfBoolean<T>(String name, Predicate<? super T> getter) implements Column<T> {}
 
-  /** A text column. */
-  record OfString<T>(String name, Function<? super T, String> getter) implements Column<T> {}
+  /**
+   * A text column.
+   *
+   * @param isInstant whether the text is a result of {@link java.time.Instant#toString}, which a
+   *     sink may store in its own type for times
+   */
+  record OfString<T>(String name, Function<? super T, String> getter, boolean isInstant)
+      implements Column<T> {
+    public OfString(String name, Function<? super T, String> getter) {
+      this(name, getter, false);
+    }
+  }
 }

@@ -36,7 +36,8 @@ final class RecordColumns {
     if (type.isEnum())
       return new Column.OfString<>(name, row -> ((Enum<?>) getter.apply(row)).name());
     if (type == String.class || type == Instant.class) {
-      return new Column.OfString<>(name, row -> getter.apply(row).toString());
+      return new Column.OfString<>(
+          name, row -> getter.apply(row).toString(), type == Instant.class);
     }
     throw new ConfigurationException(
         ("Cannot derive a column: %s has the type %s; expected a primitive number, boolean, their"

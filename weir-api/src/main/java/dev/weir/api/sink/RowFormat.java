@@ -2,6 +2,7 @@ package dev.weir.api.sink;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.internal.RecordReflection;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -25,8 +26,8 @@ public record RowFormat<T>(List<Column<T>> columns) {
   }
 
   /**
-   * Derives one column for each component of a record, named in snake case. An {@code Instant}
-   * becomes ISO 8601 text and an enum its name. A null component halts the job.
+   * Derives one column for each component of a record, named in snake case. An {@code Instant} is
+   * written as by {@link #withInstant}, and an enum as its name. A null component halts the job.
    *
    * @throws ConfigurationException if a component is a list, a record or of another unsupported
    *     type
@@ -52,6 +53,11 @@ public record RowFormat<T>(List<Column<T>> columns) {
 
   public RowFormat<T> withString(String name, Function<? super T, String> getter) {
     return withColumn(new Column.OfString<>(name, getter));
+  }
+
+  /** Adds a time, which is ISO 8601 text unless the sink has a type for times. */
+  public RowFormat<T> withInstant(String name, Function<? super T, Instant> getter) {
+    return withColumn(new Column.OfString<>(name, row -> getter.apply(row).toString(), true));
   }
 
   /** Returns the columns with the given names, or throws {@link ConfigurationException}. */

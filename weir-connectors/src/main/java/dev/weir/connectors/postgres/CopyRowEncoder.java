@@ -5,19 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.codec.Utf8;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import java.util.List;
 
 /**
  * Writes rows as tuples of the binary COPY format, with the checkpoint as the last field.
  *
- * <p>Invariant: the server accepts every tuple. A saved checkpoint is published as it is, so a
- * value that the server refused would stop the job permanently.
+ * <p>Invariant: the server stores every tuple exactly, after {@link TimeColumns} has converted it.
+ * Any other value halts the job here, before its checkpoint is saved, so a corrected job can
+ * resume.
  */
 final class CopyRowEncoder<T> {
   /** The signature, no flags and no header extension. */
@@ -39,23 +38,18 @@ final class CopyRowEncoder<T> {
   /** The server can move any longer text out of the row. */
   private static final int MAX_INLINE_TEXT_BYTES = 24;
 
-  private static final int DIGEST_SUFFIX_BYTES = 65;
-  private static final int MAX_UTF8_BYTES_PER_CODE_POINT = 4;
-  private static final int REPLACEMENT_CHARACTER = 0xfffd;
-
+  private final String streamName;
   private final List<Column<T>> columns;
   private final boolean[] isKeyColumn;
-  private final int maxKeyBytes;
   private final long checkpoint;
 
   CopyRowEncoder(OutputSchema<T> stream, long checkpoint) {
     this.checkpoint = checkpoint;
+    streamName = stream.name();
     columns = stream.format().columns();
     List<Column<T>> keyColumns = stream.isUpsert() ? stream.keyColumns() : List.of();
     isKeyColumn = new boolean[columns.size()];
     for (Column<T> column : keyColumns) isKeyColumn[columns.indexOf(column)] = true;
-    long textKeyCount = keyColumns.stream().filter(Column.OfString.class::isInstance).count();
-    maxKeyBytes = MAX_TEXT_KEY_BYTES / (int) Math.max(1, textKeyCount);
   }
 
   static void checkColumnCount(OutputSchema<?> stream) {
@@ -75,64 +69,59 @@ final class CopyRowEncoder<T> {
     int fieldCount = columns.size() + 1;
     output.writeByte(fieldCount >> Byte.SIZE);
     output.writeByte(fieldCount);
+    int remainingKeyBytes = MAX_TEXT_KEY_BYTES;
     for (int index = 0; index < isKeyColumn.length; index++) {
       switch (columns.get(index)) {
         case Column.OfLong<T> column -> writeLong(column.getter().applyAsLong(row), output);
         case Column.OfDouble<T> column ->
-            writeLong(Double.doubleToLongBits(column.getter().applyAsDouble(row)), output);
+            writeLong(encodeDouble(column, row, isKeyColumn[index]), output);
         case Column.OfBoolean<T> column -> {
           writeLength(1, output);
           output.writeByte(column.getter().test(row) ? 1 : 0);
         }
-        case Column.OfString<T> column ->
-            writeText(column.getter().apply(row), isKeyColumn[index], output);
+        case Column.OfString<T> column -> {
+          String text = getStorableText(column, row);
+          byte[] bytes = text.getBytes(UTF_8);
+          if (isKeyColumn[index]) remainingKeyBytes -= bytes.length;
+          if (remainingKeyBytes < 0) {
+            throw UnstorableValues.createHalt(
+                streamName,
+                column.name(),
+                text,
+                "the key's text exceeds the index limit of %d bytes. Shorten or hash the key in the job"
+                    .formatted(MAX_TEXT_KEY_BYTES));
+          }
+          writeLength(bytes.length, output);
+          output.writeBytes(bytes, 0, bytes.length);
+        }
       }
     }
     writeLong(checkpoint, output);
   }
 
-  private void writeText(String text, boolean isKey, ByteArrayOutput output) {
-    String storableText = replaceUnstorableCharacters(text);
-    byte[] bytes = storableText.getBytes(UTF_8);
-    if (isKey && (bytes.length > maxKeyBytes || !storableText.equals(text))) {
-      bytes = abbreviateKey(storableText, text).getBytes(UTF_8);
+  private long encodeDouble(Column.OfDouble<T> column, T row, boolean isKey) {
+    double value = column.getter().applyAsDouble(row);
+    if (isKey && Double.compare(value, -0.0) == 0) {
+      throw UnstorableValues.createHalt(
+          streamName,
+          column.name(),
+          value,
+          "its primary key would equal that of 0.0, which is another key. Add 0.0 to the key in the job");
     }
-    writeLength(bytes.length, output);
-    output.writeBytes(bytes, 0, bytes.length);
+    return Double.doubleToLongBits(value);
   }
 
-  /** Keeps distinct keys distinct: a prefix, {@code #}, and the SHA-256 of the original text. */
-  private String abbreviateKey(String storableText, String originalText) {
-    int prefixLength =
-        Math.min(
-            storableText.codePointCount(0, storableText.length()),
-            (maxKeyBytes - DIGEST_SUFFIX_BYTES) / MAX_UTF8_BYTES_PER_CODE_POINT);
-    ByteBuffer chars = ByteBuffer.allocate(Character.BYTES * originalText.length());
-    chars.asCharBuffer().put(originalText);
-    try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(chars.array());
-      return storableText.substring(0, storableText.offsetByCodePoints(0, prefixLength))
-          + "#"
-          + HexFormat.of().formatHex(digest);
-    } catch (NoSuchAlgorithmException exception) {
-      throw new IllegalStateException("Every Java platform has SHA-256", exception);
-    }
-  }
-
-  private static String replaceUnstorableCharacters(String text) {
-    for (int index = 0; index < text.length(); index++) {
-      if (isStorable(text.charAt(index))) continue;
-      int[] codePoints =
-          text.codePoints().map(code -> isStorable(code) ? code : REPLACEMENT_CHARACTER).toArray();
-      return new String(codePoints, 0, codePoints.length);
+  private String getStorableText(Column.OfString<T> column, T row) {
+    String text = column.getter().apply(row);
+    if (column.isInstant()) TimeColumns.checkTime(streamName, column.name(), text);
+    if (text.indexOf(0) >= 0 || Utf8.hasUnpairedSurrogate(text)) {
+      throw UnstorableValues.createHalt(
+          streamName,
+          column.name(),
+          text,
+          "it has a NUL or an unpaired surrogate. Replace it in the job, for example with Utf8.escapeUnstorableCharacters");
     }
     return text;
-  }
-
-  /** PostgreSQL text has no NUL, and UTF-8 no unpaired surrogate. */
-  private static boolean isStorable(int codePoint) {
-    return codePoint != 0
-        && (codePoint < Character.MIN_SURROGATE || codePoint > Character.MAX_SURROGATE);
   }
 
   // COPY is big-endian, and ByteArrayOutput is little-endian.

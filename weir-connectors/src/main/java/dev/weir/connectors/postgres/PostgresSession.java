@@ -115,7 +115,8 @@ final class PostgresSession implements SinkSession {
       long byteCount = 0;
       byte[] chunk = firstChunk;
       while (chunk != null) {
-        byte[] rows = CompressedChunkEncoder.decompressChunk(POSTGRES_COPY, chunk);
+        byte[] rows =
+            table.convertTuples(CompressedChunkEncoder.decompressChunk(POSTGRES_COPY, chunk));
         writeBytes(copy, rows);
         byteCount += rows.length;
         if (byteCount >= BATCH_BYTES) break;

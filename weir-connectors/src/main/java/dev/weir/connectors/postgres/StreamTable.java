@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The table of one stream, and its SQL. Appends are copied into it. Upserts are copied into a
@@ -33,6 +35,10 @@ final class StreamTable {
 
   private final String columnList;
   private final String keyList;
+  private final TimeColumns timeColumns;
+
+  /** Set by {@link #createTemporaryTable}. */
+  private @Nullable String primaryKeyName;
 
   StreamTable(String schema, OutputSchema<?> stream, int streamIndex) {
     checkUnreservedName(stream.name());
@@ -42,6 +48,7 @@ final class StreamTable {
       checkUnreservedName(column.name());
       typesByColumn.put(column.name(), getSqlType(column));
     }
+    timeColumns = new TimeColumns(stream);
     typesByColumn.put("weir_checkpoint", "bigint");
     keyColumns =
         stream.isUpsert() ? stream.keyColumns().stream().map(Column::name).toList() : List.of();
@@ -81,7 +88,17 @@ final class StreamTable {
             .formatted(table));
   }
 
+  /**
+   * Prepares the connection for {@link #mergeUpserts}, or halts if the primary key does not fit.
+   */
   void createTemporaryTable(Database database) throws SQLException {
+    checkPrimaryKey(database);
+    primaryKeyName =
+        database
+            .queryValues(
+                "SELECT conname FROM pg_constraint WHERE conrelid = ?::regclass AND contype = 'p'",
+                table)
+            .getFirst();
     database.executeStatement(
         "CREATE TEMPORARY TABLE %s (%s, weir_row_index bigint GENERATED ALWAYS AS IDENTITY (CACHE 100000))"
             .formatted(temporaryTable, formatColumnDefinitions()));
@@ -92,7 +109,15 @@ final class StreamTable {
         .formatted(isUpsert() ? temporaryTable : table, columnList);
   }
 
-  /** Moves the temporary rows into the table, in key order. The last row of a key stands. */
+  /** Returns the tuples of a staged chunk in the form that the COPY statement expects. */
+  byte[] convertTuples(byte[] stagedTuples) {
+    return timeColumns.convertTuples(stagedTuples);
+  }
+
+  /**
+   * Moves the temporary rows into the table, in key order. The last row of a key stands. The
+   * constraint is named, because a column list also selects unique indexes with a coarser equality.
+   */
   void mergeUpserts(Database database) throws SQLException {
     String assignments =
         typesByColumn.keySet().stream()
@@ -103,10 +128,16 @@ final class StreamTable {
         """
         INSERT INTO %1$s (%2$s)
         SELECT DISTINCT ON (%3$s) %2$s FROM %4$s ORDER BY %3$s, weir_row_index DESC
-        ON CONFLICT (%3$s) DO UPDATE SET %5$s;
+        ON CONFLICT ON CONSTRAINT %6$s DO UPDATE SET %5$s;
         TRUNCATE %4$s
         """
-            .formatted(table, columnList, keyList, temporaryTable, assignments));
+            .formatted(
+                table,
+                columnList,
+                keyList,
+                temporaryTable,
+                assignments,
+                quoteName(Objects.requireNonNull(primaryKeyName))));
   }
 
   /** Binary COPY has no types, so a column of another type of equal size would get wrong values. */
@@ -118,6 +149,7 @@ final class StreamTable {
             WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped
             """,
             table);
+    checkNoTextTimes(existingColumns);
     List<String> missingColumns = new ArrayList<>();
     typesByColumn.forEach(
         (name, type) -> {
@@ -129,6 +161,23 @@ final class StreamTable {
     throw new JobHaltedException(
         "Table %s lacks the column %s. Add or convert it with ALTER TABLE, or choose another schema."
             .formatted(table, String.join(", ", missingColumns)));
+  }
+
+  /** ISO 8601 text has a variable width, so it does not sort in time order. */
+  private void checkNoTextTimes(List<String> existingColumns) {
+    String conversions =
+        timeColumns.getNames().stream()
+            .filter(name -> existingColumns.contains(name + " text"))
+            .map(
+                name ->
+                    "ALTER %1$s TYPE timestamptz USING %1$s::timestamptz"
+                        .formatted(quoteName(name)))
+            .collect(joining(", "));
+    if (conversions.isEmpty()) return;
+    throw new JobHaltedException(
+        ("Table %1$s stores times as text, which sorts incorrectly. To keep nanoseconds, write them as a String in the job."
+                + " Otherwise run this statement and resume: ALTER TABLE %1$s %2$s")
+            .formatted(table, conversions));
   }
 
   /** A crash empties an unlogged table, or partition, and leaves the commit records. */
@@ -158,10 +207,28 @@ final class StreamTable {
             WHERE conrelid = ?::regclass AND contype = 'p'
             """,
             table);
-    if (Set.copyOf(existingKey).equals(Set.copyOf(keyColumns))) return;
+    if (!Set.copyOf(existingKey).equals(Set.copyOf(keyColumns))) {
+      throw new JobHaltedException(
+          "Table %s has the primary key %s; expected %s. Change it with ALTER TABLE, or choose another schema."
+              .formatted(table, existingKey, keyColumns));
+    }
+    checkKeyCollations(database);
+  }
+
+  private void checkKeyCollations(Database database) throws SQLException {
+    List<String> descriptions =
+        database.queryValues(
+            """
+            SELECT attname || ' has the nondeterministic collation ' || collname FROM pg_constraint
+            JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+            JOIN pg_collation ON pg_collation.oid = attcollation
+            WHERE conrelid = ?::regclass AND contype = 'p' AND NOT collisdeterministic
+            """,
+            table);
+    if (descriptions.isEmpty()) return;
     throw new JobHaltedException(
-        "Table %s has the primary key %s; expected %s. Change it with ALTER TABLE, or choose another schema."
-            .formatted(table, existingKey, keyColumns));
+        "In table %s, the key column %s, which would merge distinct keys. Change it with ALTER TABLE, or choose another schema."
+            .formatted(table, descriptions.getFirst()));
   }
 
   private String formatColumnDefinitions() {
@@ -175,7 +242,8 @@ final class StreamTable {
       case Column.OfLong<?> _ -> "bigint";
       case Column.OfDouble<?> _ -> "double precision";
       case Column.OfBoolean<?> _ -> "boolean";
-      case Column.OfString<?> _ -> "text";
+      case Column.OfString<?> _ ->
+          TimeColumns.isTimeColumn(column) ? "timestamp with time zone" : "text";
     };
   }
 
