@@ -2,12 +2,7 @@ package dev.weir.tools.io;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Locale;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +22,7 @@ public interface InputReader {
     if (KafkaLocation.isKafkaLocation(location)) {
       return new TopicInput(KafkaLocation.parseLocation(location, kafkaConfigFile), isJson);
     }
-    Path path = Path.of(location);
-    return new FileInput(Files.isRegularFile(path) ? List.of(path) : LineFiles.listEntries(path));
+    return FileInput.openPath(Path.of(location));
   }
 
   /** A Kafka topic. */
@@ -49,34 +43,6 @@ public interface InputReader {
       return isJson
           ? ReadingDecoder.decodeJson(new String(value, StandardCharsets.UTF_8))
           : ReadingDecoder.decodeProtobuf(value);
-    }
-  }
-
-  /** JSON Lines and CSV files, one for each partition. */
-  record FileInput(List<Path> files) implements InputReader {
-    @Override
-    public int countPartitions() {
-      return files.size();
-    }
-
-    @Override
-    public long scanPartition(int partition, ObjLongConsumer<Reading> action) throws IOException {
-      Path file = files.get(partition);
-      boolean isCsv = file.toString().toLowerCase(Locale.ROOT).endsWith(".csv");
-      var lineConsumer =
-          new Consumer<String>() {
-            private @Nullable Function<String, Reading> decoder =
-                isCsv ? null : ReadingDecoder::decodeJson;
-            private long offset;
-
-            @Override
-            public void accept(String line) {
-              if (decoder == null) decoder = ReadingDecoder.createCsvDecoder(file, line);
-              else action.accept(decoder.apply(line), offset++);
-            }
-          };
-      LineFiles.scanLines(file, lineConsumer);
-      return lineConsumer.offset;
     }
   }
 }

@@ -2,16 +2,22 @@ package dev.weir.tools.io;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 
-/** Lists and reads files in which one line is one record. */
+/** Lists and reads text files. */
 final class LineFiles {
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+  private static final int MAX_RECORD_BYTES = 1 << 20;
+
   private LineFiles() {}
 
   /**
@@ -28,16 +34,41 @@ final class LineFiles {
     }
   }
 
-  /** Passes each line that is not blank to {@code action}, without a leading byte order mark. */
+  /** Passes each line that is not blank to {@code action}. */
   static void scanLines(Path file, Consumer<String> action) throws IOException {
-    try (BufferedReader reader =
-        new BufferedReader(
-            new InputStreamReader(Files.newInputStream(file), StandardCharsets.UTF_8))) {
-      String line = reader.readLine();
-      if (line != null && line.startsWith("\uFEFF")) line = line.substring(1);
-      for (; line != null; line = reader.readLine()) {
+    try (BufferedReader reader = openReader(file)) {
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
         if (!line.isBlank()) action.accept(line);
       }
     }
+  }
+
+  /** Opens a UTF-8 file after its byte order mark, and decompresses one named {@code *.gz}. */
+  static BufferedReader openReader(Path file) throws IOException {
+    boolean isCompressed =
+        file.toString().toLowerCase(Locale.ROOT).endsWith(".gz") && Files.size(file) > 0;
+    InputStream bytes = Files.newInputStream(file);
+    try {
+      BufferedReader reader =
+          new BufferedReader(
+              new InputStreamReader(
+                  isCompressed ? new GZIPInputStream(bytes, 1 << 16) : bytes,
+                  StandardCharsets.UTF_8));
+      reader.mark(1);
+      if (reader.read() != BYTE_ORDER_MARK.charAt(0)) reader.reset();
+      return reader;
+    } catch (IOException exception) {
+      bytes.close();
+      throw new IOException("Cannot read " + file + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  static String removeByteOrderMark(String line) {
+    return line.startsWith(BYTE_ORDER_MARK) ? line.substring(1) : line;
+  }
+
+  static boolean exceedsRecordLimit(String text) {
+    return text.length() > MAX_RECORD_BYTES / 3
+        && text.getBytes(StandardCharsets.UTF_8).length > MAX_RECORD_BYTES;
   }
 }

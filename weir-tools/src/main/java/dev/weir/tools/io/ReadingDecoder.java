@@ -3,31 +3,33 @@ package dev.weir.tools.io;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import dev.weir.api.ConfigurationException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
 
 /**
  * Decodes input records with general-purpose parsers. A failure gives {@link Reading#MALFORMED}.
  */
 public final class ReadingDecoder {
-  private static final JsonFactory JSON = new JsonFactory();
-  private static final Pattern INTEGER = Pattern.compile("[-+]?[0-9]+");
-  private static final CSVFormat CSV =
-      CSVFormat.RFC4180.builder().setIgnoreSurroundingSpaces(true).get();
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(64).build())
+          .build();
+  private static final Pattern INTEGER = Pattern.compile("([-+]?[0-9]+)(\\.0+)?");
+
+  /** In text, {@code 24.000} is 24,000 in some locales. */
+  private static final Pattern GROUPED_THOUSANDS = Pattern.compile("[-+]?[1-9][0-9]{0,2}\\.000");
+
+  /** A floating-point number of this magnitude may have lost digits. */
+  private static final long INEXACT_MAGNITUDE = 1L << 53;
 
   private ReadingDecoder() {}
 
@@ -66,9 +68,11 @@ public final class ReadingDecoder {
         } else {
           values[index] =
               markPresent(
-                  token == JsonToken.VALUE_NUMBER_INT
-                      ? parser.getLongValue()
-                      : parseInteger(parser.getText()));
+                  switch (token) {
+                    case VALUE_NUMBER_INT -> parser.getLongValue();
+                    case VALUE_NUMBER_FLOAT -> parseNumber(parser.getText());
+                    default -> parseText(parser.getText());
+                  });
         }
       }
       return parser.nextToken() == null ? createReading(values) : Reading.MALFORMED;
@@ -77,71 +81,53 @@ public final class ReadingDecoder {
     }
   }
 
-  /** Returns the decoder of the lines that follow {@code headerLine} in {@code file}. */
-  static Function<String, Reading> createCsvDecoder(Path file, String headerLine) {
-    List<String> header = parseHeader(headerLine);
-    int[] columns =
-        Reading.FIELD_NAMES.stream().mapToInt(name -> findColumn(file, header, name)).toArray();
-    return line -> {
-      List<String> cells = splitCells(line);
-      if (cells.size() != header.size()) return Reading.MALFORMED;
-      long[] values = createAbsentValues();
-      try {
-        for (int index = 0; index < values.length; index++) {
-          String cell = cells.get(columns[index]);
-          if (!cell.isEmpty()) values[index] = markPresent(parseInteger(cell));
-        }
-      } catch (NumberFormatException _) {
-        return Reading.MALFORMED;
+  /** Decodes cells that are in the order of {@link Reading#FIELD_NAMES}, or are missing. */
+  static Reading decodeCells(List<String> cells) {
+    long[] values = createAbsentValues();
+    try {
+      for (int index = 0; index < cells.size(); index++) {
+        if (!cells.get(index).isEmpty()) values[index] = markPresent(parseText(cells.get(index)));
       }
-      return createReading(values);
-    };
+    } catch (NumberFormatException _) {
+      return Reading.MALFORMED;
+    }
+    return createReading(values);
   }
 
   /** Reads a CSV file with the columns {@code feeder_id} and {@code limit_w}. */
   public static Map<Long, Long> readFeederLimits(Path file) throws IOException {
-    List<String> lines = new ArrayList<>();
-    LineFiles.scanLines(file, lines::add);
-    List<String> header = parseHeader(lines.isEmpty() ? "" : lines.removeFirst());
-    int feederColumn = findColumn(file, header, "feeder_id");
-    int limitColumn = findColumn(file, header, "limit_w");
     Map<Long, Long> limits = new HashMap<>();
-    for (String line : lines) {
-      List<String> cells = splitCells(line);
-      try {
-        limits.put(parseInteger(cells.get(feederColumn)), parseInteger(cells.get(limitColumn)));
-      } catch (NumberFormatException | IndexOutOfBoundsException exception) {
-        throw new ConfigurationException(
-            "%s has the invalid line: %s".formatted(file, line), exception);
-      }
-    }
+    CsvScanner.scanFile(
+        file,
+        List.of("feeder_id", "limit_w"),
+        cells -> {
+          if (cells.equals(List.of("", ""))) return;
+          try {
+            limits.put(parseText(cells.get(0)), parseText(cells.get(1)));
+          } catch (NumberFormatException | IndexOutOfBoundsException exception) {
+            throw new ConfigurationException(
+                "%s has a malformed row after %d valid ones: %s"
+                    .formatted(file, limits.size(), cells),
+                exception);
+          }
+        });
     return limits;
   }
 
-  private static List<String> parseHeader(String line) {
-    return splitCells(line).stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
+  /** Parses a CSV cell or a JSON string. */
+  private static long parseText(String text) {
+    if (text.endsWith(".000") && GROUPED_THOUSANDS.matcher(text).matches())
+      throw new NumberFormatException(text);
+    return parseNumber(text);
   }
 
-  private static int findColumn(Path file, List<String> header, String name) {
-    if (!header.contains(name))
-      throw new ConfigurationException(
-          "The header of %s lacks the column %s".formatted(file, name));
-    return header.indexOf(name);
-  }
-
-  /** Returns no cells if the quoting is malformed. */
-  private static List<String> splitCells(String line) {
-    if (line.indexOf('"') < 0) return Stream.of(line.split(",", -1)).map(String::strip).toList();
-    try (CSVParser parser = CSVParser.parse(line, CSV)) {
-      return parser.getRecords().getFirst().stream().map(String::strip).toList();
-    } catch (IOException | UncheckedIOException _) {
-      return List.of();
-    }
-  }
-
-  private static long parseInteger(String text) {
-    if (!INTEGER.matcher(text).matches()) throw new NumberFormatException(text);
-    return Long.parseLong(text);
+  private static long parseNumber(String text) {
+    Matcher matcher = INTEGER.matcher(text);
+    if (!matcher.matches()) throw new NumberFormatException(text);
+    long value = Long.parseLong(matcher.group(1));
+    if (matcher.group(2) != null && (value >= INEXACT_MAGNITUDE || value <= -INEXACT_MAGNITUDE))
+      throw new NumberFormatException(text);
+    return value;
   }
 
   /**
