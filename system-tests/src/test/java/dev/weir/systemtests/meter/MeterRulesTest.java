@@ -68,7 +68,7 @@ class MeterRulesTest extends FileJobFixture {
         "\uFEFF Energy_MilliWh ,note,RECEIVED_AT,timestamp,feeder_id,\"meter_id\"\r\n"
             + "\"5\",\"a,\"\"b\", %d ,%d,1,1\r\n\r\n".formatted(START, START)
             + "5,,%d,%d,1\r\n".formatted(START, START)
-            + "5.0,,%d,%d,1,2".formatted(START, START));
+            + "5.5,,%d,%d,1,2".formatted(START, START));
     String times = "\"feeder_id\":1,\"timestamp\":%d,\"received_at\":%d".formatted(START, START);
     writeInputFile(
         "1.jsonl",
