@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,16 +21,24 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.util.PSQLWarning;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One connection, with the settings that the sink's promises depend on. */
+/**
+ * One connection, with the settings that the sink's promises depend on.
+ *
+ * <p>Invariant: a call that commits a write returns only once the synchronous standbys have it.
+ * They then also have every earlier commit, so a session's claim confirms the commit that it reads.
+ */
 final class Database implements AutoCloseable {
   static final String SET_LOCK_TIMEOUT = "SET lock_timeout = '20s'";
 
   static final Duration SOCKET_TIMEOUT = Duration.ofMinutes(2);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Database.class);
+
+  private static final String TRANSACTION_RESOLUTION_UNKNOWN = "08007";
 
   /**
    * SQLSTATE classes that no retry resolves: unsupported feature, authentication, missing database
@@ -44,6 +53,7 @@ final class Database implements AutoCloseable {
       SET default_transaction_isolation = 'read committed';
       SELECT set_config(name, '0', false) FROM pg_settings
       WHERE name IN ('statement_timeout', 'idle_session_timeout', 'transaction_timeout');
+      SET client_min_messages = 'warning';
       SET idle_in_transaction_session_timeout = '10min';
       SELECT set_config('synchronous_commit', 'on', false)
         WHERE current_setting('synchronous_commit') <> 'remote_apply'
@@ -108,6 +118,7 @@ final class Database implements AutoCloseable {
   void executeStatement(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
+      checkReplicated(statement.getWarnings());
     }
   }
 
@@ -118,6 +129,7 @@ final class Database implements AutoCloseable {
         statement.setObject(index + 1, parameters[index]);
       }
       try (ResultSet rows = statement.executeQuery()) {
+        checkReplicated(statement.getWarnings());
         List<String> values = new ArrayList<>();
         while (rows.next()) values.add(Objects.requireNonNullElse(rows.getString(1), ""));
         return values;
@@ -158,8 +170,27 @@ final class Database implements AutoCloseable {
   }
 
   void commitTransaction() throws SQLException {
+    connection.clearWarnings();
     connection.commit();
+    checkReplicated(connection.getWarnings());
     connection.setAutoCommit(true);
+  }
+
+  /**
+   * When its wait for a standby is cancelled, the server reports success with a warning. That has
+   * no SQLSTATE of its own and its text is localized, so the routine's name identifies it.
+   */
+  private static void checkReplicated(@Nullable SQLWarning firstWarning) throws SQLException {
+    for (SQLWarning warning = firstWarning; warning != null; warning = warning.getNextWarning()) {
+      if (warning instanceof PSQLWarning serverWarning
+          && "SyncRepWaitForLSN".equals(serverWarning.getServerErrorMessage().getRoutine())) {
+        throw new SQLException(
+            "The primary has committed, but no synchronous standby has confirmed it: "
+                + warning.getMessage(),
+            TRANSACTION_RESOLUTION_UNKNOWN,
+            warning);
+      }
+    }
   }
 
   /** Closes the socket without waiting for the server, which rolls an open transaction back. */
