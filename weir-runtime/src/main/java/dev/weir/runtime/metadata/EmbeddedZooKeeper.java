@@ -6,22 +6,14 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.weir.runtime.security.ClusterCredentials;
 import dev.weir.runtime.storage.DurableFiles;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.data.ACL;
-import org.apache.zookeeper.data.Stat;
-import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxn;
-import org.apache.zookeeper.server.ZooKeeperServer;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
 /**
  * A durable single ZooKeeper server on loopback, inside this JVM, for local modes.
@@ -31,7 +23,6 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
  * differ from one start to the next.
  */
 public final class EmbeddedZooKeeper implements AutoCloseable {
-  private static final int TICK_MILLIS = 2000;
   private static final int MAX_CONNECTIONS = 2000;
 
   /** Closing any descriptor of a file drops the process's lock on it, so none is opened twice. */
@@ -40,7 +31,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   private final Path directory;
   private final ClusterCredentials credentials;
   private final FileChannel lockChannel;
-  private final FileTxnSnapLog log;
+  private final RestartingServer server;
   private final NIOServerCnxnFactory connections;
   private final int port;
 
@@ -83,33 +74,22 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     // The server reads these only from system properties. Its defaults start 2 threads per core.
     System.setProperty(NIOServerCnxnFactory.ZOOKEEPER_NIO_NUM_SELECTOR_THREADS, "1");
     System.setProperty(NIOServerCnxnFactory.ZOOKEEPER_NIO_NUM_WORKER_THREADS, "1");
-    log = CrashSafeLog.openLog(directory);
-    // The two overrides keep the platform MBean server from starting, which would delay every run.
     connections =
         new NIOServerCnxnFactory() {
+          /** The platform MBean server would delay every run. */
           @Override
           public void registerConnection(ServerCnxn connection) {}
         };
-    ZooKeeperServer server =
-        new ZooKeeperServer(log, TICK_MILLIS, "") {
-          @Override
-          protected void registerJMX() {}
-        };
+    server =
+        new RestartingServer(directory, new ZooKeeperIdentity(credentials).getAcl(), connections);
     try {
-      server.startdata();
-      replaceAcls(
-          server.getZKDatabase().getDataTree(), "/", new ZooKeeperIdentity(credentials).getAcl());
       connections.configure(
           new InetSocketAddress(InetAddress.getLoopbackAddress(), port), MAX_CONNECTIONS);
+      server.startServer();
       connections.start();
-      connections.setZooKeeperServer(server);
-      server.startup();
-    } catch (IOException | KeeperException e) {
-      log.close();
+    } catch (IOException e) {
+      connections.shutdown();
       throw new IOException("Cannot start the metadata store in " + directory + ": " + e, e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("Interrupted while reading " + directory);
     }
     this.port = connections.getLocalPort();
   }
@@ -130,21 +110,13 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
       return;
     }
     try (lockChannel) {
-      connections.shutdown(); // Also shuts down the server.
-      log.close();
+      try {
+        server.close();
+      } finally {
+        connections.shutdown();
+      }
     } finally {
       lockedDirectories.remove(directory);
-    }
-  }
-
-  /** Keeps each ACL version, which is part of the digest that the server checks on replay. */
-  private static void replaceAcls(DataTree tree, String path, List<ACL> acl)
-      throws KeeperException {
-    Stat stat = new Stat();
-    List<String> children = tree.getChildren(path, stat, null);
-    tree.setACL(path, acl, stat.getAversion());
-    for (String child : children) {
-      replaceAcls(tree, (path.equals("/") ? "/" : path + "/") + child, acl);
     }
   }
 

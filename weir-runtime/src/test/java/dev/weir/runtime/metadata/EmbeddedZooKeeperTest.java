@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.runtime.JavaProcesses;
 import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.runtime.security.ClusterCredentials;
 import java.io.BufferedReader;
@@ -93,13 +94,7 @@ class EmbeddedZooKeeperTest {
     long acknowledgedVersion = ABSENT;
     for (int round = 0; round < 6; round++) {
       Process writer =
-          new ProcessBuilder(
-                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                  "-XX:TieredStopAtLevel=1",
-                  "-cp",
-                  System.getProperty("java.class.path"),
-                  WriterMain.class.getName(),
-                  directory.toString())
+          JavaProcesses.createBuilder(WriterMain.class, directory.toString())
               .redirectError(ProcessBuilder.Redirect.DISCARD)
               .start();
       try (BufferedReader output = writer.inputReader(UTF_8)) {
