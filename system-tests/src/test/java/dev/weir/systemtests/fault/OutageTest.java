@@ -3,6 +3,7 @@ package dev.weir.systemtests.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.chaos.OutputKind;
+import dev.weir.cli.chaos.cluster.ChaosCluster;
 import dev.weir.cli.chaos.cluster.ChaosCluster.Role;
 import dev.weir.cli.chaos.cluster.Node;
 import dev.weir.cli.chaos.cluster.ProxyNetwork.Link;
@@ -14,8 +15,13 @@ import dev.weir.systemtests.fault.FaultTestCluster.MeterJob;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.junit.jupiter.api.Test;
@@ -65,6 +71,34 @@ class OutageTest extends FaultTest {
     fixture.startProcesses();
     job.generateLoad();
     job.stopAndVerify();
+  }
+
+  @Test
+  void startsFromSavepointAndReadsStateOnceSnapshotStoreReturns() throws Exception {
+    MeterJob origin = fixture.startMeterJob("origin", OutputKind.DIRECTORY);
+    long savepoint = fixture.getClient().stopJob(origin.name);
+    cluster.getServers().listProcesses().get("minio").forEach(ServerProcess::kill);
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      List<Future<ChaosCluster.CommandResult>> results =
+          Stream.of(
+                  List.of("state", "inspect", origin.name),
+                  List.of(
+                      "submit",
+                      "meter",
+                      "--name=copy",
+                      "--from-savepoint=origin:" + savepoint,
+                      "--input=" + origin.input,
+                      "--input-format=json",
+                      "--output=" + OutputKind.DIRECTORY.getLocation(cluster, "copy")))
+              .map(arguments -> executor.submit(() -> cluster.runClientCommand(arguments)))
+              .toList();
+      Thread.sleep(Duration.ofSeconds(10));
+      fixture.startProcesses();
+      for (Future<ChaosCluster.CommandResult> result : results) {
+        assertThat(result.get().exitCode()).as(result.get().output()).isZero();
+      }
+    }
+    fixture.getClient().stopJob("copy");
   }
 
   @Test

@@ -2,9 +2,9 @@ package dev.weir.cli.client;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.cli.cluster.ClusterDirectory;
-import dev.weir.cli.console.Hosts;
 import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.http.ApiTokens;
+import dev.weir.runtime.network.Hosts;
 import dev.weir.runtime.security.ClusterCredentials;
 import java.io.IOException;
 import java.net.URI;

@@ -4,6 +4,7 @@ import dev.weir.cli.console.Ranges;
 import dev.weir.cli.http.ApiRoutes;
 import dev.weir.cli.http.ApiServer;
 import dev.weir.cli.http.ApiTokens;
+import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.coordinator.Coordinator;
 import dev.weir.runtime.coordinator.CoordinatorSettings;
 import dev.weir.runtime.platform.Platform;
@@ -35,7 +36,10 @@ public final class CoordinatorCommand extends ServerCommand {
     Ranges.checkPort("--http-port", httpPort);
     Platform platform = node.openPlatform(credentials, DEFAULT_PORT, /* taskThreadCount= */ 1);
     String address = platform.transport().getAddress();
-    ApiRoutes routes = new ApiRoutes(platform.objects(), node.getSnapshotLocation());
+    ApiRoutes routes =
+        new ApiRoutes(
+            new RetryingObjectStore(platform.objects(), platform.scheduler()),
+            node.getSnapshotLocation());
     ApiServer.Binding binding =
         new ApiServer.Binding(
             node.getBindHost(),

@@ -10,10 +10,12 @@ import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.http.ApiMessages.LatestCheckpoint;
 import dev.weir.cli.run.LocalEngine;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.platform.ProtocolObserver;
+import dev.weir.runtime.platform.ThreadScheduler;
 import dev.weir.runtime.storage.ObjectStores;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
@@ -76,8 +78,9 @@ abstract class CheckpointCommand implements Callable<Integer> {
   /** A running job deletes a checkpoint's objects once it has a later one, so a read may repeat. */
   private Result readFromCluster() throws IOException {
     try (ApiClient client = cluster.connectClient();
+        ThreadScheduler scheduler = new ThreadScheduler(/* taskThreadCount= */ 1);
         ObjectStore objects =
-            ObjectStores.openStore(client.locateLatestCheckpoint(jobName).snapshots())) {
+            openStore(client.locateLatestCheckpoint(jobName).snapshots(), scheduler)) {
       for (int attempt = 1; ; attempt++) {
         JobDefinition definition = client.getSubmission(jobName).definition();
         LatestCheckpoint latest = client.locateLatestCheckpoint(jobName);
@@ -94,6 +97,13 @@ abstract class CheckpointCommand implements Callable<Integer> {
         }
       }
     }
+  }
+
+  private static ObjectStore openStore(String location, ThreadScheduler scheduler)
+      throws IOException {
+    return new RetryingObjectStore(
+        RetryingObjectStore.callThroughOutage(scheduler, () -> ObjectStores.openStore(location)),
+        scheduler);
   }
 
   private Result readLocation(

@@ -2,17 +2,18 @@ package dev.weir.runtime.coordinator;
 
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
-import dev.weir.runtime.concurrent.Backoff;
+import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.CheckpointRequests.Kind;
+import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.state.storage.ContentObjects;
+import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 record JobOperations(JobController controller) {
   private static final int MAX_SAVEPOINT_COUNT = 100;
-  private static final int MAX_STORE_TRY_COUNT = 8;
 
   /** A definition is named by its content, so a repeated submission is recognized. */
   CompletableFuture<Void> submitJob(JobSubmission submission, Command.@Nullable Origin origin) {
@@ -72,7 +72,7 @@ record JobOperations(JobController controller) {
         () ->
             new JobSubmission(
                 name,
-                JobRecord.readDefinition(getJob().objects(), configuration.definitionObject()),
+                JobRecord.readDefinition(getObjects(), configuration.definitionObject()),
                 configuration.settings(),
                 false,
                 null));
@@ -155,23 +155,16 @@ record JobOperations(JobController controller) {
   }
 
   private String storeDefinition(String name, byte[] definition) throws IOException {
-    for (int tryCount = 1; ; tryCount++) {
-      try {
-        ContentObjects.storeContent(
-            getJob().objects(),
-            name,
-            definition,
-            getJob().leader().platform().scheduler()::createUniqueId);
-        return name;
-      } catch (IOException exception) {
-        if (tryCount == MAX_STORE_TRY_COUNT) throw exception;
-        getJob()
-            .leader()
-            .platform()
-            .scheduler()
-            .sleepFor(Backoff.computeDelay(tryCount, Duration.ofSeconds(1)));
-      }
-    }
+    ContentObjects.storeContent(getObjects(), name, definition, getScheduler()::createUniqueId);
+    return name;
+  }
+
+  private ObjectStore getObjects() {
+    return new RetryingObjectStore(getJob().objects(), getScheduler());
+  }
+
+  private Scheduler getScheduler() {
+    return getJob().leader().platform().scheduler();
   }
 
   private CompletableFuture<Void> updateRecord(UnaryOperator<JobRecord> transition) {

@@ -3,6 +3,7 @@ package dev.weir.runtime.coordinator;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
@@ -13,6 +14,7 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.StaleWriteCounter;
 import dev.weir.runtime.protocol.Timeouts;
+import dev.weir.state.storage.ObjectStore;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -44,6 +46,7 @@ final class Leader {
   private final LeaderStoreCheck storeCheck;
   private final SortedMap<String, JobController> jobsByName = new TreeMap<>();
   private final Map<String, CompletableFuture<JobController>> claimsByName = new HashMap<>();
+  private final Map<String, String> claimFailuresByName = new HashMap<>();
   private final CompletableFuture<Void> jobsLoaded = new CompletableFuture<>();
   private int shortageTickCount;
   private int workerCount;
@@ -132,6 +135,7 @@ final class Leader {
             _ -> context.loop().scheduleEvent(Timeouts.TICK, this::loadJobs));
   }
 
+  /** A claim that fails is forgotten, so the next listing or submission repeats it. */
   private CompletableFuture<JobController> claimJob(String name) {
     return claimsByName.computeIfAbsent(
         name,
@@ -152,14 +156,18 @@ final class Leader {
                     }
                     JobController job = new JobController(context, store.get(), this::countTasks);
                     jobsByName.put(name, job);
+                    claimFailuresByName.remove(name);
                     job.reconcileJob();
                     claim.complete(job);
                   },
                   failure -> {
-                    LOG.error("Cannot load the job {}: {}", name, failure.getMessage());
+                    String message =
+                        "Cannot load the job %s: %s".formatted(name, failure.getMessage());
+                    if (!message.equals(claimFailuresByName.put(name, message)))
+                      LOG.error("{}", message);
+                    var _ = claimsByName.remove(name);
                     claim.completeExceptionally(
-                        new RequestException(
-                            RequestException.Reason.REFUSED, String.valueOf(failure.getMessage())));
+                        new RequestException(RequestException.Reason.REFUSED, message));
                   });
           return claim;
         });
@@ -225,11 +233,12 @@ final class Leader {
     }
     CompletableFuture<Command.Origin> storedOrigin = new CompletableFuture<>();
     long epochMillis = context.platform().scheduler().getEpochMillis();
+    ObjectStore objects =
+        new RetryingObjectStore(context.platform().objects(), context.platform().scheduler());
     context
         .loop()
         .runBlocking(
-            () ->
-                StoredCheckpoints.findOrigin(context.platform().objects(), requested, epochMillis),
+            () -> StoredCheckpoints.findOrigin(objects, requested, epochMillis),
             storedOrigin::complete,
             storedOrigin::completeExceptionally);
     return storedOrigin.thenCompose(origin -> submitJob(submission, origin));
@@ -261,6 +270,9 @@ final class Leader {
   }
 
   JobOperations findJob(String name) {
+    String claimFailure = claimFailuresByName.get(name);
+    if (claimFailure != null)
+      throw new RequestException(RequestException.Reason.REFUSED, claimFailure);
     JobController job = jobsByName.get(name);
     if (job == null || job.getContext().getRecord().configuration() == null)
       throw new RequestException(RequestException.Reason.NOT_FOUND, "There is no job " + name);

@@ -8,4 +8,8 @@ public record Platform(
     Transport transport,
     MetadataStore metadata,
     ObjectStore objects,
-    ProtocolObserver observer) {}
+    ProtocolObserver observer) {
+  public Platform withObjects(ObjectStore otherObjects) {
+    return new Platform(scheduler, transport, metadata, otherObjects, observer);
+  }
+}

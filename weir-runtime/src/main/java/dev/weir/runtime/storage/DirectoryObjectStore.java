@@ -7,6 +7,7 @@ import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.storage.StoreRefusedException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -58,7 +59,7 @@ public final class DirectoryObjectStore implements ObjectStore {
       DurableFiles.createDirectories(temporaryDirectory);
       deleteAbandonedFiles();
     } catch (IOException e) {
-      throw new IOException("Cannot use " + root + " as the snapshot directory: " + e, e);
+      throw new StoreRefusedException("Cannot use " + root + " as the snapshot directory: " + e, e);
     }
   }
 

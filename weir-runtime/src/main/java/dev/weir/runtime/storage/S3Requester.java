@@ -1,6 +1,7 @@
 package dev.weir.runtime.storage;
 
 import dev.weir.state.storage.ObjectNotFoundException;
+import dev.weir.state.storage.StoreRefusedException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -79,8 +80,8 @@ final class S3Requester implements AutoCloseable {
       } catch (SdkException | IOException e) {
         String message =
             "Cannot %s at %s: %s".formatted(description, endpoint.getName(), describeFailure(e));
-        if (attemptIndex + 1 == maxAttemptCount || !isTransient(e))
-          throw new IOException(message, e);
+        if (!isTransient(e)) throw new StoreRefusedException(message, e);
+        if (attemptIndex + 1 == maxAttemptCount) throw new IOException(message, e);
         LOG.debug("{}; retrying after attempt {}", message, attemptIndex + 1);
       } finally {
         endpoint.endAttempt();

@@ -3,8 +3,10 @@ package dev.weir.runtime.worker;
 import dev.weir.api.JobArguments;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobLoader;
+import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.task.ExecutionPlan;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
@@ -20,11 +22,27 @@ final class JobCatalog {
 
   private final ObjectStore objects;
   private final JobLoader loader;
-  private final Map<String, CachedDefinition> definitionsByJobId = new ConcurrentHashMap<>();
+  private final Map<String, CachedDefinition> definitionsByJobId;
 
   JobCatalog(ObjectStore objects, JobLoader loader) {
+    this(objects, loader, new ConcurrentHashMap<>());
+  }
+
+  private JobCatalog(
+      ObjectStore objects, JobLoader loader, Map<String, CachedDefinition> definitionsByJobId) {
     this.objects = objects;
     this.loader = loader;
+    this.definitionsByJobId = definitionsByJobId;
+  }
+
+  /** Returns a view that reads definitions and jars through an outage of the snapshot store. */
+  JobCatalog withRetries(Scheduler scheduler) {
+    return new JobCatalog(
+        new RetryingObjectStore(objects, scheduler),
+        (definition, arguments) ->
+            RetryingObjectStore.callThroughOutage(
+                scheduler, () -> loader.loadPipeline(definition, arguments)),
+        definitionsByJobId);
   }
 
   /** Blocks. */

@@ -1,6 +1,7 @@
 package dev.weir.runtime.worker;
 
 import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.JobLoader;
 import dev.weir.runtime.exchange.FrameCodec;
 import dev.weir.runtime.exchange.PeerLinks;
@@ -99,8 +100,11 @@ public final class Worker implements AutoCloseable {
   }
 
   private void prepareJob(Command.Prepare command) {
+    Platform retryingPlatform =
+        platform.withObjects(new RetryingObjectStore(platform.objects(), platform.scheduler()));
+    JobCatalog catalog = context.catalog().withRetries(platform.scheduler());
     loop.runBlocking(
-        () -> new JobPreparer(platform, context.catalog(), command).prepareJob(),
+        () -> new JobPreparer(retryingPlatform, catalog, command).prepareJob(),
         restorePoint -> leader.sendReport(new Report.Prepared(command.requestId(), restorePoint)),
         thrown -> {
           Failure failure = Failure.classifyFailure("start the job", thrown);

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.weir.runtime.concurrent.RetryingObjectStore;
+import dev.weir.runtime.platform.ThreadScheduler;
 import dev.weir.servers.MinioServer;
 import dev.weir.servers.Ports;
 import dev.weir.state.storage.ObjectCopy;
@@ -129,6 +131,33 @@ class S3ObjectStoreTest extends ObjectStoreContract {
               .hasMessageContaining("HTTP 503");
         });
     assertThat(paths).hasSize(7).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void retryingStoreCopiesThroughSlowDownAndReportsRefusalAtOnce() throws IOException {
+    List<String> paths = new CopyOnWriteArrayList<>();
+    runWithMockServer(
+        exchange -> {
+          paths.add(exchange.getRequestURI().getPath());
+          if (paths.getLast().endsWith("denied")) {
+            sendResponse(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
+          } else if (paths.size() < 8) {
+            sendResponse(exchange, 503, "<Error><Code>SlowDown</Code></Error>");
+          } else {
+            sendResponse(exchange, 200, COPY_RESULT);
+          }
+        },
+        mocked -> {
+          try (ThreadScheduler scheduler = new ThreadScheduler(1)) {
+            ObjectStore retrying = new RetryingObjectStore(mocked, scheduler);
+            ObjectCopy copy =
+                new ObjectCopy(new ObjectInfo("source", 1), new UploadNames("object/a"));
+            assertThat(retrying.copyObjects(List.of(copy))).containsExactly("object/a-try8");
+            assertThatThrownBy(() -> retrying.getObject("object/denied"))
+                .hasMessageContaining("AccessDenied");
+          }
+        });
+    assertThat(paths).hasSize(9).doesNotHaveDuplicates();
   }
 
   @Test

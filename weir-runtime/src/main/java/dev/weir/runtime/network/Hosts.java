@@ -1,8 +1,8 @@
-package dev.weir.cli.console;
+package dev.weir.runtime.network;
 
 import java.util.regex.Pattern;
 
-/** Classifies the hosts that flags name. */
+/** Classifies the hosts that flags and variables name. */
 public final class Hosts {
   private static final Pattern LOOPBACK_PATTERN =
       Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");

@@ -1,0 +1,165 @@
+package dev.weir.testkit.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.weir.api.Pipeline;
+import dev.weir.api.sink.RowFormat;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.ClusterControl;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.runtime.platform.MetadataStore;
+import dev.weir.testkit.simulation.ClusterClient;
+import dev.weir.testkit.simulation.ClusterSettings;
+import dev.weir.testkit.simulation.EventLoop;
+import dev.weir.testkit.simulation.LogEntry;
+import dev.weir.testkit.simulation.SimulatedCluster;
+import dev.weir.testkit.simulation.SimulatedSink;
+import dev.weir.testkit.simulation.SimulatedSource;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An operator's requests while a store is down or damaged. Each request is sent only once. */
+final class RequestOutageTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration OUTAGE = Duration.ofSeconds(30);
+  private static final List<String> JOB_NAMES = List.of("original", "by-name", "by-id");
+
+  private final EventLoop loop = new EventLoop(1, false);
+  private SimulatedCluster cluster;
+  private ClusterClient client;
+
+  @ParameterizedTest
+  @CsvSource({"objects,worker0", "objects,coordinator0", "metadata,worker0"})
+  void completesEachRequestThroughAnOutage(String service, String node) {
+    Runnable outageStarter = () -> cluster.getService(service).startOutage(node, OUTAGE.toNanos());
+    runScript(
+        () -> {
+          outageStarter.run();
+          submitJob("original", null);
+          waitUntilRunning("original");
+          outageStarter.run();
+          long savepoint = sendRequest(control -> control.stopJob("original"));
+          outageStarter.run();
+          submitJob("by-name", new SavepointOrigin("original", savepoint, false));
+          String jobPrefix =
+              sendRequest(control -> control.locateLatestCheckpoint("original")).jobPrefix();
+          outageStarter.run();
+          submitJob("by-id", new SavepointOrigin(jobPrefix.split("/", -1)[1], savepoint, false));
+          outageStarter.run();
+          assertThat(sendRequest(control -> control.getSubmission("original")).name())
+              .isEqualTo("original");
+          outageStarter.run();
+          submitJob("original", null);
+          JOB_NAMES.forEach(this::waitUntilRunning);
+        });
+  }
+
+  @Test
+  void refusesSubmissionOnceTheOutageExceedsTheTimeout() {
+    runScript(
+        () -> {
+          cluster.getService("objects").startOutage("worker0", Duration.ofHours(1).toNanos());
+          assertThatThrownBy(() -> submitJob("original", null))
+              .hasMessageContaining("Simulated timeout");
+        });
+  }
+
+  @Test
+  void loadsJobOnceItsRecordIsReadableAgain() {
+    runScript(
+        () -> {
+          submitJob("original", null);
+          waitUntilRunning("original");
+          cluster.crashNode("coordinator0", Duration.ofSeconds(1).toNanos());
+          String key = JobRecord.getKey("original");
+          MetadataStore.Entry intactEntry = cluster.getMetadata().createBackup().get(key);
+          replaceEntry(key, new MetadataStore.Entry(new byte[] {1}, intactEntry.version()));
+          loop.sleepFor(OUTAGE.toNanos());
+          Throwable refusal =
+              catchThrowable(() -> sendRequest(control -> control.getSubmission("original")));
+
+          replaceEntry(key, intactEntry);
+
+          waitUntilRunning("original");
+          assertThat(refusal).hasMessageContaining("Cannot load the job original");
+        });
+  }
+
+  private void replaceEntry(String key, MetadataStore.Entry entry) {
+    Map<String, MetadataStore.Entry> entries = new HashMap<>(cluster.getMetadata().createBackup());
+    entries.put(key, entry);
+    cluster.getMetadata().restoreBackup(entries);
+  }
+
+  private void runScript(Runnable script) {
+    try (SimulatedCluster opened =
+        new SimulatedCluster(loop, new ClusterSettings(1, 1, 1, 16 << 20, 0, 64 << 20))) {
+      cluster = opened;
+      client = new ClusterClient(cluster);
+      SimulatedSource<Long> source = cluster.addSource(false);
+      source.addPartition(
+          LongStream.range(0, 100).<LogEntry<Long>>mapToObj(LogEntry.Valid::new).toList(),
+          Duration.ofSeconds(10).toNanos(),
+          100);
+      Map<String, SimulatedSink> sinksByJob = new HashMap<>();
+      for (String name : JOB_NAMES) {
+        sinksByJob.put(name, cluster.addSink(new SimulatedSink.Settings(1, false, 1)));
+      }
+      cluster.startNodes(
+          (definition, _) -> {
+            Pipeline pipeline = new Pipeline(sinksByJob.get(definition.jobType()));
+            pipeline
+                .readSource("input", source)
+                .writeAppends("numbers", new RowFormat<Long>().withLong("value", value -> value));
+            return pipeline;
+          });
+      loop.runScenario(
+          () -> {
+            assertThat(loop.waitUntil(() -> client.findStatus().isPresent(), TIMEOUT)).isTrue();
+            script.run();
+          });
+    }
+  }
+
+  private void submitJob(String name, SavepointOrigin origin) {
+    JobSubmission submission =
+        new JobSubmission(
+            name,
+            new JobDefinition(name, null, Map.of(), "/", Map.of()),
+            new JobSettings(1, Duration.ofHours(1).toMillis(), 1, Map.of()),
+            false,
+            origin);
+    sendRequest(control -> control.submitJob(submission).thenApply(_ -> true));
+  }
+
+  private <T> T sendRequest(Function<ClusterControl, CompletableFuture<T>> request) {
+    return client.sendRequest(request, TIMEOUT).orElseThrow();
+  }
+
+  private void waitUntilRunning(String name) {
+    assertThat(
+            loop.waitUntil(
+                () ->
+                    client
+                        .findJobStatus(name)
+                        .filter(status -> status.state() == JobState.RUNNING)
+                        .isPresent(),
+                TIMEOUT))
+        .as("job %s is running", name)
+        .isTrue();
+  }
+}
