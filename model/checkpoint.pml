@@ -37,7 +37,7 @@
 #endif
 
 /* The job's record in the metadata store. */
-typedef Record { byte version, epoch, nextNumber, saved, unpublished0, unpublished1 };
+typedef Record { byte version, epoch, nextNumber, saved, published, unpublished0, unpublished1 };
 Record job;
 
 /* Each coordinator's state: the record as it last wrote it, and its checkpoint in flight. */
@@ -77,7 +77,7 @@ inline checkRetainedObjects() {
 
 inline copyRecord(target, source) {
   target.version = source.version; target.epoch = source.epoch;
-  target.nextNumber = source.nextNumber; target.saved = source.saved;
+  target.nextNumber = source.nextNumber; target.saved = source.saved; target.published = source.published;
   target.unpublished0 = source.unpublished0; target.unpublished1 = source.unpublished1
 }
 
@@ -136,7 +136,7 @@ proctype Coordinator(byte index) {
   :: d_step { /* Record a publication, which may be reported at any time after the sink has it. */
        own.unpublished0 != 0 && NUMBER(sinkCommit) >= NUMBER(own.unpublished0) &&
        own.version == job.version ->
-       own.version++; own.unpublished0 = own.unpublished1; own.unpublished1 = 0;
+       own.version++; own.published = own.unpublished0; own.unpublished0 = own.unpublished1; own.unpublished1 = 0;
        copyRecord(job, own)
      }
   od
@@ -237,17 +237,16 @@ proctype Collector() {
   int deletableState, deletableOutput;
   do
   :: d_step {
-       job.saved != 0 ->
+       job.published != 0 ->
 #ifdef NO_COLLECTION_BOUND
        deletableOutput = UP_TO(MAX_NUMBER);
 #else
-       deletableOutput = UP_TO(NUMBER(job.saved));
+       deletableOutput = UP_TO(NUMBER(job.published));
 #endif
-       deletableState = deletableOutput & ~RETAINED_STATE;
-#ifdef NO_UNPUBLISHED_RETENTION
-       deletableOutput = deletableOutput & ~NAME(job.saved)
+#ifdef NO_STATE_RETENTION
+       deletableState = deletableOutput & ~NAME(job.published)
 #else
-       deletableOutput = deletableOutput & ~RETAINED_OUTPUT
+       deletableState = deletableOutput & ~stateReferences[job.published]
 #endif
      }
      d_step {

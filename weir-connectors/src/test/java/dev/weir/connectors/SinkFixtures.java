@@ -66,7 +66,8 @@ public final class SinkFixtures {
   }
 
   public static CommitRecord createCommit(long checkpoint) {
-    return new CommitRecord(checkpoint, Map.of("0", 10 * checkpoint), List.of(), "job", 1);
+    return new CommitRecord(
+        checkpoint, Map.of("0", 10 * checkpoint), List.of(), "job", "id-" + checkpoint, 1);
   }
 
   /** Returns rows with the ids 0 to {@code rowCount - 1}, and the checkpoint as their text. */

@@ -76,8 +76,7 @@ public final class DirectorySink implements Sink {
     SessionDirectory directory;
     try {
       directory = SessionDirectory.openSession(output.getStagingRoot(), context);
-      // An earlier session may have failed between its rename and its sync.
-      DurableFiles.syncDirectory(output.path());
+      output.getMarkers().completeLastCommit();
     } catch (IOException exception) {
       throw DurableFiles.describeWriteFailure(output.path(), exception);
     }

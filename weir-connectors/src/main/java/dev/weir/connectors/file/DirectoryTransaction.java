@@ -20,7 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Builds one checkpoint directory within the session's directory.
  *
- * <p>Invariant: the rename follows the sync of every file and directory that it exposes.
+ * <p>Invariant: the commit follows the sync of every file and directory that it exposes.
  */
 final class DirectoryTransaction implements SinkTransaction {
   private static final int MAX_CONCURRENCY = 8;
@@ -29,6 +29,7 @@ final class DirectoryTransaction implements SinkTransaction {
   private final SessionDirectory session;
   private final CommitRecord commit;
   private final String checkpointName;
+  private final Path stagedMarker;
   private final Path stagedDirectory;
   private final List<Path> streamDirectories;
   private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
@@ -40,12 +41,14 @@ final class DirectoryTransaction implements SinkTransaction {
     this.session = session;
     this.commit = commit;
     checkpointName = OutputDirectory.formatCheckpointName(commit.checkpoint());
-    stagedDirectory = session.resolveEntry(checkpointName);
+    stagedMarker = session.resolveEntry(checkpointName);
+    stagedDirectory = CommitMarkers.resolveContent(stagedMarker);
     streamDirectories =
         shards.stream().map(Shard::stream).distinct().map(stagedDirectory::resolve).toList();
     unwrittenShards.addAll(shards);
     try {
       // Creating missing ancestors would undo the fencing of this session.
+      Files.createDirectory(stagedMarker);
       Files.createDirectory(stagedDirectory);
       for (Path directory : streamDirectories) Files.createDirectory(directory);
     } catch (IOException exception) {
@@ -90,7 +93,11 @@ final class DirectoryTransaction implements SinkTransaction {
           CommitRecordJson.encodeCommit(commit));
       for (Path directory : streamDirectories) DurableFiles.syncDirectory(directory);
       DurableFiles.syncDirectory(stagedDirectory);
-      session.publishEntry(stagedDirectory, output.path().resolve(checkpointName));
+      DurableFiles.syncDirectory(stagedMarker);
+      CommitMarkers markers = output.getMarkers();
+      Path marker = markers.root().resolve(checkpointName);
+      session.publishEntry(stagedMarker, marker);
+      markers.exposeCheckpoint(marker);
     } catch (IOException exception) {
       throw session.convertWriteFailure(output.path(), exception);
     }

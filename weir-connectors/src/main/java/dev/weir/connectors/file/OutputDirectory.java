@@ -13,7 +13,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
-/** The layout of the directory sink's output. The checkpoint directories are its only index. */
+/** The layout of the directory sink's output. */
 record OutputDirectory(Path path) {
   static final String COMMIT_FILE_NAME = "commit.json";
 
@@ -28,9 +28,20 @@ record OutputDirectory(Path path) {
     return path.resolve("_staging");
   }
 
+  CommitMarkers getMarkers() {
+    return new CommitMarkers(path.resolve("_commits-v1"), path);
+  }
+
   /** Lists the directory once and reads one file, whichever older checkpoints exist. */
   Optional<CommitRecord> readLastCommit() throws IOException {
+    Optional<String> exposedName =
+        Files.isDirectory(path) ? getMarkers().findExposedName() : Optional.empty();
     Optional<String> lastName = findLastCheckpointName();
+    if (exposedName.isPresent() && exposedName.get().compareTo(lastName.orElse("")) > 0) {
+      throw new JobHaltedException(
+          "The output %s is behind the state: %s was published and then removed. Restore that directory, or at least its %s: the newest checkpoint directory must stay."
+              .formatted(path, exposedName.get(), COMMIT_FILE_NAME));
+    }
     while (lastName.isPresent()) {
       try {
         return Optional.of(readCommit(lastName.get()));

@@ -51,7 +51,8 @@ class DirectorySinkTest extends FencingContract {
 
   @Override
   protected void assertVisibleRows(long lastCheckpoint) throws IOException {
-    assertThat(DurableFiles.listEntries(output)).hasSize((int) lastCheckpoint + 1);
+    assertThat(DurableFiles.listEntries(output))
+        .hasSize((int) lastCheckpoint + 2); // With _staging and _commits-v1.
     for (long checkpoint = 1; checkpoint <= lastCheckpoint; checkpoint++) {
       for (String stream : List.of("events", "totals")) {
         assertThat(readRows(checkpoint, stream, 0)).isEqualTo(formatRows(checkpoint, ROW_COUNT));
@@ -118,6 +119,43 @@ class DirectorySinkTest extends FencingContract {
     assertThatThrownBy(sink::readLastCommit)
         .isInstanceOf(JobHaltedException.class)
         .hasMessageContaining("checkpoint-000000000011 has no commit.json");
+  }
+
+  @Test
+  void haltsInsteadOfRepublishingADeletedNewestCheckpoint() throws IOException {
+    for (long checkpoint : List.of(1, 2)) {
+      try (SinkSession session = sink.openSession(createContext(1))) {
+        publishCheckpoint(session, checkpoint);
+      }
+      String name = OutputDirectory.formatCheckpointName(checkpoint);
+      Path consumed = Files.move(output.resolve(name), output.resolve(".consumed"));
+
+      assertThatThrownBy(() -> sink.openSession(createContext(1)))
+          .isInstanceOf(JobHaltedException.class)
+          .hasMessageContaining(name + " was published and then removed");
+
+      Files.move(consumed, output.resolve(name));
+      assertThat(sink.readLastCommit()).contains(createCommit(checkpoint));
+    }
+    assertThat(output.resolve("_commits-v1").toFile().list())
+        .containsExactly("checkpoint-000000000002");
+  }
+
+  @Test
+  void exposesACheckpointWhoseSessionFailedAfterItsCommit() throws IOException {
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      publishCheckpoint(session, 1);
+      publishCheckpoint(session, 2);
+    }
+    Files.move(
+        output.resolve("checkpoint-000000000002"),
+        output.resolve("_commits-v1/checkpoint-000000000002/content"));
+    assertThat(sink.readLastCommit()).contains(createCommit(1));
+
+    try (SinkSession session = sink.openSession(createContext(2))) {
+      assertThat(session.getLastCommit()).contains(createCommit(2));
+    }
+    assertThat(sink.readLastCommit()).contains(createCommit(2));
   }
 
   @Test

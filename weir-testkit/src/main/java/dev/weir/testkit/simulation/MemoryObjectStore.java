@@ -27,6 +27,12 @@ public final class MemoryObjectStore implements ObjectStore {
     deletionObserver = deletionObserver.andThen(observer);
   }
 
+  MemoryObjectStore createCopy() {
+    MemoryObjectStore copy = new MemoryObjectStore();
+    objects.forEach((name, bytes) -> copy.putObject(name, bytes, 0, bytes.length));
+    return copy;
+  }
+
   public long getRangeReadCount() {
     return rangeReadCount;
   }

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Production coordinators and workers on simulated machines, with the servers that they use. */
 public final class SimulatedCluster implements AutoCloseable {
+  /** Keeps the unique identifiers of two clusters apart. */
+  private static final int COPY_PID_OFFSET = 1_000_000;
+
   private final EventLoop loop;
   private final ClusterSettings settings;
   private final SimulatedNetwork network;
@@ -39,11 +42,16 @@ public final class SimulatedCluster implements AutoCloseable {
   private int processCount;
 
   public SimulatedCluster(EventLoop loop, ClusterSettings settings) {
+    this(loop, settings, new MemoryObjectStore());
+  }
+
+  private SimulatedCluster(
+      EventLoop loop, ClusterSettings settings, MemoryObjectStore storedObjects) {
     this.loop = loop;
     this.settings = settings;
     network = new SimulatedNetwork(loop);
     metadata = new SimulatedMetadataStore(loop, addService("metadata"));
-    objects = new SimulatedObjectStore(addService("objects"), new MemoryObjectStore());
+    objects = new SimulatedObjectStore(addService("objects"), storedObjects);
     diskDirectory = settings.diskBudgetBytes() == 0 ? null : createTemporaryDirectory();
     for (int index = 0; index < settings.coordinatorCount(); index++) {
       nodes.add(new SimulatedNode("coordinator" + index, true, null));
@@ -56,6 +64,19 @@ public final class SimulatedCluster implements AutoCloseable {
               : new LocalDisk(loop.getRandom(), diskDirectory.resolve(name));
       nodes.add(new SimulatedNode(name, false, disk));
     }
+  }
+
+  /**
+   * Returns another cluster with a copy of this one's metadata, and the same snapshot store or a
+   * copy of it.
+   */
+  public SimulatedCluster createCopy(boolean sharesObjects) {
+    SimulatedCluster copy =
+        new SimulatedCluster(
+            loop, settings, sharesObjects ? getStoredObjects() : getStoredObjects().createCopy());
+    copy.metadata.restoreBackup(metadata.createBackup());
+    copy.processCount = processCount + COPY_PID_OFFSET;
+    return copy;
   }
 
   private static Path createTemporaryDirectory() {
@@ -120,6 +141,11 @@ public final class SimulatedCluster implements AutoCloseable {
     nodes.stream()
         .filter(node -> node.name.equals(nodeName))
         .forEach(node -> crashNode(node, 0, downtimeNanos, LocalDisk.Condition.EMPTY));
+  }
+
+  /** Kills every process, and restarts it at once with an empty disk. */
+  public void restartNodes() {
+    nodes.forEach(node -> crashNode(node, 0, 0, LocalDisk.Condition.EMPTY));
   }
 
   SimulatedNetwork getNetwork() {
