@@ -75,7 +75,8 @@ public final class SimulatedCluster implements AutoCloseable {
         new SimulatedCluster(
             loop, settings, sharesObjects ? getStoredObjects() : getStoredObjects().createCopy());
     copy.metadata.restoreBackup(metadata.createBackup());
-    copy.processCount = processCount + COPY_PID_OFFSET;
+    copy.processCount = processCount;
+    processCount += COPY_PID_OFFSET;
     return copy;
   }
 
@@ -143,9 +144,9 @@ public final class SimulatedCluster implements AutoCloseable {
         .forEach(node -> crashNode(node, 0, downtimeNanos, LocalDisk.Condition.EMPTY));
   }
 
-  /** Kills every process, and restarts it at once with an empty disk. */
-  public void restartNodes() {
-    nodes.forEach(node -> crashNode(node, 0, 0, LocalDisk.Condition.EMPTY));
+  /** Kills every process for good. */
+  public void stopNodes() {
+    nodes.forEach(node -> crashNode(node, 0, Long.MAX_VALUE / 2, LocalDisk.Condition.EMPTY));
   }
 
   SimulatedNetwork getNetwork() {

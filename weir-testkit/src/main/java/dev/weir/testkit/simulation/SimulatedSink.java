@@ -54,6 +54,7 @@ public final class SimulatedSink implements Sink {
   private Consumer<Publication> publicationObserver = _ -> {};
   private ObjLongConsumer<CommitRecord> transactionObserver = (_, _) -> {};
   private int sessionCount;
+  private boolean refusesCommits;
   private boolean abortsNextRows;
   private Optional<CommitRecord> partialCommit = Optional.empty();
 
@@ -78,6 +79,11 @@ public final class SimulatedSink implements Sink {
   /** Makes the next commit fail after exposing its commit record without its rows. */
   public void abortNextRows() {
     abortsNextRows = true;
+  }
+
+  /** While it is set, each commit fails and has no effect. */
+  public void setRefusesCommits(boolean refuses) {
+    refusesCommits = refuses;
   }
 
   public RemoteService getService() {
@@ -231,7 +237,7 @@ public final class SimulatedSink implements Sink {
           "commit",
           commit,
           () -> {
-            if (service.drawFault("transaction timeout")) isOpen = false;
+            if (refusesCommits || service.drawFault("transaction timeout")) isOpen = false;
             checkOpen();
             isOpen = false;
             if (abortsNextRows) {

@@ -63,12 +63,17 @@ final class ClonedStateTest {
     submitJob(original);
     loop.sleepFor(loop.getRandom().nextLong(settings.duration().toNanos() / 2));
 
-    // The original's processes end too, so that both copies continue with the same numbers.
-    SimulatedCluster copy = original.createCopy(loop.getRandom().nextBoolean());
-    clusters.add(copy);
-    original.restartNodes();
-    startCluster(copy);
-    if (settings.hasFaults()) new FaultInjector(copy).startFaults(settings.duration());
+    original.stopNodes();
+    boolean sharesObjects = loop.getRandom().nextBoolean();
+    List<SimulatedCluster> copies =
+        List.of(original.createCopy(sharesObjects), original.createCopy(sharesObjects));
+    clusters.addAll(copies);
+    // Both copies save checkpoints with the same numbers before either can publish one.
+    sink.setRefusesCommits(true);
+    copies.forEach(this::startCluster);
+    loop.sleepFor(Duration.ofSeconds(loop.getRandom().nextInt(5, 15)).toNanos());
+    sink.setRefusesCommits(false);
+    if (settings.hasFaults()) new FaultInjector(copies.getFirst()).startFaults(settings.duration());
     loop.sleepFor(settings.duration().plus(FaultInjector.getMaxFaultDuration()).toNanos());
 
     waitUntil(
