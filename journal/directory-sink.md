@@ -30,3 +30,17 @@ Wrong guess: LZ4 would pay for itself on a local snapshot store too. It loses ab
 102 bytes cost about 1,500 ns for each crossing at the 67 MB/s of a one-core node (computed, not measured), and because the limit on staged output then holds 3.8 times the rows.
 
 `SinkBenchmark DIRECTORY`, in the module's test sources, publishes 2.7 to 6.9 million rows/s through one shard, syncs included.
+
+## A deleted newest directory
+
+**Problem.** The checkpoint directories were the only evidence of publication. If a process died between the rename and the metadata write, and a consumer
+removed that directory, the output ended at the previous checkpoint, and the job published the same rows again.
+
+| Option | Outcome |
+| --- | --- |
+| Write a pointer file after the rename | The same window remains, only shorter |
+| Write an intent file before the rename | A fenced transaction leaves the same files as a published and deleted one, unless fencing also updates the intent, which is again two steps |
+| **Commit by renaming a marker that contains the checkpoint directory, then rename that directory out** | Chosen. The second rename has one source, so it happens once, whoever performs it. It costs one directory and two syncs |
+
+With the marker the job could also continue without the newest directory. It halts instead, because the commit record is in that directory, and a
+missing newest directory may be a loss that no consumer has seen.
