@@ -60,7 +60,7 @@ final class CsvScanner {
     String candidates = SEPARATORS;
     List<String> fewestMissingNames = null;
     for (String line = readLine(); line != null; line = readLine()) {
-      if (line.isBlank()) continue;
+      if (LineFiles.isBlank(line)) continue;
       if (line.length() == SEPARATOR_PREFIX.length() + 1
           && line.toLowerCase(Locale.ROOT).startsWith(SEPARATOR_PREFIX)) {
         candidates = line.substring(SEPARATOR_PREFIX.length());
@@ -86,7 +86,8 @@ final class CsvScanner {
 
   private void scanRecords(Consumer<List<String>> action) throws IOException {
     for (String line = readLine(); line != null; line = readLine()) {
-      if ((line.isBlank() && !line.contains(separator)) || applyRecurringHeader(line)) continue;
+      if ((LineFiles.isBlank(line) && !line.contains(separator)) || applyRecurringHeader(line))
+        continue;
       List<String> cells = readRecord(line);
       List<String> fields = new ArrayList<>(columns.length);
       if (!cells.isEmpty()) for (int column : columns) fields.add(cells.get(column));
@@ -142,15 +143,20 @@ final class CsvScanner {
    */
   private List<String> splitCells(String firstLine, Reader text) throws IOException {
     if (separator.equals(",") && firstLine.indexOf('"') < 0) // The common case, without a parser.
-    return Stream.of(firstLine.split(",", -1)).map(String::strip).toList();
+    return Stream.of(firstLine.split(",", -1)).map(CsvScanner::stripSpaces).toList();
     CSVFormat format =
         CSVFormat.RFC4180.builder().setDelimiter(separator).setIgnoreSurroundingSpaces(true).get();
     try (CSVParser parser = CSVParser.parse(text, format)) {
-      return parser.iterator().next().stream().map(String::strip).toList();
+      return parser.iterator().next().stream().map(CsvScanner::stripSpaces).toList();
     } catch (UncheckedIOException exception) {
       if (exception.getCause() instanceof CSVException) return List.of();
       throw exception;
     }
+  }
+
+  /** Unlike {@link String#strip}, also removes no-break spaces. */
+  private static String stripSpaces(String cell) {
+    return cell.replace('\u00A0', ' ').replace('\u2007', ' ').replace('\u202F', ' ').strip();
   }
 
   private @Nullable String readLine() throws IOException {

@@ -38,7 +38,7 @@ final class LineFiles {
   static void scanLines(Path file, Consumer<String> action) throws IOException {
     try (BufferedReader reader = openReader(file)) {
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-        if (!line.isBlank()) action.accept(line);
+        if (!isBlank(line)) action.accept(line);
       }
     }
   }
@@ -61,6 +61,12 @@ final class LineFiles {
       bytes.close();
       throw new IOException("Cannot read " + file + ": " + exception.getMessage(), exception);
     }
+  }
+
+  /** Returns whether {@code line} has only spaces and tabs. */
+  static boolean isBlank(String line) {
+    return line.isBlank()
+        && line.chars().allMatch(character -> character == ' ' || character == '\t');
   }
 
   static String removeByteOrderMark(String line) {

@@ -149,6 +149,14 @@ class FileInputTest {
   }
 
   @Test
+  void skipsOnlyLinesOfSpacesAndTabs() throws IOException {
+    writeFile("a.csv", HEADER + "\n \t\n\f\n1\u00A0,,,,");
+    writeFile("b.jsonl", " \t\n\f\n{\"meter_id\":2}");
+
+    assertThat(readMeterIds()).containsExactly(List.of(INVALID, 1L), List.of(INVALID, 2L));
+  }
+
+  @Test
   void invalidatesRecordAboveOneMebibyte() throws IOException {
     String note = ("x".repeat(1023) + "\n").repeat(1024);
     writeFile("a.csv", HEADER + ",note\n1,,,,,\"" + note + "\"\n2,,,,,");
