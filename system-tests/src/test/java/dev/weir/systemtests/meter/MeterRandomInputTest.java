@@ -1,0 +1,101 @@
+package dev.weir.systemtests.meter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.tools.io.RowStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** The job and the verifier, which share no code, must agree on seeded, irregular input. */
+class MeterRandomInputTest extends FileJobFixture {
+  private static final List<String> ENERGY_TEXTS =
+      List.of(
+          "24",
+          "24",
+          "24",
+          "24.0",
+          "24.000",
+          "24690.000",
+          "24.5",
+          "2e1",
+          "+24",
+          "024",
+          "\"24\"",
+          " \"24\" ",
+          "\" 24\"",
+          "\"24\"x",
+          "24\"",
+          "24\u00A0",
+          "\"\"",
+          "null");
+
+  private final Random random = new Random(1);
+  private long meterId;
+
+  @Test
+  void agreesOnRecordsOfTextFiles() throws Exception {
+    for (int index = 0; index < 200; index++) {
+      String extension = selectItem(List.of("csv", "tsv", "jsonl", "ndjson"));
+      List<String> lines =
+          switch (extension) {
+            case "csv" -> createCsvLines(selectItem(List.of(",", ";", "|")));
+            case "tsv" -> createCsvLines("\t");
+            default -> createJsonLines();
+          };
+      writeInputFile(
+          index + "." + extension, String.join(selectItem(List.of("\n", "\r\n", "\r")), lines));
+    }
+
+    runAndVerifyJob();
+
+    assertThat(readValues(RowStream.BILLING)).hasSizeGreaterThan(300);
+    assertThat(readValues(RowStream.REJECTED)).hasSizeGreaterThan(300);
+  }
+
+  private List<String> createCsvLines(String separator) {
+    List<String> columns = new ArrayList<>(List.of((CSV_HEADER + ",note").split(",", -1)));
+    List<String> lines = new ArrayList<>();
+    while (lines.size() < 10) {
+      if (lines.isEmpty() || random.nextInt(10) == 0) {
+        Collections.shuffle(columns, random);
+        String header = String.join(separator, columns);
+        lines.add(selectItem(List.of(header, "\uFEFF" + header, header.toUpperCase(Locale.ROOT))));
+      }
+      if (random.nextInt(10) == 0)
+        lines.add(selectItem(List.of("", " \t", "\f", "\"", "meter_id", separator.repeat(5))));
+      StringBuilder note = new StringBuilder();
+      for (int count = random.nextInt(4); count > 0; count--)
+        note.append(selectItem(List.of("\"", "\"\"", separator, "x", " ", "\n")));
+      Map<String, String> cells =
+          Map.of(
+              "meter_id", Long.toString(++meterId),
+              "feeder_id", "1",
+              "timestamp", Long.toString(START),
+              "received_at", Long.toString(START),
+              "energy_milliwh", selectItem(ENERGY_TEXTS),
+              "note", random.nextBoolean() ? note.toString() : "\"" + note + "\"");
+      lines.add(String.join(separator, columns.stream().map(cells::get).toList()));
+    }
+    return lines;
+  }
+
+  private List<String> createJsonLines() {
+    List<String> lines = new ArrayList<>();
+    while (lines.size() < 10) {
+      lines.add(
+          "{\"meter_id\":%d,\"feeder_id\":1,\"timestamp\":%d,\"received_at\":%d,\"energy_milliwh\":%s}"
+              .formatted(++meterId, START, START, selectItem(ENERGY_TEXTS)));
+      if (random.nextInt(10) == 0) lines.add(selectItem(List.of("", " \t", "\f", "[]", "{}")));
+    }
+    return lines;
+  }
+
+  private <T> T selectItem(List<T> items) {
+    return items.get(random.nextInt(items.size()));
+  }
+}
