@@ -63,6 +63,8 @@ final class KeyEqualityTest {
     }
   }
 
+  private record Wrapper(CaseInsensitiveName name) {}
+
   private record Count<K>(K key, long count) {}
 
   static Stream<KeyType<?>> listKeyTypes() {
@@ -122,6 +124,10 @@ final class KeyEqualityTest {
             new Nested(List.of(List.of())),
             new Nested(List.of(List.of("a"), List.of("b"))),
             new Nested(List.of(List.of("a", "b")))),
+        deriveKeyType(
+            Wrapper.class,
+            new Wrapper(new CaseInsensitiveName("a")),
+            new Wrapper(new CaseInsensitiveName("A"))),
         deriveKeyType(
             CaseInsensitiveName.class, new CaseInsensitiveName("a"), new CaseInsensitiveName("A")));
   }

@@ -40,13 +40,9 @@ public final class Pane<K, A> {
 
   /** Compares encodings, as the shuffle does, because a key's {@code equals} may be coarser. */
   private boolean hasSameKey(Pane<K, A> other, Codec<K> keyCodec) {
-    if (!getKey().equals(other.key)) return false;
-    // No codec can distinguish equal values of these types.
-    return key instanceof Long
-        || key instanceof String
-        || key instanceof Integer
-        || key instanceof Enum
-        || Arrays.equals(encodeKey(keyCodec), other.encodeKey(keyCodec));
+    return ValueEquality.isSameValue(getKey(), other.getKey())
+        || (getKey().equals(other.key)
+            && Arrays.equals(encodeKey(keyCodec), other.encodeKey(keyCodec)));
   }
 
   private byte[] encodeKey(Codec<K> keyCodec) {
