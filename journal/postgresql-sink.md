@@ -32,3 +32,4 @@ The server-kill test runs a server with `synchronous_commit = off`. With the sin
 
 Chunks are saved before they are published, so a refused value would stop the job permanently. NUL was the known case; a text key above the B-tree limit of 2,704 bytes is another.
 Replacing NUL alone would merge two keys, so an altered key gets a digest of the original.
+That was replaced by a halt; see [keys and values](keys-and-values.md).
