@@ -110,9 +110,9 @@ class PostgresReplicationTest {
   }
 
   private static void signalWaitingBackend(Database database, String function) throws Exception {
-    String query = "SELECT %s(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
-    Polling.waitUntil(
-        () -> database.queryValues(query.formatted(function)), rows -> !rows.isEmpty(), TIMEOUT);
+    String query =
+        "SELECT %s(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'".formatted(function);
+    Polling.waitUntil(() -> database.queryValues(query), rows -> !rows.isEmpty(), TIMEOUT);
   }
 
   private static <T> FutureTask<T> startCall(Callable<T> call) {

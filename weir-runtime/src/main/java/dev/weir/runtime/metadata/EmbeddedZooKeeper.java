@@ -76,7 +76,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     System.setProperty(NIOServerCnxnFactory.ZOOKEEPER_NIO_NUM_WORKER_THREADS, "1");
     connections =
         new NIOServerCnxnFactory() {
-          /** The platform MBean server would delay every run. */
+          // The platform MBean server would delay every run.
           @Override
           public void registerConnection(ServerCnxn connection) {}
         };
