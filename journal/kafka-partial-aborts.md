@@ -69,6 +69,8 @@ A review of those fixes, at `e10d974`, reproduced three more:
 
 ## Left
 
+[One rule](kafka-publication-rule.md) has since replaced the detectors, and halts in each of these cases.
+
 Rows whose keys another producer has all overwritten look aborted, once compaction has removed them with their commit marker. Weir then published 907 staged rows again.
 The log is the same as after a compacted abort, and an output belongs to one job, so the check favours the abort.
 

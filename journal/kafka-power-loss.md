@@ -46,7 +46,7 @@ Each of the first four was reproduced on a real broker.
 
 `RowLossDetector` at first kept its own search of 8 offsets, because a longer one would read every aborted checkpoint at each recovery. That was wrong: at `aa1ce04`,
 a checkpoint whose commit record was lost was published again without an error, if another producer's aborted rows followed it, or if its rows were only in a
-partition added since the last commit record. `KafkaSinkPowerLossTest` reproduces both. `UnrecordedRowDetector` searches back to the last committed batch in those two cases.
+partition added since the last commit record. `KafkaSinkPowerLossTest` reproduces both. `UnrecordedRowDetector` searched back to the last committed batch in those two cases, until [one rule](kafka-publication-rule.md) replaced it.
 
 ## Cost
 

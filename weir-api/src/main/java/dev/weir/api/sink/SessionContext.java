@@ -16,6 +16,14 @@ public interface SessionContext {
   List<OutputSchema<?>> getStreams();
 
   /**
+   * Returns whether the job may have called {@link SinkTransaction#commitTransaction} for {@code
+   * checkpoint} before, in any epoch. If not, a sink needs no proof that its rows are absent.
+   */
+  default boolean mayBeCommitted(long checkpoint) {
+    return true;
+  }
+
+  /**
    * Reads the job's epoch from the metadata store, and throws {@link FencedException} if it is no
    * longer {@link #getEpoch}.
    */

@@ -26,10 +26,31 @@ public interface Sink {
       throws IOException;
 
   /**
+   * Returns whether readers get rows in order only within one shard. If so, a job keeps the first
+   * shard count of each stream that has key columns, because another count would move keys.
+   */
+  default boolean isOrderedPerShard() {
+    return false;
+  }
+
+  /**
    * Returns the latest visible commit record. It changes nothing and fences nobody, because the
    * output may be another job's.
    */
   Optional<CommitRecord> readLastCommit() throws IOException;
+
+  /**
+   * Returns the last commit record of a job that has ended, before another job continues from its
+   * checkpoint. A sink whose server can expose a part of a transaction settles the transactions of
+   * {@code jobId} first.
+   *
+   * @throws dev.weir.api.JobHaltedException if the output may lack rows of that commit, or have
+   *     rows of a later one
+   */
+  default Optional<CommitRecord> readFinalCommit(String jobId, List<OutputSchema<?>> streams)
+      throws IOException {
+    return readLastCommit();
+  }
 
   /**
    * Throws unless this process reaches every server that publishing needs. It changes nothing.

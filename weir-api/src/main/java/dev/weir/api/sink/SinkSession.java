@@ -12,9 +12,9 @@ public interface SinkSession extends AutoCloseable {
   Optional<CommitRecord> getLastCommit();
 
   /**
-   * Returns whether the server has exposed the last commit record without all of its rows, which a
-   * server with atomic commits never does. If the engine still has those rows, it passes that
-   * checkpoint to {@link #beginTransaction} again, and the sink must add only what is missing.
+   * Returns whether the server may have exposed the last commit record without all of its rows,
+   * which a server with atomic commits never does. If the engine still has those rows, it passes
+   * that checkpoint to {@link #beginTransaction} again, and the sink must add only what is missing.
    */
   default boolean isLastCommitPartial() {
     return false;

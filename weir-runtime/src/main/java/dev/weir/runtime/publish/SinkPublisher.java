@@ -54,6 +54,11 @@ public final class SinkPublisher implements SessionContext {
   private Optional<CommitRecord> lastCommit = Optional.empty();
   private @Nullable OpenTransaction open;
 
+  /**
+   * The last checkpoint that an earlier attempt has saved, or that this one has tried to commit.
+   */
+  private long lastUncertainCheckpoint;
+
   private record OpenTransaction(
       long tryNumber, CommitRecord commit, SinkTransaction transaction) {}
 
@@ -77,6 +82,7 @@ public final class SinkPublisher implements SessionContext {
     this.stagedOutput = stagedOutput;
     this.staleWrites = staleWrites;
     this.reporter = reporter;
+    lastUncertainCheckpoint = deployment.firstCheckpoint() - 1;
     loop = new EventLoop(platform.scheduler(), platform.scheduler().getBlockingExecutor());
   }
 
@@ -145,6 +151,8 @@ public final class SinkPublisher implements SessionContext {
         () -> {
           OpenTransaction current = getTransaction(command.tryNumber());
           platform.observer().observeStep(ProtocolStep.ROWS_WRITTEN);
+          lastUncertainCheckpoint =
+              Math.max(lastUncertainCheckpoint, current.commit().checkpoint());
           current.transaction().commitTransaction();
           platform.observer().observeStep(ProtocolStep.TRANSACTION_COMMITTED);
           lastCommit = Optional.of(current.commit());
@@ -172,6 +180,11 @@ public final class SinkPublisher implements SessionContext {
   @Override
   public List<OutputSchema<?>> getStreams() {
     return graph.getOutputSchemas();
+  }
+
+  @Override
+  public boolean mayBeCommitted(long checkpoint) {
+    return checkpoint <= lastUncertainCheckpoint;
   }
 
   @Override

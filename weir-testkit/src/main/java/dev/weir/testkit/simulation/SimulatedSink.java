@@ -136,7 +136,7 @@ public final class SimulatedSink implements Sink {
 
   @Override
   public SinkSession openSession(SessionContext context) throws IOException {
-    return service.callServer("open session", context.getEpoch(), Session::new);
+    return service.callServer("open session", context.getEpoch(), () -> new Session(context));
   }
 
   @Override
@@ -150,6 +150,11 @@ public final class SimulatedSink implements Sink {
     private final long openNanos = loop.getNanos();
     private final Optional<CommitRecord> lastCommit = findLastCommit();
     private boolean isLastCommitPartial = partialCommit.isPresent();
+    private final SessionContext context;
+
+    Session(SessionContext context) {
+      this.context = context;
+    }
 
     @Override
     public Optional<CommitRecord> getLastCommit() {
@@ -164,16 +169,32 @@ public final class SimulatedSink implements Sink {
     @Override
     public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
         throws IOException {
+      boolean mayBeCommitted = context.mayBeCommitted(commit.checkpoint());
       return service.callServer(
           "begin",
           commit,
           () -> {
             checkNotFenced();
+            if (!mayBeCommitted) checkNoEarlierCommitCall(commit);
             Transaction transaction = new Transaction(this, transactions.size(), commit, rowCounts);
             transactions.add(transaction);
             transactionObserver.accept(commit, openNanos);
             return transaction;
           });
+    }
+
+    /** A later epoch may be that of a copy of the state, of which the job cannot know. */
+    private void checkNoEarlierCommitCall(CommitRecord commit) {
+      for (Transaction other : transactions) {
+        if (other.isCommitCalled
+            && other.commit.epoch() <= commit.epoch()
+            && Objects.equals(other.commit.checkpointId(), commit.checkpointId())) {
+          loop.failSimulation(
+              new AssertionError(
+                  "mayBeCommitted is false for checkpoint %d, which epoch %d has tried to commit"
+                      .formatted(commit.checkpoint(), other.commit.epoch())));
+        }
+      }
     }
 
     void checkNotFenced() throws FencedException {
@@ -194,6 +215,7 @@ public final class SimulatedSink implements Sink {
     private final Map<Shard, Long> rowCounts;
     private final Map<Shard, List<List<Object>>> rowsByShard = new TreeMap<>(SHARD_ORDER);
     private boolean isOpen = true;
+    private boolean isCommitCalled;
 
     Transaction(Session session, int index, CommitRecord commit, Map<Shard, Long> rowCounts) {
       this.rowCounts = rowCounts;
@@ -233,6 +255,7 @@ public final class SimulatedSink implements Sink {
 
     @Override
     public void commitTransaction() throws IOException {
+      isCommitCalled = true;
       service.callServer(
           "commit",
           commit,

@@ -5,7 +5,9 @@ import dev.weir.api.sink.CommitRecord;
 import dev.weir.connectors.json.CommitRecordJson;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
@@ -24,7 +26,7 @@ record CommitEntry(
     return new CommitEntry(
         CommitRecordJson.decodeCommit(json),
         RowPosition.parsePositions(json),
-        new ProducerIdentity(batch.producerId(), batch.producerEpoch()),
+        ProducerIdentity.readIdentity(batch),
         record.offset());
   }
 
@@ -41,11 +43,16 @@ record CommitEntry(
   boolean hasSameCheckpoint(CommitRecord other) {
     return commit.jobId().equals(other.jobId())
         && commit.checkpoint() == other.checkpoint()
+        && Objects.equals(commit.checkpointId(), other.checkpointId())
         && commit.offsets().equals(other.offsets())
         && commit.finished().equals(other.finished());
   }
 
-  CommitEntry withoutPositions() {
-    return new CommitEntry(commit, Map.of(), producer, offset);
+  Optional<RowPosition> findPosition(TopicPartition partition) {
+    return Optional.ofNullable(positions.get(partition.toString()));
+  }
+
+  CommitEntry withPositions(Map<String, RowPosition> newPositions) {
+    return new CommitEntry(commit, newPositions, producer, offset);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -31,7 +32,7 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 /** Reads offsets and a few records as a {@code read_committed} consumer sees them. */
 final class CommittedRecordReader {
   /** A transaction's last batch is followed by its marker, which the coordinator may repeat. */
-  static final int TAIL_OFFSET_COUNT = 8;
+  private static final int TAIL_OFFSET_COUNT = 8;
 
   /** The last version that identifies topics by name. */
   private static final short MAX_FETCH_VERSION = 12;
@@ -190,25 +191,23 @@ final class CommittedRecordReader {
         offsetCount *= 4) {
       startOffset = Math.max(logStartOffset, endOffset - offsetCount);
       Map<Long, RecordBatch> openBatchesByProducerId = new HashMap<>();
-      var _ =
-          findBatch(
-              partition,
-              startOffset,
-              endOffset,
-              IsolationLevel.READ_UNCOMMITTED,
-              (batch, _) -> {
-                if (!batch.isControlBatch()) {
-                  openBatchesByProducerId.put(batch.producerId(), batch);
-                  return false;
-                }
-                RecordBatch lastBatch = openBatchesByProducerId.remove(batch.producerId());
-                if (lastBatch != null
-                    && isMarker(batch, ControlRecordType.COMMIT)
-                    && filter.test(lastBatch)) {
-                  committedBatches.add(lastBatch);
-                }
-                return false;
-              });
+      visitBatches(
+          partition,
+          startOffset,
+          endOffset,
+          IsolationLevel.READ_UNCOMMITTED,
+          (batch, _) -> {
+            if (!batch.isControlBatch()) {
+              openBatchesByProducerId.put(batch.producerId(), batch);
+              return;
+            }
+            RecordBatch lastBatch = openBatchesByProducerId.remove(batch.producerId());
+            if (lastBatch != null
+                && isMarker(batch, ControlRecordType.COMMIT)
+                && filter.test(lastBatch)) {
+              committedBatches.add(lastBatch);
+            }
+          });
     }
     return committedBatches.reversed().stream().findFirst();
   }
@@ -222,6 +221,25 @@ final class CommittedRecordReader {
       BatchMatcher matcher)
       throws IOException {
     List<RecordBatch> batches = new ArrayList<>();
+    visitBatches(
+        partition,
+        startOffset,
+        endOffset,
+        isolation,
+        (batch, isVisible) -> {
+          if (matcher.matchesBatch(batch, isVisible)) batches.add(batch);
+        });
+    return batches;
+  }
+
+  /** Is like {@link #findBatch}, but passes each batch and its visibility to {@code visitor}. */
+  void visitBatches(
+      TopicPartition partition,
+      long startOffset,
+      long endOffset,
+      IsolationLevel isolation,
+      BiConsumer<RecordBatch, Boolean> visitor)
+      throws IOException {
     var _ =
         findBatch(
             partition,
@@ -229,10 +247,9 @@ final class CommittedRecordReader {
             endOffset,
             isolation,
             (batch, isVisible) -> {
-              if (matcher.matchesBatch(batch, isVisible)) batches.add(batch);
+              visitor.accept(batch, isVisible);
               return false;
             });
-    return batches;
   }
 
   /**

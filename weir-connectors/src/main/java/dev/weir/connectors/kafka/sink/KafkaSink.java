@@ -76,6 +76,37 @@ public final class KafkaSink implements Sink {
     }
   }
 
+  @Override
+  public Optional<CommitRecord> readFinalCommit(String jobId, List<OutputSchema<?>> streams)
+      throws IOException {
+    // Another job's writer must not be fenced.
+    Optional<CommitRecord> lastCommit = readLastCommit();
+    if (lastCommit.filter(commit -> commit.jobId().equals(jobId)).isEmpty()) return lastCommit;
+    try (RetryingClient client = createClient()) {
+      Map<String, OutputTopic> topics =
+          new OutputTopics(settings.location(), client)
+              .describeTopics(streams, JobHaltedException::new);
+      var _ =
+          new TransactionRecovery(client, settings, OutputTopic.listPartitions(topics.values()))
+              .settleTransactions();
+      List<TopicPartition> rowPartitions = OutputTopics.listRowPartitions(topics);
+      OutputState state =
+          new OutputInspector(
+                  client, new CommitLog(client, settings.getCommitsTopicName()), rowPartitions)
+              .readState(
+                  jobId,
+                  settings.acceptedLossCheckpoint(),
+                  new RowLossDetector(client, rowPartitions));
+      state.checkComplete();
+      return state.lastCommit().map(CommitEntry::commit);
+    }
+  }
+
+  @Override
+  public boolean isOrderedPerShard() {
+    return true;
+  }
+
   /** Asks each partition's leader and the transaction coordinator. */
   @Override
   public void checkReachable(List<OutputSchema<?>> streams) throws IOException {

@@ -3,11 +3,13 @@ package dev.weir.connectors.kafka.sink;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.FencedException;
 import dev.weir.api.sink.SessionContext;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.json.CommitRecordJson;
+import dev.weir.connectors.kafka.sink.PublicationRule.Verdict;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,8 +34,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariants: a transaction commits only if its commit record directly follows the last commit
  * that this session knows of. That holds even if the session read from a deposed partition leader.
- * Of a checkpoint that Kafka has partly committed, only the missing part is written. After any
- * failure, the session begins and commits nothing.
+ * Rows are written only to partitions in which {@link PublicationRule} has found them absent. After
+ * any failure, the session begins and commits nothing.
  */
 final class KafkaSinkSession implements SinkSession {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSinkSession.class);
@@ -48,7 +49,9 @@ final class KafkaSinkSession implements SinkSession {
   private final CommitLog commitLog;
   private final Map<String, OutputTopic> topicsByStream;
   private final RowLossDetector lossDetector;
-  private final AbortedRowDetector abortDetector;
+  private final OutputInspector inspector;
+  private final SinkSettings settings;
+  private final SessionContext context;
   private final Optional<CommitRecord> lastCommitAtOpening;
   private OutputState state;
   private boolean canBeginTransaction = true;
@@ -58,23 +61,25 @@ final class KafkaSinkSession implements SinkSession {
       TransactionalWriter writer,
       Map<String, OutputTopic> topicsByStream,
       SinkSettings settings,
-      SessionContext context,
-      OptionalLong ownProducerId)
+      SessionContext context)
       throws IOException {
     this.client = client;
     this.writer = writer;
     this.topicsByStream = topicsByStream;
-    List<TopicPartition> rowPartitions =
-        OutputTopic.listPartitions(topicsByStream.values()).stream()
-            .filter(partition -> !partition.topic().equals(settings.getCommitsTopicName()))
-            .toList();
+    this.settings = settings;
+    this.context = context;
+    List<TopicPartition> rowPartitions = OutputTopics.listRowPartitions(topicsByStream);
     commitLog = new CommitLog(client, settings.getCommitsTopicName());
     lossDetector = new RowLossDetector(client, rowPartitions);
-    abortDetector = new AbortedRowDetector(client, rowPartitions);
+    inspector = new OutputInspector(client, commitLog, rowPartitions);
     state =
-        new OutputStateReader(client, commitLog, rowPartitions, lossDetector, ownProducerId)
-            .readState(context, settings.acceptedLossCheckpoint());
+        inspector.readState(context.getJobId(), settings.acceptedLossCheckpoint(), lossDetector);
     lastCommitAtOpening = state.lastCommit().map(CommitEntry::commit);
+    if (lastCommitAtOpening.isPresent()) {
+      checkNotReplaced(lastCommitAtOpening.get());
+    } else if (state.nextEvidence().abortedEntries().isEmpty()) {
+      checkNoRows(rowPartitions);
+    }
   }
 
   static KafkaSinkSession openSession(SinkSettings settings, SessionContext context)
@@ -89,14 +94,9 @@ final class KafkaSinkSession implements SinkSession {
       TransactionCoordinatorClient coordinator =
           new TransactionRecovery(client, settings, OutputTopic.listPartitions(topics.values()))
               .settleTransactions();
-      // A session of the first id does not fence an idle writer of a fallback id.
-      OptionalLong ownProducerId =
-          coordinator.getTransactionalId().equals(settings.getTransactionalId())
-              ? OptionalLong.of(coordinator.getProducer().id())
-              : OptionalLong.empty();
       writer = openWriter(settings, coordinator, topics, context);
       context.checkEpoch();
-      return new KafkaSinkSession(client, writer, topics, settings, context, ownProducerId);
+      return new KafkaSinkSession(client, writer, topics, settings, context);
     } catch (IOException | RuntimeException exception) {
       if (writer != null) writer.close();
       client.close();
@@ -136,31 +136,29 @@ final class KafkaSinkSession implements SinkSession {
     canBeginTransaction = false;
     Map<TopicPartition, Long> rowCountsByPartition = new HashMap<>();
     rowCounts.forEach((shard, rowCount) -> rowCountsByPartition.put(getPartition(shard), rowCount));
-    Optional<String> conflict = state.findConflict(commit, rowCountsByPartition);
-    if (conflict.isPresent()) {
+    OutputState.Plan plan;
+    try {
+      plan =
+          state.planTransaction(
+              commit, rowCountsByPartition, context.mayBeCommitted(commit.checkpoint()), settings);
+    } catch (JobHaltedException halt) {
       // A write proves that the last commit record was not read from a deposed leader.
       writer.beginTransaction(List.of(COMMITS_SHARD));
       var _ = writeCommitRecord(commit, Map.of());
-      throw new JobHaltedException(conflict.get());
+      throw halt;
     }
-    Map<TopicPartition, Long> missingRowCounts = new HashMap<>();
-    List<Shard> writtenShards = new ArrayList<>();
-    rowCounts.forEach(
-        (shard, rowCount) -> {
-          if (state.lacksRows(getPartition(shard))) {
-            missingRowCounts.put(getPartition(shard), rowCount);
-            writtenShards.add(shard);
-          }
-        });
-    if (!state.isLastCommitPartial()) writtenShards.add(COMMITS_SHARD);
-    if (state.hasPartialCheckpoint()) {
+    List<Shard> writtenShards = new ArrayList<>(rowCounts.keySet());
+    writtenShards.removeIf(shard -> !plan.missingRowCounts().containsKey(getPartition(shard)));
+    boolean isRepair = !plan.hasCommitRecord() || writtenShards.size() < rowCounts.size();
+    if (plan.hasCommitRecord()) writtenShards.add(COMMITS_SHARD);
+    if (isRepair) {
       LOG.warn(
           "Writing checkpoint {} again to {} partitions, in which Kafka has aborted its partly committed transaction",
           commit.checkpoint(),
           writtenShards.size());
     }
-    writer.beginTransaction(writtenShards);
-    return new Transaction(commit, rowCounts.keySet(), missingRowCounts);
+    if (!writtenShards.isEmpty()) writer.beginTransaction(writtenShards);
+    return new Transaction(commit, rowCounts.keySet(), plan, isRepair);
   }
 
   @Override
@@ -168,6 +166,23 @@ final class KafkaSinkSession implements SinkSession {
     canBeginTransaction = false;
     writer.close();
     client.close();
+  }
+
+  private void checkNotReplaced(CommitRecord last) throws FencedException {
+    if (last.jobId().equals(context.getJobId()) && last.epoch() > context.getEpoch()) {
+      throw new FencedException(
+          "A session of epoch %d cannot publish, because epoch %d has published checkpoint %d"
+              .formatted(context.getEpoch(), last.epoch(), last.checkpoint()));
+    }
+  }
+
+  /** Refuses an output with records to which the job has never attempted a commit. */
+  private void checkNoRows(List<TopicPartition> rowPartitions) throws IOException {
+    Optional<TopicPartition> partitionWithRows = commitLog.findPartitionWithRows(rowPartitions);
+    if (partitionWithRows.isEmpty()) return;
+    // A later epoch may have published them since the commit log was read.
+    context.checkEpoch();
+    throw new JobHaltedException(commitLog.describeRowsWithoutCommit(partitionWithRows.get()));
   }
 
   private TopicPartition getPartition(Shard shard) {
@@ -189,17 +204,18 @@ final class KafkaSinkSession implements SinkSession {
 
   private final class Transaction implements SinkTransaction {
     private final CommitRecord commit;
-    private final Map<TopicPartition, Long> missingRowCounts;
+    private final OutputState.Plan plan;
+    private final boolean isRepair;
     private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
     private final Map<TopicPartition, Long> firstOffsets = new ConcurrentHashMap<>();
 
     /** Counts the writes that are in progress or have failed, and the commit. */
     private final AtomicInteger incompleteCallCount = new AtomicInteger();
 
-    Transaction(
-        CommitRecord commit, Set<Shard> shards, Map<TopicPartition, Long> missingRowCounts) {
+    Transaction(CommitRecord commit, Set<Shard> shards, OutputState.Plan plan, boolean isRepair) {
       this.commit = commit;
-      this.missingRowCounts = missingRowCounts;
+      this.plan = plan;
+      this.isRepair = isRepair;
       unwrittenShards.addAll(shards);
     }
 
@@ -211,7 +227,7 @@ final class KafkaSinkSession implements SinkSession {
             shard + " is not an unwritten shard of checkpoint " + commit.checkpoint());
       }
       TopicPartition partition = getPartition(shard);
-      if (missingRowCounts.containsKey(partition)) {
+      if (plan.missingRowCounts().containsKey(partition)) {
         firstOffsets.put(partition, writer.writeChunks(shard, chunks));
       }
       incompleteCallCount.decrementAndGet();
@@ -225,7 +241,7 @@ final class KafkaSinkSession implements SinkSession {
     @Override
     public Optional<byte[]> getSharedHandle() {
       // Other workers would not know which shards to skip.
-      return state.hasPartialCheckpoint() ? Optional.empty() : writer.getSharedHandle();
+      return isRepair ? Optional.empty() : writer.getSharedHandle();
     }
 
     @Override
@@ -237,22 +253,27 @@ final class KafkaSinkSession implements SinkSession {
                 .formatted(commit.checkpoint()));
       }
       Map<String, RowPosition> positions =
-          lossDetector.prepareCommit(commit.checkpoint(), missingRowCounts);
+          lossDetector.prepareCommit(commit.checkpoint(), plan.missingRowCounts());
       long recordOffset;
-      if (state.isLastCommitPartial()) {
-        abortDetector.checkNoRowsBetween(state.abortedEndOffsets(), firstOffsets);
-        recordOffset = state.lastCommit().orElseThrow().offset();
-      } else {
+      if (plan.hasCommitRecord()) {
         // A truncated transaction log can grant this session's epoch again, after an abort.
-        if (state.lastCommit().isPresent()) abortDetector.confirmRows(state.lastCommit().get());
-        recordOffset = writeCommitRecord(commit, positions);
+        if (state.lastCommit().isPresent()) {
+          inspector.confirmRows(state.lastCommit().get(), OutputState.PUBLISHED_VERDICTS);
+        }
+        recordOffset =
+            writeCommitRecord(commit, RowPosition.assignRowCounts(positions, plan.rowCounts()));
+      } else {
+        inspector.checkNoRowsBetween(state.lastEvidence(), firstOffsets);
+        recordOffset = state.lastCommit().orElseThrow().offset();
       }
-      writer.commitTransaction();
+      boolean hasWrites = plan.hasCommitRecord() || !plan.missingRowCounts().isEmpty();
+      if (hasWrites) writer.commitTransaction();
       // The coordinator's decision is not synced to disk; only the partitions can confirm it.
       lossDetector.awaitMarkers();
       CommitEntry entry = commitLog.confirmCommit(recordOffset);
-      abortDetector.confirmRows(entry);
-      writer.advanceEpoch();
+      entry = entry.withPositions(RowPosition.assignRowCounts(entry.positions(), plan.rowCounts()));
+      inspector.confirmRows(entry, Set.of(Verdict.PRESENT));
+      if (hasWrites) writer.advanceEpoch();
       state =
           OutputState.createComplete(
               Math.max(state.endOffset(), recordOffset + OFFSETS_PER_COMMIT), entry);

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.NotControllerException;
@@ -69,6 +70,14 @@ final class OutputTopics {
               .formatted(name));
     }
     return name;
+  }
+
+  /** Returns the partitions of the result of {@link #describeTopics}, except {@link #COMMITS}. */
+  static List<TopicPartition> listRowPartitions(Map<String, OutputTopic> topicsByStream) {
+    return topicsByStream.entrySet().stream()
+        .filter(topic -> !topic.getKey().equals(COMMITS))
+        .flatMap(topic -> topic.getValue().listPartitions().stream())
+        .toList();
   }
 
   /** Returns the names without a topic. It does not retry, so a wrong address fails at once. */

@@ -4,7 +4,16 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** The producer id and producer epoch that the transaction coordinator assigned. */
 record ProducerIdentity(long id, short epoch) {
+  static ProducerIdentity readIdentity(RecordBatch batch) {
+    return new ProducerIdentity(batch.producerId(), batch.producerEpoch());
+  }
+
   boolean hasWritten(RecordBatch batch) {
-    return batch.producerId() == id && batch.producerEpoch() == epoch;
+    return equals(readIdentity(batch));
+  }
+
+  /** A transaction's marker has its epoch or the next, which no transaction uses. */
+  boolean isEndedBy(ProducerIdentity marker) {
+    return marker.id == id && (marker.epoch == epoch || marker.epoch == epoch + 1);
   }
 }

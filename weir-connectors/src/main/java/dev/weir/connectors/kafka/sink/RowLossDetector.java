@@ -45,11 +45,30 @@ final class RowLossDetector {
     this.partitions = partitions;
   }
 
-  /** Checks the positions of the last commit, when all earlier transactions are settled. */
-  void checkCommit(long lastCheckpoint, Map<String, RowPosition> lastPositions) throws IOException {
+  /**
+   * Checks the positions of the last commit, when all earlier transactions are settled, and returns
+   * the partitions' end offsets.
+   */
+  Map<TopicPartition, Long> checkCommit(long lastCheckpoint, Map<String, RowPosition> lastPositions)
+      throws IOException {
     checkpoint = lastCheckpoint;
     positions = lastPositions;
     positions = readPositions(Set.of());
+    return getRowEndOffsets();
+  }
+
+  /** Returns those of {@code lastPositions} that the logs still reach, with no rows expected. */
+  Map<String, RowPosition> acceptLoss(Map<String, RowPosition> lastPositions) throws IOException {
+    Map<String, RowPosition> intactPositions = new TreeMap<>();
+    for (var end : reader.readLogEnds(partitions).entrySet()) {
+      RowPosition position = lastPositions.get(end.getKey().toString());
+      if (position != null && findLoss(end.getKey(), position, end.getValue()).isEmpty()) {
+        long offset = position.rowEndOffset();
+        intactPositions.put(
+            end.getKey().toString(), new RowPosition(offset, position.leaderEpoch(), offset, 0));
+      }
+    }
+    return intactPositions;
   }
 
   static String formatHaltMessage(String loss, long lastCheckpoint) {
@@ -79,14 +98,16 @@ final class RowLossDetector {
 
   /** Returns when every partition has ended the transaction of {@link #prepareCommit}. */
   void awaitMarkers() throws IOException {
-    reader.awaitStableOffsets(
-        partitions.stream()
-            .collect(
-                Collectors.toMap(
-                    partition -> partition,
-                    partition ->
-                        Objects.requireNonNull(positions.get(partition.toString()))
-                            .rowEndOffset())));
+    reader.awaitStableOffsets(getRowEndOffsets());
+  }
+
+  private Map<TopicPartition, Long> getRowEndOffsets() {
+    return partitions.stream()
+        .collect(
+            Collectors.toMap(
+                partition -> partition,
+                partition ->
+                    Objects.requireNonNull(positions.get(partition.toString())).rowEndOffset()));
   }
 
   /** These rows are still staged, so another transaction can write them again. */
@@ -139,7 +160,10 @@ final class RowLossDetector {
               current.put(
                   partition.toString(),
                   new RowPosition(
-                      end.offset(), end.leaderEpoch(), end.offset() + (getsMarker ? 1 : 0)));
+                      end.offset(),
+                      end.leaderEpoch(),
+                      end.offset() + (getsMarker ? 1 : 0),
+                      RowPosition.UNKNOWN_ROW_COUNT));
             });
     return current;
   }
@@ -170,15 +194,23 @@ final class RowLossDetector {
     for (TopicPartition partition : partitions) {
       RowPosition expected = positions.get(partition.toString());
       if (expected == null) continue;
-      ListOffsetsPartitionResponse end = Objects.requireNonNull(ends.get(partition));
-      if (end.offset() < expected.endOffset()) {
-        return Optional.of(describeLoss(partition, end.offset(), expected.endOffset()));
-      }
-      if (expected.leaderEpoch() >= 0 && end.leaderEpoch() > expected.leaderEpoch()) {
-        long epochEndOffset = reader.readEpochEndOffset(partition, expected.leaderEpoch());
-        if (epochEndOffset >= 0 && epochEndOffset < expected.rowEndOffset()) {
-          return Optional.of(describeLoss(partition, epochEndOffset, expected.rowEndOffset()));
-        }
+      Optional<String> loss =
+          findLoss(partition, expected, Objects.requireNonNull(ends.get(partition)));
+      if (loss.isPresent()) return loss;
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> findLoss(
+      TopicPartition partition, RowPosition expected, ListOffsetsPartitionResponse end)
+      throws IOException {
+    if (end.offset() < expected.endOffset()) {
+      return Optional.of(describeLoss(partition, end.offset(), expected.endOffset()));
+    }
+    if (expected.leaderEpoch() >= 0 && end.leaderEpoch() > expected.leaderEpoch()) {
+      long epochEndOffset = reader.readEpochEndOffset(partition, expected.leaderEpoch());
+      if (epochEndOffset >= 0 && epochEndOffset < expected.rowEndOffset()) {
+        return Optional.of(describeLoss(partition, epochEndOffset, expected.rowEndOffset()));
       }
     }
     return Optional.empty();

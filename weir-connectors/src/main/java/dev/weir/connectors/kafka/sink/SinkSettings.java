@@ -14,7 +14,8 @@ record SinkSettings(
     WriterType writerType,
     Optional<Integer> partitionCount,
     Duration transactionTimeout,
-    long acceptedLossCheckpoint) {
+    long acceptedLossCheckpoint,
+    long acceptedRepeatCheckpoint) {
   private static final int MIN_DEFAULT_PARTITION_COUNT = 4;
   private static final int MAX_DEFAULT_PARTITION_COUNT = 64;
   private static final int MAX_PARTITION_COUNT = 1024;
@@ -47,7 +48,10 @@ record SinkSettings(
             "kafka-transaction-timeout", "15m", SinkSettings::parseTransactionTimeout),
         // Off by default, because it continues an incomplete output. It names one checkpoint, so a
         // later loss halts the job again. See journal/fault-suite.md.
-        arguments.getSetting("accept-lost-rows", "0", Long::valueOf));
+        arguments.getSetting("accept-lost-rows", "0", Long::valueOf),
+        // Off by default, because consumers may get rows twice. It is for a checkpoint whose
+        // evidence retention has deleted. See journal/kafka-publication-rule.md.
+        arguments.getSetting("accept-repeated-rows", "0", Long::valueOf));
   }
 
   /** Returns the same id for every job and epoch, so that each session fences all earlier ones. */

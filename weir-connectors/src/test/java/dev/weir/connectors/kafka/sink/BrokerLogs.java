@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,14 @@ record BrokerLogs(ServerProcess broker) {
       sizes.add(sizes.getLast() + batch.sizeInBytes());
     }
     return sizes.get(Math.max(0, sizes.size() - 1 - lostBatchCount));
+  }
+
+  /** Imitates compaction, which leaves the partition's start offset as it is. */
+  void restartWithoutPrefix(Path segment, int removedSize) throws IOException {
+    broker.kill();
+    byte[] bytes = Files.readAllBytes(segment);
+    Files.write(segment, Arrays.copyOfRange(bytes, removedSize, bytes.length));
+    restartWithLogSizes(Map.of());
   }
 
   /** Also drops the recovery points, so that the broker rebuilds its indexes from the logs. */

@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,18 +26,14 @@ import java.util.Random;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
-import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 
 /** Transactions that Kafka commits in some partitions and aborts in the others. */
 class PartialAbortTest extends TransactionLogFixture {
   private static final int PARTIAL_ABORT_COUNT = 5;
-  private static final long SHARD_ROW_COUNT =
-      TestOutput.ROW_COUNTS.get(TestOutput.SHARDS.getFirst());
 
   /** Each round has one transaction, so most of the later rounds interrupt a repair. */
   @Test
@@ -193,9 +188,9 @@ class PartialAbortTest extends TransactionLogFixture {
     TestOutput output = createOutput("opening", "direct");
     commitWithAbortedPartitions(output, SHARD_COUNT);
     output.openSession(1).close();
-    // Holds the last such request of the opening.
+    // Holds the last such request of the opening, which follows the first partition's count.
     Future<byte[]> request =
-        proxy.injectFault(ApiKeys.LIST_OFFSETS, RequestProxy.Fault.HOLD_REQUEST, 3 + SHARD_COUNT);
+        proxy.injectFault(ApiKeys.LIST_OFFSETS, RequestProxy.Fault.HOLD_REQUEST, 2 + SHARD_COUNT);
     FutureTask<Void> publication =
         new FutureTask<>(
             () -> {
@@ -244,7 +239,14 @@ class PartialAbortTest extends TransactionLogFixture {
   @Test
   void replacesRowsThatCompactionHasRemovedWithTheirAbortMarker() throws Exception {
     TestOutput output = createOutput("compacted", "direct");
-    commitWithAbortedPartitions(output, 0);
+    // An administrator's abort would leave two markers, and room for a deleted tombstone.
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = output.writeCheckpoint(session, 1, SHARD_COUNT);
+      Map<Path, Long> sizes = logs.readLogSizes(TRANSACTION_LOG, output.prefix + ".rows-0");
+      transaction.commitTransaction();
+      logs.restartWithLogSizes(sizes);
+    }
+    abortThroughCoordinator(output);
     // A session waits for the coordinator's last marker.
     output.openSession(1).close();
     Path segment = listSegments(output).getFirst();
@@ -254,10 +256,7 @@ class PartialAbortTest extends TransactionLogFixture {
       producer.flush();
       producer.abortTransaction();
     }
-    cluster.getBroker(0).kill();
-    byte[] bytes = Files.readAllBytes(segment);
-    Files.write(segment, Arrays.copyOfRange(bytes, removedSize, bytes.length));
-    logs.restartWithLogSizes(Map.of());
+    logs.restartWithoutPrefix(segment, removedSize);
     try (SinkSession session = output.openSession(1)) {
       output.publishCheckpoint(session, getNextCheckpoint(session));
     }
@@ -317,32 +316,6 @@ class PartialAbortTest extends TransactionLogFixture {
         .toList();
   }
 
-  private static void commitWithAbortedPartitions(TestOutput output, int... partitionIndexes)
-      throws Exception {
-    try (SinkSession session = createProxiedOutput(output).openSession(1)) {
-      Future<?> commit =
-          commitUntilRequest(output.writeCheckpoint(session, 1, SHARD_COUNT), ApiKeys.END_TXN);
-      for (int index : partitionIndexes) writeAbortMarker(listPartitions(output).get(index));
-      proxy.disconnectHeldClients();
-      assertThatThrownBy(commit::get)
-          .hasCauseInstanceOf(IOException.class)
-          .hasMessageContaining("Kafka has aborted the");
-    }
-  }
-
-  private static TestOutput createProxiedOutput(TestOutput output) {
-    return new TestOutput(
-        output.prefix,
-        proxy.getAddress(),
-        cluster.getBootstrapServers(),
-        output.flags.get("kafka-writer"));
-  }
-
-  private static long getNextCheckpoint(SinkSession session) {
-    return session.getLastCommit().map(CommitRecord::checkpoint).orElse(0L)
-        + (session.isLastCommitPartial() ? 0 : 1);
-  }
-
   private static void assertConflict(
       TestOutput output, CommitRecord commit, Map<Shard, Long> rowCounts) throws IOException {
     try (SinkSession session = output.openSession(1)) {
@@ -350,59 +323,5 @@ class PartialAbortTest extends TransactionLogFixture {
           .isInstanceOf(JobHaltedException.class)
           .hasMessageContaining("has committed rows");
     }
-  }
-
-  private static long countFirstShardRows(TestOutput output) {
-    return output.readTopic("rows").stream()
-        .filter(row -> row.partition() == 0 && row.checkpoint() != null)
-        .count();
-  }
-
-  private static void writeFirstShard(
-      TestOutput output, KafkaProducer<String, String> producer, long checkpoint) {
-    for (long index = 0; index < SHARD_ROW_COUNT; index++) {
-      var record = new ProducerRecord<>(output.prefix + ".rows", 0, "key", "row");
-      record.headers().add("checkpoint", Long.toString(checkpoint).getBytes(UTF_8));
-      var _ = producer.send(record);
-    }
-  }
-
-  private static void commitForeignRecord(TestOutput output) {
-    try (KafkaProducer<String, String> producer = output.beginFallbackTransaction()) {
-      var _ = producer.send(new ProducerRecord<>(output.prefix + ".rows", 0, "key", "foreign"));
-      producer.commitTransaction();
-    }
-  }
-
-  /** Splits each shard into several batches. */
-  private static void limitBatchSize(TestOutput output) throws Exception {
-    output.setTopicConfig(admin, "rows", "max.message.bytes", "30000");
-  }
-
-  /** Has the effect of the transaction timeout. */
-  private static void abortThroughCoordinator(TestOutput output) throws Exception {
-    admin.fenceProducers(List.of("weir-" + output.prefix)).all().get();
-  }
-
-  private static void writeAbortMarker(TopicPartition partition) throws Exception {
-    var producer =
-        admin
-            .describeProducers(List.of(partition))
-            .partitionResult(partition)
-            .get()
-            .activeProducers()
-            .stream()
-            .filter(state -> state.currentTransactionStartOffset().isPresent())
-            .findFirst()
-            .orElseThrow();
-    admin
-        .abortTransaction(
-            new AbortTransactionSpec(
-                partition,
-                producer.producerId(),
-                (short) producer.producerEpoch(),
-                Math.max(0, producer.coordinatorEpoch().orElse(0))))
-        .all()
-        .get();
   }
 }

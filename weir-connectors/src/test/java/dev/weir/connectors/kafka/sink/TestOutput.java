@@ -80,6 +80,10 @@ final class TestOutput {
 
   final String prefix;
   final Map<String, String> flags = new HashMap<>(Map.of("output-partitions", "" + SHARD_COUNT));
+
+  /** The last checkpoint that the job may have attempted to commit, as its sessions are told. */
+  long lastUncertainCheckpoint = Long.MAX_VALUE;
+
   private final String sinkServers;
   private final String readerServers;
 
@@ -129,6 +133,11 @@ final class TestOutput {
               @Override
               public List<OutputSchema<?>> getStreams() {
                 return List.of(STREAM);
+              }
+
+              @Override
+              public boolean mayBeCommitted(long checkpoint) {
+                return checkpoint <= lastUncertainCheckpoint;
               }
 
               @Override

@@ -2,7 +2,11 @@ package dev.weir.connectors.kafka.sink;
 
 import static dev.weir.connectors.kafka.sink.BrokerLogs.TRANSACTION_LOG;
 import static dev.weir.connectors.kafka.sink.TestOutput.SHARD_COUNT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.kafka.sink.RequestProxy.Fault;
 import dev.weir.servers.KafkaCluster;
@@ -13,7 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.utils.Utils;
@@ -28,6 +35,7 @@ abstract class TransactionLogFixture {
   private static final int TRANSACTION_LOG_PARTITION_COUNT = 101;
   static final long SEED = Long.getLong("seed", 20270108);
   private static final int OUTPUT_COUNT = 40;
+  static final long SHARD_ROW_COUNT = TestOutput.ROW_COUNTS.get(TestOutput.SHARDS.getFirst());
 
   /** Carries the broker's requests to itself, among them the markers. */
   static RequestProxy proxy;
@@ -114,5 +122,91 @@ abstract class TransactionLogFixture {
   static Path getTransactionLog(String transactionalId) {
     return logs.getSegment(
         TRANSACTION_LOG, Utils.abs(transactionalId.hashCode()) % TRANSACTION_LOG_PARTITION_COUNT);
+  }
+
+  static void commitWithAbortedPartitions(TestOutput output, int... partitionIndexes)
+      throws Exception {
+    try (SinkSession session = createProxiedOutput(output).openSession(1)) {
+      commitWithAbortedPartitions(
+          output, output.writeCheckpoint(session, 1, SHARD_COUNT), partitionIndexes);
+    }
+  }
+
+  /** {@code transaction} belongs to a session of {@link #createProxiedOutput}. */
+  static void commitWithAbortedPartitions(
+      TestOutput output, SinkTransaction transaction, int... partitionIndexes) throws Exception {
+    Future<?> commit = commitUntilRequest(transaction, ApiKeys.END_TXN);
+    for (int index : partitionIndexes) writeAbortMarker(listPartitions(output).get(index));
+    proxy.disconnectHeldClients();
+    assertThatThrownBy(commit::get)
+        .hasCauseInstanceOf(IOException.class)
+        .hasMessageContaining("Kafka has aborted the");
+  }
+
+  static TestOutput createProxiedOutput(TestOutput output) {
+    return new TestOutput(
+        output.prefix,
+        proxy.getAddress(),
+        cluster.getBootstrapServers(),
+        output.flags.get("kafka-writer"));
+  }
+
+  static long getNextCheckpoint(SinkSession session) {
+    return session.getLastCommit().map(CommitRecord::checkpoint).orElse(0L)
+        + (session.isLastCommitPartial() ? 0 : 1);
+  }
+
+  static long countFirstShardRows(TestOutput output) {
+    return output.readTopic("rows").stream()
+        .filter(row -> row.partition() == 0 && row.checkpoint() != null)
+        .count();
+  }
+
+  static void writeFirstShard(
+      TestOutput output, KafkaProducer<String, String> producer, long checkpoint) {
+    for (long index = 0; index < SHARD_ROW_COUNT; index++) {
+      var record = new ProducerRecord<>(output.prefix + ".rows", 0, "key", "row");
+      record.headers().add("checkpoint", Long.toString(checkpoint).getBytes(UTF_8));
+      var _ = producer.send(record);
+    }
+  }
+
+  static void commitForeignRecord(TestOutput output) {
+    try (KafkaProducer<String, String> producer = output.beginFallbackTransaction()) {
+      var _ = producer.send(new ProducerRecord<>(output.prefix + ".rows", 0, "key", "foreign"));
+      producer.commitTransaction();
+    }
+  }
+
+  /** Splits each shard into several batches. */
+  static void limitBatchSize(TestOutput output) throws Exception {
+    output.setTopicConfig(admin, "rows", "max.message.bytes", "30000");
+  }
+
+  /** Has the effect of the transaction timeout. */
+  static void abortThroughCoordinator(TestOutput output) throws Exception {
+    admin.fenceProducers(List.of("weir-" + output.prefix)).all().get();
+  }
+
+  static void writeAbortMarker(TopicPartition partition) throws Exception {
+    var producer =
+        admin
+            .describeProducers(List.of(partition))
+            .partitionResult(partition)
+            .get()
+            .activeProducers()
+            .stream()
+            .filter(state -> state.currentTransactionStartOffset().isPresent())
+            .findFirst()
+            .orElseThrow();
+    admin
+        .abortTransaction(
+            new AbortTransactionSpec(
+                partition,
+                producer.producerId(),
+                (short) producer.producerEpoch(),
+                Math.max(0, producer.coordinatorEpoch().orElse(0))))
+        .all()
+        .get();
   }
 }
