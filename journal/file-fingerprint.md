@@ -16,3 +16,16 @@ waits for one read of the whole input, and that input larger than memory is read
   A file system with coarser times keeps that gap.
 - The reader compares the attributes after each 128 KiB read and before it uses the bytes, so no record of a changed file reaches the job.
 - Files are opened for each read, so thousands of partitions need no descriptors.
+
+## A file that is completed after it was read
+
+A writer had written `24` of `24690` when the job started. The reader compared attributes only while it read, so the job billed 24 and finished.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse a last line without a terminator | Many complete files have one, and a writer can also pause at a line end |
+| Wait until the file has been unchanged for some time | No duration is long enough |
+| Check in the reader | After a recovery, no reader has the finished files |
+| **Each source task checks its finished files before each barrier** | Chosen; one `stat` for each file and checkpoint |
+
+A checkpoint that was published before the file changed keeps its truncated number, and the halt message says so. A change after the last barrier cannot be seen.

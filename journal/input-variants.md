@@ -10,6 +10,7 @@ Small samples were rewritten in the ways that editors, spreadsheets and scripts 
 
 No variant was read as a different number. Exponents, `1.0` and thousands separators stay invalid: a spreadsheet that writes `1.09951E+12`
 has already lost digits of the meter's id, and `1.200` is 1200 in one locale and 1.2 in another.
+(`1.0` was [accepted later](text-decoding.md#forms-of-saved-files).)
 
 One result was silent. With epoch seconds, `1.0` for integers, or a JSON array, every record became a `rejected` row with the right cause,
 but the command exited with 0 and printed only that the job had finished. It now prints each stream's row count, such as `rejected=15`.

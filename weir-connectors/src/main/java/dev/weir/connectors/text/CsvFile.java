@@ -102,14 +102,21 @@ final class CsvFile<T> extends TextFile<T> {
     return decoder.scanIntegers(lines.getBuffer(), offset, offset + (int) lines.getLineLength());
   }
 
-  /** Extends the current line to its whole record, and splits that. */
+  /** Splits the current line. One that cannot be split may be the start of a longer record. */
   private List<String> readCells(LineReader lines) throws IOException, InvalidRecordException {
-    if (lines.mayContainByte('"')) {
+    try {
+      return splitLine(lines);
+    } catch (InvalidRecordException exception) {
       CsvQuoteScanner scanner =
           new CsvQuoteScanner(header.separator(), header.fieldIndexes().size());
       lines.joinQuotedLines(scanner);
       hasLineBreak = scanner.hasLineBreak() && scanner.isWellFormed();
+      if (!hasLineBreak) throw exception;
+      return splitLine(lines);
     }
+  }
+
+  private List<String> splitLine(LineReader lines) throws InvalidRecordException {
     return decoder.splitRecord(lines.getBuffer(), lines.getLineOffset(), checkLineLength(lines));
   }
 

@@ -60,13 +60,12 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
    * {@link ConfigurationException} if they are neither, because the columns below are then unknown.
    */
   @Nullable CsvHeader findRecurrence(String fileName, List<String> cells, List<String> fieldNames) {
-    int nameCount = 0;
-    for (String name : fieldNames) {
-      if (containsName(cells, name)) nameCount++;
-    }
+    if (!containsFieldName(cells, fieldNames)) return null;
+    CsvHeader candidate = matchCells(cells, separator, fieldNames);
+    int nameCount = fieldNames.size() - candidate.findMissingNames(fieldNames).size();
     boolean hasSameCount = cells.size() == fieldIndexes.size();
     if (nameCount == fieldNames.size() && hasSameCount) {
-      return matchCells(cells, separator, fieldNames).checkUniqueColumns(fileName, fieldNames);
+      return candidate.checkUniqueColumns(fileName, fieldNames);
     }
     if (2 * nameCount < fieldNames.size() || (nameCount == 1 && hasSameCount)) return null;
     throw new ConfigurationException(
@@ -101,21 +100,18 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
   }
 
   private static int findField(String cell, List<String> fieldNames) {
+    String name = cell.strip();
     for (int index = 0; index < fieldNames.size(); index++) {
-      if (matchesName(cell, fieldNames.get(index))) return index;
+      if (name.equalsIgnoreCase(fieldNames.get(index))) return index;
     }
     return -1;
   }
 
-  private static boolean containsName(List<String> cells, String name) {
-    for (int column = 0; column < cells.size(); column++) {
-      if (matchesName(cells.get(column), name)) return true;
+  private static boolean containsFieldName(List<String> cells, List<String> fieldNames) {
+    for (String cell : cells) {
+      if (findField(cell, fieldNames) >= 0) return true;
     }
     return false;
-  }
-
-  private static boolean matchesName(String cell, String name) {
-    return cell.strip().equalsIgnoreCase(name.strip());
   }
 
   private List<String> findMissingNames(List<String> fieldNames) {

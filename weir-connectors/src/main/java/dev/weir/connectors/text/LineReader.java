@@ -22,6 +22,9 @@ public final class LineReader {
 
   private byte[] buffer = new byte[0];
 
+  /** Grows when a buffer is released, so that the next one does not repeat the small reads. */
+  private int minBufferBytes = MIN_READ_BYTES;
+
   /** The position in the source of {@code buffer[0]}. */
   private long bufferPosition;
 
@@ -80,6 +83,7 @@ public final class LineReader {
 
   /** Discards the current line and the bytes that were read ahead. The next position stays. */
   public void releaseBuffer() {
+    minBufferBytes = Math.clamp(buffer.length, minBufferBytes, maxReadBytes);
     int unreadLength = bufferLimit - nextIndex;
     int keptLength = unreadLength <= getMaxKeptBytes() ? unreadLength : 0;
     buffer = Arrays.copyOfRange(buffer, nextIndex, nextIndex + keptLength);
@@ -91,16 +95,6 @@ public final class LineReader {
   /** Returns whether the current line exceeds the record limit. Its bytes are then unavailable. */
   boolean isLineOversized() {
     return lineLength > MAX_RECORD_BYTES;
-  }
-
-  /** Returns whether the current line has this ASCII character, or is too long to tell. */
-  boolean mayContainByte(char value) {
-    if (isLineOversized()) return true;
-    int start = getLineOffset();
-    for (int index = start; index < start + (int) lineLength; index++) {
-      if (buffer[index] == value) return true;
-    }
-    return false;
   }
 
   byte[] getBuffer() {
@@ -147,7 +141,7 @@ public final class LineReader {
     int keptLength = partialLength > MAX_RECORD_BYTES ? 0 : (int) partialLength;
     byte[] previous = buffer;
     if (keptLength == buffer.length || buffer.length < maxReadBytes) {
-      int doubledLength = Math.max(2 * buffer.length, MIN_READ_BYTES);
+      int doubledLength = Math.max(2 * buffer.length, minBufferBytes);
       int maxLength = keptLength < maxReadBytes ? maxReadBytes : MAX_RECORD_BYTES + 1;
       buffer = new byte[Math.min(doubledLength, maxLength)];
     }
