@@ -22,13 +22,21 @@ public final class CountingJobFiles {
   private CountingJobFiles() {}
 
   public static Path writeJar(Path directory) throws IOException {
-    Path jarFile = directory.resolve("counting.jar");
+    return writeJar(directory, CountingJob.class, "counting.jar", "Counting");
+  }
+
+  /**
+   * Writes a jar of {@code job} and the test classes whose names start with {@code classPrefix}.
+   */
+  public static Path writeJar(Path directory, Class<?> job, String fileName, String classPrefix)
+      throws IOException {
+    Path jarFile = directory.resolve(fileName);
     try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(jarFile));
         Stream<Path> files = Files.walk(CLASS_DIRECTORY)) {
       jar.putNextEntry(new JarEntry("META-INF/services/dev.weir.api.Job"));
-      jar.write(CountingJob.class.getName().getBytes(UTF_8));
+      jar.write(job.getName().getBytes(UTF_8));
       for (Path file :
-          files.filter(path -> path.getFileName().toString().startsWith("Counting")).toList()) {
+          files.filter(path -> path.getFileName().toString().startsWith(classPrefix)).toList()) {
         jar.putNextEntry(new JarEntry(CLASS_DIRECTORY.relativize(file).toString()));
         Files.copy(file, jar);
       }

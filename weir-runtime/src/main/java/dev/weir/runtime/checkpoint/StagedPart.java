@@ -7,4 +7,8 @@ import dev.weir.api.sink.Shard;
  * length.
  */
 public record StagedPart(
-    Shard shard, String object, int offset, int length, int checksum, long rowCount) {}
+    Shard shard, String object, int offset, int length, int checksum, long rowCount) {
+  public StagedPart withObject(String name) {
+    return new StagedPart(shard, name, offset, length, checksum, rowCount);
+  }
+}

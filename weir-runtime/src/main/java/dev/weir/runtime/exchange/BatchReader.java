@@ -107,6 +107,11 @@ public final class BatchReader {
     return record;
   }
 
+  /** Returns the encoded size of record {@code index}, with its key. */
+  public int getLength(int index) {
+    return valueEnds[index] - keyOffsets[index];
+  }
+
   /** Returns a view of the encoded key of record {@code index}. */
   public ByteBuffer getKey(int index) {
     return ByteBuffer.wrap(bytes, keyOffsets[index], keyLengths[index]);

@@ -78,6 +78,11 @@ final class CreditWindow {
     return countChargedBytes() > windowBytes + windowBytes / 2;
   }
 
+  /** Returns whether no further batch may be sent, because the receiver's heap is at risk. */
+  boolean isFull() {
+    return isExhausted() && sentByteCount - processedByteCount > 2L * maxBytes;
+  }
+
   /** Accounts for a batch, and returns whether it must request credit. */
   boolean recordBatch(int byteCount, long nowNanos) {
     if (sentByteCount == 0) sampleStartNanos = nowNanos;

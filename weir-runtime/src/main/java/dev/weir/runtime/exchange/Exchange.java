@@ -27,7 +27,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
  */
 public final class Exchange {
   private static final int MAX_OUTBOX_BYTES = 256 << 10;
-  private static final int WORKER_WINDOW_BYTES = 128 << 20;
+  private static final int MAX_WORKER_WINDOW_BYTES = 128 << 20;
+  private static final int WINDOWS_PER_HEAP_LIMIT = 4;
   private static final int MIN_CHANNEL_WINDOW_BYTES = 16 << 10;
   private static final int MAX_LOCAL_WINDOW_BYTES = 256 << 10;
   private static final int MAX_REMOTE_WINDOW_BYTES = 4 << 20;
@@ -179,16 +180,17 @@ public final class Exchange {
   }
 
   /**
-   * Returns a channel's share of the worker's in-flight memory. A remote channel may have to cover
-   * a long round trip.
+   * Returns a channel's share of the worker's in-flight memory, which is a part of the job's {@code
+   * heapLimitBytes}. A remote channel may have to cover a long round trip.
    */
-  int getMaxWindowBytes(int receiverTask) {
+  int getMaxWindowBytes(int receiverTask, long heapLimitBytes) {
+    long workerBytes = Math.min(MAX_WORKER_WINDOW_BYTES, heapLimitBytes / WINDOWS_PER_HEAP_LIMIT);
     int limit =
         taskOwners[receiverTask] == deployment.workerIndex()
             ? MAX_LOCAL_WINDOW_BYTES
             : MAX_REMOTE_WINDOW_BYTES;
     return Math.clamp(
-        WORKER_WINDOW_BYTES / (localTasks.size() * taskOwners.length),
+        workerBytes / ((long) localTasks.size() * taskOwners.length),
         MIN_CHANNEL_WINDOW_BYTES,
         limit);
   }

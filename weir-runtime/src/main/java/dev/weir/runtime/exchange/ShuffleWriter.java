@@ -3,6 +3,7 @@ package dev.weir.runtime.exchange;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.Partitioning;
+import dev.weir.runtime.spill.SpillStore;
 import dev.weir.state.KeyGroups;
 import java.util.BitSet;
 import java.util.Objects;
@@ -13,10 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends one task's records to the tasks of one keyed stage. A record is always accepted; the task
  * stops while {@link #isBlocked}.
+ *
+ * <p>Invariant: while there is a backlog, the channel of its first batch is out of credit, and all
+ * messages join the backlog.
  */
 public final class ShuffleWriter<K, T> {
 
   private final Exchange exchange;
+  private final SpillStore spills;
   private final int senderStage;
   private final int senderTask;
   private final int receiverStage;
@@ -28,6 +33,7 @@ public final class ShuffleWriter<K, T> {
   private final ByteArrayOutput key = new ByteArrayOutput(16);
   private final @Nullable OutputChannel[] channels;
   private final BitSet blockedTasks = new BitSet();
+  private @Nullable ShuffleBacklog backlog;
   private long checkpoint;
 
   private static final class OutputChannel {
@@ -45,6 +51,7 @@ public final class ShuffleWriter<K, T> {
 
   public ShuffleWriter(
       Exchange exchange,
+      SpillStore spills,
       int senderStage,
       int senderTask,
       int receiverStage,
@@ -52,6 +59,8 @@ public final class ShuffleWriter<K, T> {
       RecordPosition position,
       long firstCheckpoint) {
     this.exchange = exchange;
+    this.spills = spills;
+    spills.getBudget().registerBuffer();
     this.senderStage = senderStage;
     this.senderTask = senderTask;
     this.receiverStage = receiverStage;
@@ -86,23 +95,30 @@ public final class ShuffleWriter<K, T> {
     } else {
       batch.appendRecord(position, longKey, record, recordCodec);
     }
-    if (batch.getLength() >= channel.batchBytes) sendBatch(channel);
+    if (batch.getLength() >= channel.batchBytes) finishBatch(channel);
   }
 
   /**
    * Sends all buffered records, with or without credit, and then the watermarks and an optional
-   * barrier.
+   * barrier. They follow the backlog, if there is one.
    */
   public void sendProgress(long barrier, long watermark, long paceWatermark, boolean isUrgent) {
     for (OutputChannel channel : channels) {
-      if (channel != null) sendBatch(channel);
+      if (channel != null) finishBatch(channel);
     }
-    if (barrier != ExchangeMessage.Progress.NO_BARRIER) checkpoint = barrier + 1;
-    exchange.sendProgress(
-        senderStage,
-        senderTask,
-        new ExchangeMessage.Progress(receiverStage, barrier, watermark, paceWatermark, 0),
-        isUrgent);
+    var progress =
+        new ExchangeMessage.Progress(receiverStage, barrier, watermark, paceWatermark, 0);
+    if (backlog == null) {
+      sendProgress(progress, isUrgent);
+    } else {
+      backlog.addProgress(progress, isUrgent);
+    }
+  }
+
+  private void sendProgress(ExchangeMessage.Progress progress, boolean isUrgent) {
+    if (progress.barrier() != ExchangeMessage.Progress.NO_BARRIER)
+      checkpoint = progress.barrier() + 1;
+    exchange.sendProgress(senderStage, senderTask, progress, isUrgent);
   }
 
   public void handleCredit(ExchangeMessage.Credit credit) {
@@ -111,6 +127,19 @@ public final class ShuffleWriter<K, T> {
     channel.window.recordCredit(credit, exchange.getNanos());
     channel.batchBytes = Math.min(channel.batchBytes, channel.window.getBatchBytes());
     blockedTasks.set(receiverTask, channel.window.isExhausted());
+    if (backlog != null) drainBacklog(backlog);
+  }
+
+  private void drainBacklog(ShuffleBacklog current) {
+    ShuffleBacklog.QueuedBatch batch;
+    while ((batch = current.peekBatch()) != null) {
+      OutputChannel channel = Objects.requireNonNull(channels[batch.receiverTask()]);
+      if (channel.window.isExhausted()) return;
+      current.removeBatch();
+      sendBatch(channel, batch.bytes(), batch.bytes().length);
+    }
+    backlog = null;
+    current.getProgresses().forEach(queued -> sendProgress(queued.progress(), queued.isUrgent()));
   }
 
   public int getReceiverStage() {
@@ -138,7 +167,8 @@ public final class ShuffleWriter<K, T> {
         new OutputChannel(
             new Channel(senderStage, senderTask, receiverStage, receiverTask),
             new CreditWindow(
-                exchange.getMaxWindowBytes(receiverTask), exchange.getExtraQueueTime()));
+                exchange.getMaxWindowBytes(receiverTask, spills.getBudget().getLimitBytes()),
+                exchange.getExtraQueueTime()));
     channels[receiverTask] = channel;
     return channel;
   }
@@ -152,12 +182,22 @@ public final class ShuffleWriter<K, T> {
     return batch;
   }
 
-  private void sendBatch(OutputChannel channel) {
+  private void finishBatch(OutputChannel channel) {
     if (channel.batch == null) return;
     BatchWriter output = channel.batch;
     channel.batch = null;
     channel.previousLength = output.getLength();
-    boolean requestsCredit = channel.window.recordBatch(output.getLength(), exchange.getNanos());
+    if (backlog == null && channel.window.isFull())
+      backlog = new ShuffleBacklog(spills, checkpoint);
+    if (backlog == null) {
+      sendBatch(channel, output.getArray(), output.getLength());
+    } else {
+      backlog.addBatch(channel.channel.receiverTask(), output.getArray(), output.getLength());
+    }
+  }
+
+  private void sendBatch(OutputChannel channel, byte[] bytes, int length) {
+    boolean requestsCredit = channel.window.recordBatch(length, exchange.getNanos());
     blockedTasks.set(channel.channel.receiverTask(), channel.window.isExhausted());
     exchange.sendBatch(
         new ExchangeMessage.Batch(
@@ -165,8 +205,8 @@ public final class ShuffleWriter<K, T> {
             checkpoint,
             channel.window.getSentByteCount(),
             requestsCredit,
-            output.getArray(),
+            bytes,
             0,
-            output.getLength()));
+            length));
   }
 }

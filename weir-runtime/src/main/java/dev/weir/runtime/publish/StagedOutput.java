@@ -4,45 +4,89 @@ import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.spill.BufferBudget;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.table.Checksums;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Packs one worker's chunks into objects, and reads them back for publication: from memory if this
- * worker packed them. Thread-safe.
+ * worker packed them and had room for a copy. Thread-safe.
+ *
+ * <p>Invariant: copies are kept only while they and the rows that are not stored yet fit into the
+ * job's heap limit.
  */
 public final class StagedOutput {
-  private static final int OBJECT_BYTES = 8 << 20;
+  private static final int MAX_OBJECT_BYTES = 8 << 20;
+
+  /** Each thread of a publication holds a part of one object. */
+  private static final int MIN_OBJECTS_PER_LIMIT = 16;
+
   private static final Comparator<Chunk> SHARD_ORDER =
       Comparator.comparing((Chunk chunk) -> chunk.shard().stream())
           .thenComparingInt(chunk -> chunk.shard().index());
 
+  /** The content of an object, and its parts, which name no object yet. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record PackedObject(byte[] bytes, List<StagedPart> parts) {}
+
   private final ObjectStore objects;
   private final Retrier retrier;
-  private final Map<String, byte[]> unpublishedObjects = new ConcurrentHashMap<>();
+  private final BufferBudget budget;
+  private final Object packingLock = new Object();
+  private final Map<String, byte[]> copiesByName = new HashMap<>();
+  private long copyBytes;
+  private long heldBytes;
 
-  public StagedOutput(ObjectStore objects, Retrier retrier) {
+  public StagedOutput(ObjectStore objects, Retrier retrier, BufferBudget budget) {
     this.objects = objects;
     this.retrier = retrier;
+    this.budget = budget;
+  }
+
+  /**
+   * Changes the size of the rows that are only on the heap, and returns whether it exceeds the
+   * limit.
+   */
+  public synchronized boolean addHeldBytes(long byteCount) {
+    heldBytes += byteCount;
+    releaseCopiesAboveLimit();
+    return heldBytes > budget.getLimitBytes();
+  }
+
+  /** Drops all copies if the limit has no room for them. The store has them too. */
+  public synchronized void releaseCopiesAboveLimit() {
+    if (heldBytes + copyBytes <= budget.getLimitBytes()) return;
+    copiesByName.clear();
+    copyBytes = 0;
+  }
+
+  public synchronized void releasePublished(long publishedCheckpoint) {
+    copiesByName
+        .keySet()
+        .removeIf(name -> ObjectNames.parseCheckpoint(name).orElseThrow() <= publishedCheckpoint);
+    copyBytes = copiesByName.values().stream().mapToLong(bytes -> bytes.length).sum();
   }
 
   /** Divides chunks into the contents of objects. Each shard's chunks keep their order. */
-  public static List<List<Chunk>> groupChunks(List<Chunk> chunks) {
+  public List<List<Chunk>> groupChunks(List<Chunk> chunks) {
+    long objectBytes = Math.min(budget.getLimitBytes() / MIN_OBJECTS_PER_LIMIT, MAX_OBJECT_BYTES);
     List<List<Chunk>> groups = new ArrayList<>();
-    long groupBytes = OBJECT_BYTES;
+    long groupBytes = objectBytes;
     for (Chunk chunk : chunks.stream().sorted(SHARD_ORDER).toList()) {
-      if (groupBytes >= OBJECT_BYTES) {
+      if (groupBytes >= objectBytes) {
         groups.add(new ArrayList<>());
         groupBytes = 0;
       }
@@ -52,41 +96,63 @@ public final class StagedOutput {
     return groups;
   }
 
-  /** Stores one group of chunks, under {@code firstName} or the name of a later try. Blocks. */
-  public List<StagedPart> uploadObject(String firstName, List<Chunk> chunks) throws IOException {
-    ByteBuffer buffer =
-        ByteBuffer.allocate(
-            chunks.stream().mapToInt(chunk -> Integer.BYTES + chunk.bytes().length).sum());
-    chunks.forEach(chunk -> buffer.putInt(chunk.bytes().length).put(chunk.bytes()));
-    String name = retrier.uploadObject(objects, firstName, buffer.array());
-    unpublishedObjects.put(name, buffer.array());
-    List<StagedPart> parts = new ArrayList<>();
-    for (int index = 0, offset = 0; index < chunks.size(); offset += parts.getLast().length()) {
-      Shard shard = chunks.get(index).shard();
-      int length = 0;
-      long rowCount = 0;
-      for (; index < chunks.size() && chunks.get(index).shard().equals(shard); index++) {
-        length += Integer.BYTES + chunks.get(index).bytes().length;
-        rowCount += chunks.get(index).rowCount();
-      }
-      int checksum = Checksums.computeChecksum(buffer.array(), offset, length);
-      parts.add(new StagedPart(shard, name, offset, length, checksum, rowCount));
+  /**
+   * Stores and empties one group of chunks, under {@code firstName} or the name of a later try, and
+   * subtracts them from the held bytes. Blocks.
+   */
+  public List<StagedPart> uploadObject(String firstName, List<Chunk> group) throws IOException {
+    long chunkBytes = Chunk.countBytes(group);
+    PackedObject packed = packChunks(group);
+    List<StagedPart> parts = storeObject(firstName, packed);
+    synchronized (this) {
+      copiesByName.put(parts.getFirst().object(), packed.bytes());
+      copyBytes += packed.bytes().length;
+      addHeldBytes(-chunkBytes);
     }
     return parts;
   }
 
-  public void releasePublished(long publishedCheckpoint) {
-    unpublishedObjects
-        .keySet()
-        .removeIf(name -> ObjectNames.parseCheckpoint(name).orElseThrow() <= publishedCheckpoint);
+  /** Stores and empties {@code chunks}, one object at a time, and keeps no copy. Blocks. */
+  public List<StagedPart> spillChunks(Supplier<String> names, List<Chunk> chunks) {
+    List<List<Chunk>> groups = groupChunks(chunks);
+    chunks.clear();
+    List<StagedPart> parts = new ArrayList<>();
+    try {
+      for (List<Chunk> group : groups) parts.addAll(storeObject(names.get(), packChunks(group)));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return parts;
   }
 
-  /** Drops all objects from memory if they exceed {@code maxByteCount}. The store has them too. */
-  public void releaseCopiesAbove(long maxByteCount) {
-    if (unpublishedObjects.values().stream().mapToLong(bytes -> bytes.length).sum()
-        > maxByteCount) {
-      unpublishedObjects.clear();
+  /** Empties {@code group}. The lock keeps more than one group from being on the heap twice. */
+  private PackedObject packChunks(List<Chunk> group) {
+    synchronized (packingLock) {
+      ByteBuffer buffer =
+          ByteBuffer.allocate(
+              Math.toIntExact(Chunk.countBytes(group) + (long) Integer.BYTES * group.size()));
+      List<StagedPart> parts = new ArrayList<>();
+      for (int index = 0; index < group.size(); ) {
+        Shard shard = group.get(index).shard();
+        int offset = buffer.position();
+        long rowCount = 0;
+        for (; index < group.size() && group.get(index).shard().equals(shard); index++) {
+          Chunk chunk = group.get(index);
+          buffer.putInt(chunk.bytes().length).put(chunk.bytes());
+          rowCount += chunk.rowCount();
+        }
+        int length = buffer.position() - offset;
+        int checksum = Checksums.computeChecksum(buffer.array(), offset, length);
+        parts.add(new StagedPart(shard, "", offset, length, checksum, rowCount));
+      }
+      group.clear();
+      return new PackedObject(buffer.array(), parts);
     }
+  }
+
+  private List<StagedPart> storeObject(String firstName, PackedObject packed) throws IOException {
+    String name = retrier.uploadObject(objects, firstName, packed.bytes());
+    return packed.parts().stream().map(part -> part.withObject(name)).toList();
   }
 
   /** Returns the chunks of {@code parts}, which are loaded one part at a time. */
@@ -100,6 +166,7 @@ public final class StagedOutput {
         if (!buffer.hasRemaining()) {
           if (!remainingParts.hasNext()) return null;
           StagedPart part = remainingParts.next();
+          buffer = ByteBuffer.allocate(0); // The previous part is garbage while the next one loads.
           buffer = retrier.callUntilSuccess("read staged output", () -> loadPart(part));
         }
         byte[] chunk = new byte[buffer.getInt()];
@@ -110,7 +177,10 @@ public final class StagedOutput {
   }
 
   private ByteBuffer loadPart(StagedPart part) throws IOException {
-    byte[] object = unpublishedObjects.get(part.object());
+    byte[] object;
+    synchronized (this) {
+      object = copiesByName.get(part.object());
+    }
     return object == null
         ? readPart(objects, part)
         : ByteBuffer.wrap(object, part.offset(), part.length());

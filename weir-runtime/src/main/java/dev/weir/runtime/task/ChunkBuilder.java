@@ -36,8 +36,13 @@ final class ChunkBuilder<T> {
   private final int taskShard;
   private final @Nullable ChunkEncoder<T>[] encoders;
   private final int[] rowCounts;
-  private final List<Chunk> chunks = new ArrayList<>();
+
+  /** The largest size of each encoder's buffer, which does not shrink after a chunk. */
+  private final int[] bufferSizes;
+
   private final ByteArrayOutput key = new ByteArrayOutput(0);
+  private List<Chunk> chunks = new ArrayList<>();
+  private long byteCount;
   private int encoderCount;
   private int chunkBytes;
 
@@ -52,6 +57,7 @@ final class ChunkBuilder<T> {
         schema.keyColumns().isEmpty() || shardCount == 1 ? null : schema.keyColumns().getFirst();
     encoders = (ChunkEncoder<T>[]) new ChunkEncoder<?>[shardCount];
     rowCounts = new int[shardCount];
+    bufferSizes = new int[shardCount];
   }
 
   /** Adds a row, and returns the size of the chunk that it completed, or 0. */
@@ -68,28 +74,63 @@ final class ChunkBuilder<T> {
     }
     encoder.appendRow(row);
     rowCounts[shard]++;
-    return encoder.getBufferedByteCount() >= chunkBytes ? finishChunk(shard) : 0;
+    int bufferedBytes = encoder.getBufferedByteCount();
+    if (bufferedBytes > bufferSizes[shard]) {
+      byteCount += bufferedBytes - bufferSizes[shard];
+      bufferSizes[shard] = bufferedBytes;
+    }
+    return bufferedBytes >= chunkBytes ? finishChunk(shard) : 0;
   }
 
-  List<Chunk> finishChunks() {
+  /** Returns the heap that the chunks and the encoders' buffers take. */
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Completes the chunks of all buffered rows, frees the buffers, and returns the chunks' size. */
+  long finishChunks() {
+    long finishedBytes = 0;
     for (int shard = 0; shard < encoders.length; shard++) {
-      if (rowCounts[shard] > 0) finishChunk(shard);
+      if (rowCounts[shard] > 0) finishedBytes += finishChunk(shard);
+      encoders[shard] = null;
+      byteCount -= bufferSizes[shard];
+      bufferSizes[shard] = 0;
     }
-    return chunks;
+    encoderCount = 0;
+    return finishedBytes;
+  }
+
+  /** Removes all rows, and returns their chunks. */
+  List<Chunk> takeChunks() {
+    finishChunks();
+    List<Chunk> takenChunks = chunks;
+    chunks = new ArrayList<>();
+    byteCount = 0;
+    return takenChunks;
   }
 
   private int finishChunk(int shard) {
     byte[] bytes = Objects.requireNonNull(encoders[shard]).finishChunk();
     chunks.add(new Chunk(new Shard(schema.name(), shard), bytes, rowCounts[shard]));
     rowCounts[shard] = 0;
+    byteCount += bytes.length;
     return bytes.length;
   }
 
   private long hashValue(Column<T> column, T row) {
-    if (column instanceof Column.OfLong<T> longs)
-      return KeyGroups.hashLongKey(longs.getter().applyAsLong(row));
+    return switch (column) {
+      case Column.OfLong<T> longs -> KeyGroups.hashLongKey(longs.getter().applyAsLong(row));
+      case Column.OfString<T> strings -> hashText(strings.getter().apply(row));
+      // The two floating-point zeros are one key, as they are in SQL.
+      case Column.OfDouble<T> doubles ->
+          hashText(Double.toString(doubles.getter().applyAsDouble(row) + 0.0));
+      case Column.OfBoolean<T> booleans -> hashText(Boolean.toString(booleans.getter().test(row)));
+    };
+  }
+
+  private long hashText(String text) {
     key.truncateTo(0);
-    key.writeString(UpsertTable.getValue(column, row).toString());
+    key.writeString(text);
     return KeyGroups.hashKey(key.getArray(), 0, key.getLength());
   }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a {@link Combiner} on a table of records. */
 final class CombinerOperator<T> extends GroupingOperator<T> {
   private final Combiner<T> combiner;
+  private final @Nullable RecordSizeSampler<T> sampler;
   private final @Nullable Object[] run = new Object[RUN_LENGTH];
   private final long[] runHashes = new long[RUN_LENGTH];
   private @Nullable Object[] slots = new Object[INITIAL_SLOT_COUNT];
@@ -19,15 +20,26 @@ final class CombinerOperator<T> extends GroupingOperator<T> {
   @SuppressWarnings("UnusedVariable")
   private int prefetchSink;
 
-  CombinerOperator(CombinerNode<T> node, RecordPosition position, Operator<Object> consumer) {
+  /**
+   * Creates a table that is also flushed when {@code sampler} finds its input too large. The
+   * sampler is null if no shuffle follows directly, so that the records have no codec.
+   */
+  CombinerOperator(
+      CombinerNode<T> node,
+      RecordPosition position,
+      Operator<Object> consumer,
+      @Nullable RecordSizeSampler<T> sampler) {
     super(node.name(), position, consumer);
     combiner = node.combiner();
+    this.sampler = sampler;
   }
 
   @Override
   public void processRecord(T record) {
+    boolean isFull = sampler != null && sampler.addRecord(record);
     run[runLength] = record;
     extendRun();
+    if (isFull) flushGroups();
   }
 
   @SuppressWarnings("unchecked")
@@ -65,6 +77,7 @@ final class CombinerOperator<T> extends GroupingOperator<T> {
         if (merged != accumulated) slots[slot] = Objects.requireNonNull(merged);
       }
     }
+    Arrays.fill(run, 0, runLength, null);
   }
 
   @Override
@@ -73,6 +86,7 @@ final class CombinerOperator<T> extends GroupingOperator<T> {
       if (group != null) consumer.processRecord(group);
     }
     Arrays.fill(slots, null);
+    if (sampler != null) sampler.resetCount();
     if (newSlotCount != slots.length) slots = new Object[newSlotCount];
   }
 }

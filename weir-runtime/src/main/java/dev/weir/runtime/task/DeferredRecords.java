@@ -17,14 +17,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeferredRecords<T> {
   private static final int MAX_RECORD_COUNT = 2048;
+  private static final int MAX_BYTE_COUNT = 1 << 20;
 
-  /** A record with its position. */
-  record Entry<T>(T record, int partition, long offset, long watermark) {}
+  /** A record with its encoded size and its position. */
+  record Entry<T>(T record, int byteCount, int partition, long offset, long watermark) {}
 
   private final Map<ByteBuffer, Queue<Entry<T>>> queuesByKey = new HashMap<>();
   private final Queue<ByteBuffer> loadedKeys = new ConcurrentLinkedQueue<>();
   private final Runnable loadListener;
   private int recordCount;
+  private long byteCount;
   private volatile boolean isTimerLoading;
 
   DeferredRecords(Runnable loadListener) {
@@ -36,25 +38,32 @@ final class DeferredRecords<T> {
   }
 
   boolean isFull() {
-    return recordCount >= MAX_RECORD_COUNT;
+    return recordCount >= MAX_RECORD_COUNT || byteCount >= MAX_BYTE_COUNT;
   }
 
   /**
    * Queues {@code record} if an earlier record of {@code key} waits, and returns whether it did.
    */
-  boolean appendIfWaiting(ByteBuffer key, T record, RecordPosition position) {
+  boolean appendIfWaiting(ByteBuffer key, T record, int recordBytes, RecordPosition position) {
     Queue<Entry<T>> queue = queuesByKey.get(key);
     if (queue == null) return false;
-    queue.add(new Entry<>(record, position.partition, position.offset, position.watermark));
+    queue.add(
+        new Entry<>(record, recordBytes, position.partition, position.offset, position.watermark));
     recordCount++;
+    byteCount += recordBytes;
     return true;
   }
 
   /** Makes {@code record} the first waiting one of {@code key}. */
-  void deferRecord(ByteBuffer key, T record, RecordPosition position, CompletableFuture<?> load) {
+  void deferRecord(
+      ByteBuffer key,
+      T record,
+      int recordBytes,
+      RecordPosition position,
+      CompletableFuture<?> load) {
     ByteBuffer keyCopy = ByteBuffer.allocate(key.remaining()).put(key).flip();
     queuesByKey.put(keyCopy, new ArrayDeque<>(2));
-    appendIfWaiting(keyCopy, record, position);
+    appendIfWaiting(keyCopy, record, recordBytes, position);
     awaitLoad(keyCopy, load);
   }
 
@@ -97,6 +106,7 @@ final class DeferredRecords<T> {
     Queue<Entry<T>> queue = Objects.requireNonNull(queuesByKey.get(key));
     if (queue.size() == 1) queuesByKey.remove(key);
     recordCount--;
+    byteCount -= queue.element().byteCount();
     return queue.remove();
   }
 }

@@ -54,8 +54,9 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
     for (int index = 0; index < count; index++) {
       T record = reader.readRecord(index, recordCodec, reusableRecord, position);
       reusableRecord = null;
-      if (!deferred.isEmpty() && deferred.appendIfWaiting(reader.getKey(index), record, position))
-        continue;
+      if (!deferred.isEmpty()
+          && deferred.appendIfWaiting(
+              reader.getKey(index), record, reader.getLength(index), position)) continue;
       store.selectPrefetchedKey(index);
       runDueCallback();
       function.prefetchState(record, this);
@@ -64,7 +65,7 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
         function.processRecord(record, this);
         reusableRecord = record;
       } else {
-        deferred.deferRecord(reader.getKey(index), record, position, load);
+        deferred.deferRecord(reader.getKey(index), record, reader.getLength(index), position, load);
       }
     }
     position.partition = RecordPosition.NONE;

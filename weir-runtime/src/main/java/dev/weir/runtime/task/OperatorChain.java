@@ -2,6 +2,7 @@ package dev.weir.runtime.task;
 
 import dev.weir.api.OutputTag;
 import dev.weir.api.RecordFunction;
+import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.CombinerNode;
 import dev.weir.api.graph.FunctionNode;
 import dev.weir.api.graph.KeyedNode;
@@ -14,7 +15,6 @@ import dev.weir.runtime.exchange.Channel;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.exchange.ShuffleWriter;
-import dev.weir.runtime.publish.Chunk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -122,9 +122,9 @@ final class OperatorChain {
   }
 
   /** Detaches the rows of the checkpoint whose barrier was sent last. */
-  Supplier<List<Chunk>> detachOutput() {
-    List<Supplier<List<Chunk>>> outputs = stagers.stream().map(OutputStager::detachRows).toList();
-    return () -> outputs.stream().flatMap(output -> output.get().stream()).toList();
+  Supplier<TaskOutput> detachOutput() {
+    List<Supplier<TaskOutput>> outputs = stagers.stream().map(OutputStager::detachRows).toList();
+    return () -> TaskOutput.concatenateOutputs(outputs.stream().map(Supplier::get).toList());
   }
 
   /** Announces that only checkpoint callbacks add rows to the next checkpoint from now on. */
@@ -144,9 +144,7 @@ final class OperatorChain {
           (Operator<Object>)
               switch (getNodes().get(nodeIndex)) {
                 case FunctionNode<?, ?> node -> createFunctionOperator(node, nodeIndex);
-                case CombinerNode<?> node ->
-                    new CombinerOperator<>(
-                        node, position, connectConsumers(new Port(nodeIndex, null)));
+                case CombinerNode<?> node -> createCombinerOperator(node, nodeIndex);
                 case SummationNode<?> node ->
                     new SummationOperator<>(
                         node, position, connectConsumers(new Port(nodeIndex, null)));
@@ -174,10 +172,25 @@ final class OperatorChain {
     };
   }
 
+  @SuppressWarnings("unchecked") // The pipeline builder has checked the record types.
+  private <T> Operator<T> createCombinerOperator(CombinerNode<T> node, int nodeIndex) {
+    Port output = new Port(nodeIndex, null);
+    RecordSizeSampler<T> sampler = null;
+    for (Node consumer : getNodes()) {
+      if (consumer instanceof KeyedNode<?, ?, ?> keyed && keyed.inputs().contains(output)) {
+        Codec<T> codec = (Codec<T>) keyed.partitioning().recordCodec();
+        sampler = new RecordSizeSampler<>(codec, environment.spills().getBudget());
+        break;
+      }
+    }
+    return new CombinerOperator<>(node, position, connectConsumers(output), sampler);
+  }
+
   private <K, T> Operator<T> createShuffleOperator(KeyedNode<K, T, ?> node, int nodeIndex) {
     ShuffleWriter<K, T> writer =
         new ShuffleWriter<>(
             environment.exchange(),
+            environment.spills(),
             stage,
             task,
             environment.plan().getStage(nodeIndex),

@@ -2,7 +2,6 @@ package dev.weir.runtime.task;
 
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.protocol.CheckpointTimings;
-import dev.weir.runtime.publish.Chunk;
 import dev.weir.state.PendingSnapshot;
 import java.util.List;
 import java.util.function.Supplier;
@@ -18,7 +17,7 @@ public record TaskSnapshot(
     int task,
     long checkpoint,
     State state,
-    Supplier<List<Chunk>> output,
+    Supplier<TaskOutput> output,
     CheckpointTimings timings) {
   /** What the task resumes from. */
   public sealed interface State {}

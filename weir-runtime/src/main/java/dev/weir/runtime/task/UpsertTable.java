@@ -1,67 +1,160 @@
 package dev.weir.runtime.task;
 
-import dev.weir.api.sink.Column;
-import dev.weir.state.KeyGroups;
+import dev.weir.api.codec.ByteArrayOutput;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /**
- * Keeps the last row of each key, in the order of first appearance. Not thread-safe.
+ * Keeps the last row of each key, in the encoding of {@link UpsertCodec}, in pages on the heap. A
+ * row is passed as an array and an offset. Not thread-safe.
  *
- * <p>Invariant: {@link #deferredRows} are newer than all of {@link #rows}.
+ * <p>Invariant: the deferred rows are the last rows of the pages, and have no slot yet.
  */
-final class UpsertTable<T> {
-  private final List<Column<T>> keyColumns;
-  private final ArrayList<T> rows = new ArrayList<>();
-  private final List<T> deferredRows = new ArrayList<>();
+final class UpsertTable {
+  /** Above this size, the addresses of further rows may not fit into a slot. */
+  static final int MAX_BYTES = 1 << 30;
+
+  private static final int PAGE_BITS = 16;
+  private static final int MAX_PAGE_BYTES = 1 << PAGE_BITS;
+  private static final int MIN_PAGE_BYTES = 256;
+  private static final int MIN_SLOT_COUNT = 8;
+
+  /** A row's address is its page index and offset. A row above the page size has its own page. */
+  private final List<ByteArrayOutput> pages = new ArrayList<>();
 
   /**
-   * Open addressing. A slot holds the key's hash in its high half and the row index plus one in its
-   * low half.
+   * Open addressing. A slot holds the key's hash in its high half and the row's address plus one in
+   * its low half.
    */
-  private long[] slots = new long[8];
+  private long[] slots = new long[MIN_SLOT_COUNT];
 
-  UpsertTable(List<Column<T>> keyColumns) {
-    this.keyColumns = keyColumns;
+  private int keyCount;
+  private int deferredCount;
+  private int firstDeferredAddress;
+  private long pageBytes;
+  private long rowBytes;
+  private long replacedBytes;
+
+  /** Returns the heap that the table takes, with the slots that its deferred rows will need. */
+  long getByteCount() {
+    return pageBytes + Long.BYTES * (slots.length + 2L * deferredCount);
   }
 
-  /** Returns the number of retained rows, with deferred ones that may replace others. */
-  int getRowCount() {
-    return rows.size() + deferredRows.size();
+  /** Adds or replaces a row. No row may be deferred. */
+  void putRow(byte[] bytes, int offset) {
+    int hash = UpsertCodec.hashKey(bytes, offset);
+    int slot = findSlot(hash, bytes, offset);
+    int length = UpsertCodec.getRowLength(bytes, offset);
+    if (slots[slot] != 0) {
+      int address = getAddress(slots[slot]);
+      if (UpsertCodec.getRowLength(getPage(address), getOffset(address)) == length) {
+        System.arraycopy(bytes, offset, getPage(address), getOffset(address), length);
+        return;
+      }
+    }
+    setSlot(slot, hash, appendRow(bytes, offset));
+    if (replacedBytes > rowBytes / 2) compactPages();
   }
 
-  /** Adds a row without a lookup of its key. Only this method and {@link #mergeRows} may follow. */
-  void deferRow(T row) {
-    deferredRows.add(row);
+  /** Adds a row without a lookup of its key, which the visiting methods make up for. */
+  void deferRow(byte[] bytes, int offset) {
+    int address = appendRow(bytes, offset);
+    if (deferredCount++ == 0) firstDeferredAddress = address;
   }
 
-  /** Applies the deferred rows, and returns one row for each key. */
-  List<T> mergeRows() {
-    int maxRowCount = getRowCount();
-    rows.ensureCapacity(maxRowCount);
-    int slotCount = Integer.highestOneBit(maxRowCount + maxRowCount / 2 + 4) * 2;
-    if (slotCount > slots.length) resizeSlots(slotCount);
-    deferredRows.forEach(this::putRow);
-    deferredRows.clear();
-    return rows;
+  /** Passes the last row of each key to {@code action}, and frees the pages. Ends the table. */
+  void drainRows(ObjIntConsumer<byte[]> action) {
+    indexDeferredRows();
+    drainPages(pages, action);
   }
 
-  /** Adds or replaces a row, and returns whether its key is new. */
-  boolean putRow(T row) {
-    int hash = hashKey(row);
+  /** Like {@link #drainRows}, but in ascending order of {@link UpsertCodec#hashKey}. */
+  void drainRowsByHash(ObjIntConsumer<byte[]> action) {
+    indexDeferredRows();
+    Arrays.sort(slots);
+    for (long entry : slots) {
+      if (entry != 0) action.accept(getPage(getAddress(entry)), getOffset(getAddress(entry)));
+    }
+  }
+
+  private void drainPages(List<ByteArrayOutput> drainedPages, ObjIntConsumer<byte[]> action) {
+    for (int index = 0; index < drainedPages.size(); index++) {
+      ByteArrayOutput page = drainedPages.set(index, new ByteArrayOutput(0));
+      byte[] bytes = page.getArray();
+      pageBytes -= bytes.length;
+      for (int offset = 0;
+          offset < page.getLength();
+          offset += UpsertCodec.getRowLength(bytes, offset)) {
+        if (!UpsertCodec.isReplaced(bytes, offset)) action.accept(bytes, offset);
+      }
+    }
+  }
+
+  private void compactPages() {
+    List<ByteArrayOutput> previousPages = new ArrayList<>(pages);
+    pages.clear();
+    Arrays.fill(slots, 0);
+    keyCount = 0;
+    rowBytes = 0;
+    replacedBytes = 0;
+    drainPages(previousPages, this::putRow);
+  }
+
+  private void indexDeferredRows() {
+    int maxKeyCount = keyCount + deferredCount;
+    int slotCount = Integer.highestOneBit(maxKeyCount + maxKeyCount / 2 + 4) * 2;
+    if (deferredCount > 0 && slotCount > slots.length) resizeSlots(slotCount);
+    for (int address = firstDeferredAddress; deferredCount > 0; deferredCount--) {
+      byte[] page = getPage(address);
+      int offset = getOffset(address);
+      int hash = UpsertCodec.hashKey(page, offset);
+      setSlot(findSlot(hash, page, offset), hash, address);
+      int length = UpsertCodec.getRowLength(page, offset);
+      boolean isLast = offset + length == pages.get(address >>> PAGE_BITS).getLength();
+      address += isLast ? MAX_PAGE_BYTES - offset : length;
+    }
+  }
+
+  private int appendRow(byte[] bytes, int offset) {
+    int length = UpsertCodec.getRowLength(bytes, offset);
+    if (pages.isEmpty()
+        || pages.getLast().getArray().length - pages.getLast().getLength() < length) {
+      int capacity = Math.max(length, Math.clamp(pageBytes / 4, MIN_PAGE_BYTES, MAX_PAGE_BYTES));
+      pages.add(new ByteArrayOutput(capacity));
+      pageBytes += capacity;
+    }
+    ByteArrayOutput page = pages.getLast();
+    int address = ((pages.size() - 1) << PAGE_BITS) | page.getLength();
+    page.writeBytes(bytes, offset, length);
+    rowBytes += length;
+    return address;
+  }
+
+  /** Returns the slot of the row's key, or the empty slot that it would take. */
+  private int findSlot(int hash, byte[] bytes, int offset) {
     int mask = slots.length - 1;
     int slot = hash & mask;
     for (; slots[slot] != 0; slot = (slot + 1) & mask) {
-      int rowIndex = (int) slots[slot] - 1;
-      if ((int) (slots[slot] >>> 32) == hash && hasSameKey(rows.get(rowIndex), row)) {
-        rows.set(rowIndex, row);
-        return false;
-      }
+      int address = getAddress(slots[slot]);
+      if ((int) (slots[slot] >>> 32) == hash
+          && UpsertCodec.hasSameKey(getPage(address), getOffset(address), bytes, offset)) break;
     }
-    rows.add(row);
-    slots[slot] = ((long) hash << 32) | rows.size();
-    if (rows.size() > slots.length / 4 * 3) resizeSlots(slots.length * 4);
-    return true;
+    return slot;
+  }
+
+  private void setSlot(int slot, int hash, int address) {
+    long previousEntry = slots[slot];
+    slots[slot] = ((long) hash << 32) | (address + 1);
+    if (previousEntry != 0) {
+      byte[] page = getPage(getAddress(previousEntry));
+      int offset = getOffset(getAddress(previousEntry));
+      replacedBytes += UpsertCodec.getRowLength(page, offset);
+      UpsertCodec.markReplaced(page, offset);
+    } else if (++keyCount > slots.length / 4 * 3) {
+      resizeSlots(slots.length * 2);
+    }
   }
 
   private void resizeSlots(int slotCount) {
@@ -76,34 +169,15 @@ final class UpsertTable<T> {
     }
   }
 
-  private int hashKey(T row) {
-    long hash = 0;
-    for (int index = 0; index < keyColumns.size(); index++) {
-      Column<T> column = keyColumns.get(index);
-      hash =
-          KeyGroups.hashLongKey(
-              hash
-                  + (column instanceof Column.OfLong<T> longs
-                      ? longs.getter().applyAsLong(row)
-                      : getValue(column, row).hashCode()));
-    }
-    return (int) hash;
+  private static int getAddress(long entry) {
+    return (int) entry - 1;
   }
 
-  private boolean hasSameKey(T first, T second) {
-    for (Column<T> column : keyColumns) {
-      if (!getValue(column, first).equals(getValue(column, second))) return false;
-    }
-    return true;
+  private byte[] getPage(int address) {
+    return pages.get(address >>> PAGE_BITS).getArray();
   }
 
-  /** Returns a boxed value. The two floating-point zeros are one key, as they are in SQL. */
-  static <T> Object getValue(Column<T> column, T row) {
-    return switch (column) {
-      case Column.OfLong<T> longs -> longs.getter().applyAsLong(row);
-      case Column.OfDouble<T> doubles -> doubles.getter().applyAsDouble(row) + 0.0;
-      case Column.OfBoolean<T> booleans -> booleans.getter().test(row);
-      case Column.OfString<T> strings -> strings.getter().apply(row);
-    };
+  private static int getOffset(int address) {
+    return address & (MAX_PAGE_BYTES - 1);
   }
 }

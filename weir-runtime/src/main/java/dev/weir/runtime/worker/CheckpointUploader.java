@@ -12,6 +12,7 @@ import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.publish.Chunk;
 import dev.weir.runtime.publish.StagedOutput;
 import dev.weir.runtime.task.TaskEnvironment;
+import dev.weir.runtime.task.TaskOutput;
 import dev.weir.runtime.task.TaskSnapshot;
 import dev.weir.state.SnapshotBundle;
 import dev.weir.state.SnapshotPart;
@@ -29,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,17 +46,17 @@ final class CheckpointUploader {
   private final EventLoop loop;
   private final Retrier retrier;
   private final ObjectStore objects;
-  private final StagedOutput stagedOutput;
   private final long checkpoint;
   private final int taskCount;
   private final Consumer<Report> resultHandler;
 
   // Keyed by stage and then by task, so that the acknowledgement does not depend on timing.
-  private final SortedMap<Long, List<Chunk>> chunksByTask = new TreeMap<>();
+  private final SortedMap<Long, TaskOutput> outputsByTask = new TreeMap<>();
   private final SortedMap<Long, SourceSnapshot> sourcesByTask = new TreeMap<>();
   private final SortedMap<Long, OperatorSnapshot> operatorsByTask = new TreeMap<>();
   private final SortedMap<Integer, List<StagedPart>> partsByObject = new TreeMap<>();
   private final Map<Integer, List<TaskPart>> statePartsByStage = new HashMap<>();
+  private List<StagedPart> spilledParts = List.of();
   private int encodedTaskCount;
   private OptionalInt outputObjectCount = OptionalInt.empty();
   private CheckpointTimings timings = CheckpointTimings.ZERO;
@@ -67,7 +69,6 @@ final class CheckpointUploader {
       EventLoop loop,
       Retrier retrier,
       ObjectStore objects,
-      StagedOutput stagedOutput,
       long checkpoint,
       int taskCount,
       Consumer<Report> resultHandler) {
@@ -75,7 +76,6 @@ final class CheckpointUploader {
     this.loop = loop;
     this.retrier = retrier;
     this.objects = objects;
-    this.stagedOutput = stagedOutput;
     this.checkpoint = checkpoint;
     this.taskCount = taskCount;
     this.resultHandler = resultHandler;
@@ -111,8 +111,8 @@ final class CheckpointUploader {
     runUpload(
         "encode the output of " + stageName,
         snapshot.output()::get,
-        chunks -> {
-          chunksByTask.put(taskKey, chunks);
+        output -> {
+          outputsByTask.put(taskKey, output);
           if (++encodedTaskCount == taskCount) uploadOutput();
         });
   }
@@ -166,9 +166,11 @@ final class CheckpointUploader {
   }
 
   private void uploadOutput() {
-    List<List<Chunk>> groups =
-        StagedOutput.groupChunks(chunksByTask.values().stream().flatMap(List::stream).toList());
-    chunksByTask.clear();
+    StagedOutput stagedOutput = environment.stagedOutput();
+    TaskOutput output = TaskOutput.concatenateOutputs(List.copyOf(outputsByTask.values()));
+    outputsByTask.clear();
+    spilledParts = output.spilledParts();
+    List<List<Chunk>> groups = stagedOutput.groupChunks(output.chunks());
     outputObjectCount = OptionalInt.of(groups.size());
     for (int index = 0; index < groups.size(); index++) {
       int objectIndex = index;
@@ -206,7 +208,9 @@ final class CheckpointUploader {
             checkpoint,
             List.copyOf(sourcesByTask.values()),
             List.copyOf(operatorsByTask.values()),
-            partsByObject.values().stream().flatMap(List::stream).toList(),
+            Stream.concat(
+                    spilledParts.stream(), partsByObject.values().stream().flatMap(List::stream))
+                .toList(),
             timings.mergeWith(new CheckpointTimings(0, 0, 0, uploadMillis, "")),
             haltMessage));
   }

@@ -22,6 +22,8 @@ import dev.weir.runtime.protocol.WorkerAddress;
 import dev.weir.runtime.publish.OutputCheck;
 import dev.weir.runtime.publish.SinkPublisher;
 import dev.weir.runtime.publish.StagedOutput;
+import dev.weir.runtime.spill.BufferBudget;
+import dev.weir.runtime.spill.SpillStore;
 import dev.weir.runtime.task.ExecutionPlan;
 import dev.weir.runtime.task.IntakeGate;
 import dev.weir.runtime.task.SourceTask;
@@ -67,6 +69,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private final EventLoop loop;
   private final Retrier retrier;
   private final ObjectStore objects;
+  private final BufferBudget budget;
   private final StagedOutput stagedOutput;
   private final IntakeGate gate;
   private final DownloadGate downloads;
@@ -90,7 +93,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     loop = context.loop().createScope();
     retrier = new Retrier(context.platform().scheduler());
     objects = context.platform().objects().withPrefix(JobRecord.getPrefix(getId().jobId()));
-    stagedOutput = new StagedOutput(objects, retrier);
+    budget = new BufferBudget(context.settings().stagedOutputLimitBytes());
+    stagedOutput = new StagedOutput(objects, retrier, budget);
     gate = new IntakeGate(context.settings().stagedOutputLimitBytes(), this::handleIntakeChange);
     downloads = new DownloadGate(context.stateBackend()::pauseDownloads, loop::scheduleEvent);
     peers = new ArrayList<>(deployment.placement().workers());
@@ -107,7 +111,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   void setStagedLimitBytes(long byteCount) {
     gate.setStagedLimitBytes(byteCount);
-    stagedOutput.releaseCopiesAbove(byteCount);
+    budget.setLimitBytes(byteCount);
+    stagedOutput.releaseCopiesAboveLimit();
   }
 
   void restoreTasks() {
@@ -132,8 +137,11 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             context.links(),
             context.platform().scheduler(),
             this);
+    String uniqueId = context.platform().scheduler().createUniqueId();
+    SpillStore spills = new SpillStore(objects, retrier, budget, getId().epoch(), uniqueId);
     TaskEnvironment environment =
-        new TaskEnvironment(deployment, plan, context.platform(), exchange, gate, this);
+        new TaskEnvironment(
+            deployment, plan, context.platform(), exchange, gate, spills, stagedOutput, this);
     TaskTable tasks = new TaskTable(plan, deployment.placement(), deployment.workerIndex());
     parts =
         new Parts(
@@ -234,7 +242,6 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             loop,
             retrier,
             objects,
-            stagedOutput,
             trigger.checkpoint(),
             tasks.getExpectedCount(),
             this::sendReport);

@@ -7,11 +7,13 @@ import dev.weir.api.sink.Shard;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.platform.ThreadScheduler;
+import dev.weir.runtime.spill.BufferBudget;
 import dev.weir.runtime.storage.DirectoryObjectStore;
 import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,19 +23,23 @@ class StagedOutputTest {
   void readsFromStoreAfterLimitFallsBelowRetainedBytes(@TempDir Path directory) throws IOException {
     try (ThreadScheduler scheduler = new ThreadScheduler(1);
         DirectoryObjectStore objects = new DirectoryObjectStore(directory)) {
-      StagedOutput output = new StagedOutput(objects, new Retrier(scheduler));
+      BufferBudget budget = new BufferBudget(1000);
+      StagedOutput output = new StagedOutput(objects, new Retrier(scheduler), budget);
       byte[] rows = {1, 2, 3, 4};
+      output.addHeldBytes(rows.length);
       List<StagedPart> parts =
           output.uploadObject(
               ObjectNames.createName(1, 1, "rows"),
-              List.of(new Chunk(new Shard("rows", 0), rows, 1)));
+              new ArrayList<>(List.of(new Chunk(new Shard("rows", 0), rows, 1))));
       StagedPart part = parts.getFirst();
       // A corrupt object shows which copy is read.
       Files.write(directory.resolve(part.object()), new byte[part.length()]);
 
-      output.releaseCopiesAbove(part.length());
+      budget.setLimitBytes(part.length());
+      output.releaseCopiesAboveLimit();
       assertThat(output.openChunks(parts).readChunk()).isEqualTo(rows);
-      output.releaseCopiesAbove(part.length() - 1);
+      budget.setLimitBytes(part.length() - 1);
+      output.releaseCopiesAboveLimit();
       assertThatThrownBy(output.openChunks(parts)::readChunk).hasMessageContaining("checksum");
     }
   }

@@ -33,10 +33,10 @@ class DeferredRecordsTest {
         reusedBatch[1] = key;
         appendRecord(expectedByKey, key, record);
         position.moveTo(key, record, -record);
-        if (!deferred.appendIfWaiting(ByteBuffer.wrap(reusedBatch, 1, 1), record, position)) {
+        if (!deferred.appendIfWaiting(ByteBuffer.wrap(reusedBatch, 1, 1), record, 1, position)) {
           loads.add(new CompletableFuture<>());
           deferred.deferRecord(
-              ByteBuffer.wrap(reusedBatch, 1, 1), record, position, loads.getLast());
+              ByteBuffer.wrap(reusedBatch, 1, 1), record, 1, position, loads.getLast());
         }
       }
       assertThat(deferred.pollLoadedKey()).isNull();
@@ -46,7 +46,7 @@ class DeferredRecordsTest {
       while (deferred.peekRecord(key) != null) {
         DeferredRecords.Entry<Integer> entry = deferred.removeRecord(key);
         int value = entry.record();
-        assertThat(entry).isEqualTo(new DeferredRecords.Entry<>(value, key.get(0), value, -value));
+        assertThat(entry).isEqualTo(new DeferredRecords.Entry<>(value, 1, key.get(0), value, -value));
         appendRecord(processedByKey, key.get(0), value);
       }
     }
@@ -59,10 +59,10 @@ class DeferredRecordsTest {
     AtomicInteger wakeUpCount = new AtomicInteger();
     DeferredRecords<Integer> deferred = new DeferredRecords<>(wakeUpCount::incrementAndGet);
     CompletableFuture<String> load = new CompletableFuture<>();
-    deferred.deferRecord(ByteBuffer.allocate(1), 0, new RecordPosition(), load);
+    deferred.deferRecord(ByteBuffer.allocate(1), 0, 1, new RecordPosition(), load);
     assertThat(deferred.isFull()).isFalse();
     for (int record = 1; record < 100_000; record++)
-      deferred.appendIfWaiting(ByteBuffer.allocate(1), record, new RecordPosition());
+      deferred.appendIfWaiting(ByteBuffer.allocate(1), record, 1, new RecordPosition());
     assertThat(deferred.isFull()).isTrue();
     load.completeExceptionally(new IOException("The store is down"));
     assertThat(wakeUpCount).hasValue(1);
@@ -83,5 +83,17 @@ class DeferredRecordsTest {
 
   private static void appendRecord(Map<Byte, List<Integer>> recordsByKey, byte key, int record) {
     recordsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(record);
+  }
+
+  @Example
+  void isFullWhileWideRecordsWait() {
+    DeferredRecords<Integer> deferred = new DeferredRecords<>(() -> {});
+    ByteBuffer key = ByteBuffer.allocate(1);
+    deferred.deferRecord(key.slice(), 0, 600_000, new RecordPosition(), new CompletableFuture<>());
+    assertThat(deferred.isFull()).isFalse();
+    deferred.appendIfWaiting(key, 1, 600_000, new RecordPosition());
+    assertThat(deferred.isFull()).isTrue();
+    deferred.removeRecord(key);
+    assertThat(deferred.isFull()).isFalse();
   }
 }

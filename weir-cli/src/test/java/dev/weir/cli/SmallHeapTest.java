@@ -1,0 +1,73 @@
+package dev.weir.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.testing.BurstJob;
+import dev.weir.cli.testing.CountingJobFiles;
+import dev.weir.cli.testing.ProcessTest;
+import dev.weir.cli.testing.Weir;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Jobs whose output at one watermark, or from one call, is twice as large as the heap. */
+class SmallHeapTest extends ProcessTest {
+  private static final int ROW_COUNT = 32_000 * Integer.getInteger("weir.burstScale", 1);
+
+  @ParameterizedTest(name = "{0} to {1} in {2} calls")
+  @CsvSource({
+    "TIMER, APPENDS, 32000",
+    "TIMER, UPSERTS, 32000",
+    "TIMER, COMBINER, 100",
+    "SOURCE, SHUFFLE, 1",
+    "RECORD, APPENDS, 1",
+    "RECORD, UPSERTS, 32000",
+    "CALLBACK, SHUFFLE, 1",
+    "READ_ONLY_CALLBACK, UPSERTS, 1"
+  })
+  void publishesEachRowOnce(BurstJob.Emitter emitter, BurstJob.Target target, int callCount)
+      throws Exception {
+    int rowsPerCall = ROW_COUNT / callCount;
+    Files.writeString(
+        directory.resolve("input.csv"),
+        IntStream.range(0, callCount)
+            .mapToObj(call -> call * rowsPerCall + "," + rowsPerCall + "\n")
+            .collect(Collectors.joining("", "first_id,row_count\n", "")));
+    CountingJobFiles.writeJar(directory, BurstJob.class, "burst.jar", "Burst");
+    weir.addEnvironment(Map.of("WEIR_JAVA_OPTIONS", "-Xms64m -Xmx64m -XX:ActiveProcessorCount=2"));
+
+    // With one thread, a sender that waited inside a call would keep its receiver from running.
+    weir.runCommand(
+        "run burst --jar burst.jar --input input.csv --output output --directory state"
+            + " --parallelism 2 --cores 1 --emitter %s --target %s".formatted(emitter, target));
+
+    BitSet ids = new BitSet();
+    try (Stream<Path> files = Files.walk(output)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".jsonl")).toList())
+        verifyRows(file, ids);
+    }
+    assertThat(ids.cardinality()).isEqualTo(ids.length()).isEqualTo(ROW_COUNT);
+  }
+
+  private static void verifyRows(Path file, BitSet ids) throws IOException {
+    try (BufferedReader reader = Files.newBufferedReader(file)) {
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        JsonNode row = Weir.JSON.readTree(line);
+        int id = row.get("id").asInt();
+        assertThat(ids.get(id)).as("id %d has an earlier row", id).isFalse();
+        ids.set(id);
+        assertThat(row.get("version").asInt()).isEqualTo(1);
+        assertThat(row.get("payload").asText()).isEqualTo(BurstJob.createPayload(id));
+      }
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.weir.runtime.spill;
+
+import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.state.storage.CorruptObjectException;
+import dev.weir.state.storage.ObjectNames;
+import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.table.Checksums;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Stores what one attempt on one worker spills. Thread-safe. Each call blocks through outages of
+ * the snapshot store, which is the backpressure on a function that emits without returning.
+ *
+ * <p>Invariant: a block is named for the checkpoint that cannot be acknowledged until the block was
+ * read back. So the garbage collector deletes it after that checkpoint is saved, and no earlier.
+ */
+public final class SpillStore {
+  /** One stored object. */
+  record Block(String object, int length, int checksum) {}
+
+  private final ObjectStore objects;
+  private final Retrier retrier;
+  private final BufferBudget budget;
+  private final long epoch;
+  private final String uniqueId;
+  private final AtomicLong nameCount = new AtomicLong();
+
+  /** Creates a store whose object names contain {@code uniqueId}. */
+  public SpillStore(
+      ObjectStore objects, Retrier retrier, BufferBudget budget, long epoch, String uniqueId) {
+    this.objects = objects;
+    this.retrier = retrier;
+    this.budget = budget;
+    this.epoch = epoch;
+    this.uniqueId = uniqueId;
+  }
+
+  public BufferBudget getBudget() {
+    return budget;
+  }
+
+  /** Returns a new object name for data of {@code checkpoint}. */
+  public String createName(long checkpoint, String kind) {
+    return ObjectNames.createName(
+        checkpoint, epoch, "spilled-" + kind + "-" + uniqueId + "-" + nameCount.getAndIncrement());
+  }
+
+  Block writeBlock(long checkpoint, String kind, byte[] bytes) {
+    try {
+      return new Block(
+          retrier.uploadObject(objects, createName(checkpoint, kind), bytes),
+          bytes.length,
+          Checksums.computeChecksum(bytes, 0, bytes.length));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  byte[] readBlock(Block block) {
+    try {
+      return retrier.callUntilSuccess("read spilled data", () -> readVerified(block));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private byte[] readVerified(Block block) throws IOException {
+    byte[] bytes = objects.getRange(block.object(), 0, block.length());
+    if (Checksums.computeChecksum(bytes, 0, bytes.length) != block.checksum())
+      throw new CorruptObjectException(block.object(), "the checksum does not match");
+    return bytes;
+  }
+}

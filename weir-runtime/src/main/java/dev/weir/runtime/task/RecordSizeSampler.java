@@ -1,0 +1,45 @@
+package dev.weir.runtime.task;
+
+import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.codec.Codec;
+import dev.weir.runtime.spill.BufferBudget;
+
+/**
+ * Estimates the encoded size of the records that a buffer retains as objects, from a sample. The
+ * larger the records are, the more of them it encodes.
+ */
+final class RecordSizeSampler<T> {
+  private static final int STRIDE_BITS = 6;
+
+  private final Codec<T> codec;
+  private final BufferBudget budget;
+  private final ByteArrayOutput output = new ByteArrayOutput(0);
+  private int strideSeed;
+  private int stride = 1;
+  private int remainingCount = 1;
+  private long byteCount;
+
+  RecordSizeSampler(Codec<T> codec, BufferBudget budget) {
+    this.codec = codec;
+    this.budget = budget;
+    budget.registerBuffer();
+  }
+
+  /** Counts {@code record}, and returns whether the records exceed the buffer's share. */
+  boolean addRecord(T record) {
+    if (--remainingCount > 0) return false;
+    output.truncateTo(0);
+    codec.writeValue(record, output);
+    byteCount += (long) stride * output.getLength();
+    // The strides vary, so that large records at regular positions are sampled too.
+    strideSeed += 0x9E37_79B9;
+    int maxStride = budget.getBlockBytes() / (output.getLength() + 1);
+    stride = 1 + Math.min(strideSeed >>> (Integer.SIZE - STRIDE_BITS), maxStride);
+    remainingCount = stride;
+    return byteCount > budget.getShareBytes();
+  }
+
+  void resetCount() {
+    byteCount = 0;
+  }
+}

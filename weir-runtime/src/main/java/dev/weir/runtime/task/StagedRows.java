@@ -1,0 +1,175 @@
+package dev.weir.runtime.task;
+
+import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.publish.Chunk;
+import dev.weir.runtime.spill.BufferBudget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * One task's rows of one output stream and checkpoint. One thread uses it at a time.
+ *
+ * <p>Invariant: while the job's staged output exceeds its heap limit, a call returns with at most
+ * the buffer's share and one block on the heap. It blocks to spill the rest.
+ */
+abstract sealed class StagedRows<T> {
+  final TaskEnvironment environment;
+  final long checkpoint;
+  private final int task;
+  private final List<StagedPart> spilledParts = new ArrayList<>();
+  private long reportedBytes;
+  private long nextReportBytes;
+
+  private StagedRows(TaskEnvironment environment, int task, long checkpoint) {
+    this.environment = environment;
+    this.task = task;
+    this.checkpoint = checkpoint;
+  }
+
+  abstract void stageRow(T row);
+
+  /** Announces that only checkpoint callbacks add rows from now on. */
+  void beginBarrier() {}
+
+  /** Encodes the remaining rows, off the task's thread. */
+  abstract TaskOutput finishRows();
+
+  /** Accounts for the {@code heapBytes} that the rows take, and returns whether they must spill. */
+  final boolean mustSpill(long heapBytes) {
+    return heapBytes >= nextReportBytes
+        && reportBytes(heapBytes)
+        && heapBytes > environment.spills().getBudget().getShareBytes();
+  }
+
+  /** Returns whether the job's staged output exceeds its heap limit. */
+  final boolean reportBytes(long heapBytes) {
+    BufferBudget budget = environment.spills().getBudget();
+    long addedBytes = heapBytes - reportedBytes;
+    reportedBytes = heapBytes;
+    nextReportBytes = heapBytes + budget.getBlockBytes();
+    return environment.stagedOutput().addHeldBytes(addedBytes);
+  }
+
+  final void spillChunks(ChunkBuilder<?> builder) {
+    spilledParts.addAll(
+        environment
+            .stagedOutput()
+            .spillChunks(
+                () -> environment.spills().createName(checkpoint, "output"), builder.takeChunks()));
+  }
+
+  /** The chunks stay accounted for until they are uploaded. */
+  final TaskOutput takeOutput(ChunkBuilder<?> builder) {
+    List<Chunk> chunks = builder.takeChunks();
+    reportBytes(Chunk.countBytes(chunks));
+    return new TaskOutput(spilledParts, chunks);
+  }
+
+  final <R> ChunkBuilder<R> createBuilder(OutputSchema<R> schema) {
+    Command.Deploy deployment = environment.deployment();
+    int shardCount = Objects.requireNonNull(deployment.shardCounts().get(schema.name()));
+    int taskShard = (int) ((long) task * shardCount / deployment.placement().getParallelism());
+    return new ChunkBuilder<>(
+        environment.plan().getGraph().sink(), schema, checkpoint, shardCount, taskShard);
+  }
+
+  /** Encodes each row for the sink at once. */
+  static final class Appends<T> extends StagedRows<T> {
+    private final ChunkBuilder<T> builder;
+
+    Appends(TaskEnvironment environment, int task, long checkpoint, OutputSchema<T> schema) {
+      super(environment, task, checkpoint);
+      builder = createBuilder(schema);
+    }
+
+    @Override
+    void stageRow(T row) {
+      int chunkBytes = builder.appendRow(row);
+      if (chunkBytes > 0) environment.gate().addStagedBytes(checkpoint, chunkBytes);
+      if (!mustSpill(builder.getByteCount())) return;
+      environment.gate().addStagedBytes(checkpoint, builder.finishChunks());
+      spillChunks(builder);
+      reportBytes(0);
+    }
+
+    @Override
+    TaskOutput finishRows() {
+      return takeOutput(builder);
+    }
+  }
+
+  /** Keeps the last row of each key, and encodes it for the sink after the barrier. */
+  static final class Upserts<T> extends StagedRows<T> {
+    private final UpsertCodec<T> codec;
+    private final ByteArrayOutput encodedRow = new ByteArrayOutput(0);
+    private final UpsertRuns runs;
+    private UpsertTable table = new UpsertTable();
+
+    /** The largest size of {@link #table}, which the intake gate has counted. */
+    private long peakTableBytes = table.getByteCount();
+
+    private boolean isAtBarrier;
+
+    Upserts(TaskEnvironment environment, int task, long checkpoint, UpsertCodec<T> codec) {
+      super(environment, task, checkpoint);
+      this.codec = codec;
+      runs = new UpsertRuns(environment.spills(), checkpoint);
+    }
+
+    /** The keys of later rows are looked up off the task's thread. */
+    @Override
+    void beginBarrier() {
+      isAtBarrier = true;
+    }
+
+    @Override
+    void stageRow(T row) {
+      codec.encodeRow(row, encodedRow);
+      if (isAtBarrier) {
+        table.deferRow(encodedRow.getArray(), 0);
+      } else {
+        table.putRow(encodedRow.getArray(), 0);
+      }
+      long tableBytes = table.getByteCount();
+      if (!isAtBarrier && tableBytes > peakTableBytes) {
+        environment.gate().addStagedBytes(checkpoint, tableBytes - peakTableBytes);
+        peakTableBytes = tableBytes;
+      }
+      if (mustSpill(tableBytes) || tableBytes > UpsertTable.MAX_BYTES) spillTable();
+    }
+
+    private void spillTable() {
+      runs.spillTable(table);
+      table = new UpsertTable();
+      peakTableBytes = table.getByteCount();
+      reportBytes(0);
+    }
+
+    @Override
+    TaskOutput finishRows() {
+      ChunkBuilder<UpsertCodec.DecodedRow> builder = createBuilder(codec.getDecodedSchema());
+      UpsertCodec.DecodedRow row = codec.createDecodedRow();
+      ObjIntConsumer<byte[]> rowWriter =
+          (bytes, offset) -> {
+            builder.appendRow(codec.decodeRow(bytes, offset, row));
+            if (!mustSpill(table.getByteCount() + builder.getByteCount())) return;
+            if (builder.getByteCount() <= environment.spills().getBudget().getShareBytes()) return;
+            spillChunks(builder);
+            reportBytes(table.getByteCount());
+          };
+      if (runs.isEmpty()) {
+        table.drainRows(rowWriter);
+      } else {
+        spillTable();
+        runs.drainRows(rowWriter);
+      }
+      table = new UpsertTable();
+      return takeOutput(builder);
+    }
+  }
+}

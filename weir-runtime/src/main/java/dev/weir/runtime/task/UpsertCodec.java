@@ -1,0 +1,179 @@
+package dev.weir.runtime.task;
+
+import dev.weir.api.codec.ByteArrayInput;
+import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.codec.LittleEndian;
+import dev.weir.api.sink.Column;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.RowFormat;
+import dev.weir.state.KeyGroups;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Encodes the rows of an upsert stream, independently of the sink. A row is its length and the
+ * length of its key, in 4 bytes each, then the key columns, and then the other columns. Two keys
+ * are equal exactly if their bytes are. Immutable.
+ */
+final class UpsertCodec<T> {
+  private static final int KEY_LENGTH_OFFSET = Integer.BYTES;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  /** The reusable column values of one row, in their encoded order. */
+  static final class DecodedRow {
+    private final long[] numbers;
+    private final String[] strings;
+    private final ByteArrayInput input = new ByteArrayInput(new byte[0]);
+
+    private DecodedRow(int columnCount) {
+      numbers = new long[columnCount];
+      strings = new String[columnCount];
+    }
+  }
+
+  /** A record, so that the schemas of all tasks are equal and a sink can cache their encoder. */
+  private record Getter(int index)
+      implements ToLongFunction<DecodedRow>,
+          ToDoubleFunction<DecodedRow>,
+          Predicate<DecodedRow>,
+          Function<DecodedRow, String> {
+    @Override
+    public long applyAsLong(DecodedRow row) {
+      return row.numbers[index];
+    }
+
+    @Override
+    public double applyAsDouble(DecodedRow row) {
+      return Double.longBitsToDouble(row.numbers[index]);
+    }
+
+    @Override
+    public boolean test(DecodedRow row) {
+      return row.numbers[index] != 0;
+    }
+
+    @Override
+    public String apply(DecodedRow row) {
+      return row.strings[index];
+    }
+  }
+
+  private final Column<T>[] columns;
+  private final int keyColumnCount;
+  private final OutputSchema<DecodedRow> decodedSchema;
+
+  @SuppressWarnings("unchecked")
+  UpsertCodec(OutputSchema<T> schema) {
+    List<Column<T>> keyColumns = schema.keyColumns().stream().distinct().toList();
+    keyColumnCount = keyColumns.size();
+    columns =
+        Stream.concat(keyColumns.stream(), schema.format().columns().stream())
+            .distinct()
+            .toArray(Column[]::new);
+    decodedSchema =
+        new OutputSchema<>(
+            schema.name(),
+            new RowFormat<>(schema.format().columns().stream().map(this::convertColumn).toList()),
+            schema.keyColumns().stream().map(this::convertColumn).toList(),
+            true);
+  }
+
+  private Column<DecodedRow> convertColumn(Column<T> column) {
+    Getter getter =
+        new Getter(
+            IntStream.range(0, columns.length)
+                .filter(index -> columns[index].equals(column))
+                .findFirst()
+                .orElseThrow());
+    return switch (column) {
+      case Column.OfLong<T> _ -> new Column.OfLong<>(column.name(), getter);
+      case Column.OfDouble<T> _ -> new Column.OfDouble<>(column.name(), getter);
+      case Column.OfBoolean<T> _ -> new Column.OfBoolean<>(column.name(), getter);
+      case Column.OfString<T> _ -> new Column.OfString<>(column.name(), getter);
+    };
+  }
+
+  /** Returns the stream's schema for the results of {@link #decodeRow}. */
+  OutputSchema<DecodedRow> getDecodedSchema() {
+    return decodedSchema;
+  }
+
+  DecodedRow createDecodedRow() {
+    return new DecodedRow(columns.length);
+  }
+
+  /** Replaces the content of {@code output} with {@code row}. */
+  void encodeRow(T row, ByteArrayOutput output) {
+    output.truncateTo(0);
+    output.reserveBytes(HEADER_BYTES);
+    for (int index = 0; index < keyColumnCount; index++)
+      writeValue(columns[index], row, true, output);
+    LittleEndian.putInt(output.getArray(), KEY_LENGTH_OFFSET, output.getLength() - HEADER_BYTES);
+    for (int index = keyColumnCount; index < columns.length; index++)
+      writeValue(columns[index], row, false, output);
+    LittleEndian.putInt(output.getArray(), 0, output.getLength());
+  }
+
+  /** The two floating-point zeros are one key, as they are in SQL. */
+  private void writeValue(Column<T> column, T row, boolean isKey, ByteArrayOutput output) {
+    switch (column) {
+      case Column.OfLong<T> longs -> output.writeLong(longs.getter().applyAsLong(row));
+      case Column.OfString<T> strings -> output.writeString(strings.getter().apply(row));
+      case Column.OfDouble<T> doubles -> {
+        double value = doubles.getter().applyAsDouble(row);
+        output.writeLong(Double.doubleToLongBits(isKey ? value + 0.0 : value));
+      }
+      case Column.OfBoolean<T> booleans -> output.writeLong(booleans.getter().test(row) ? 1 : 0);
+    }
+  }
+
+  /** Overwrites {@code target} with the row at {@code offset}, and returns it. */
+  DecodedRow decodeRow(byte[] bytes, int offset, DecodedRow target) {
+    target.input.resetTo(bytes, offset + HEADER_BYTES);
+    for (int index = 0; index < columns.length; index++) {
+      if (columns[index] instanceof Column.OfString<T>) {
+        target.strings[index] = target.input.readString();
+      } else {
+        target.numbers[index] = target.input.readLong();
+      }
+    }
+    return target;
+  }
+
+  static int getRowLength(byte[] bytes, int offset) {
+    return LittleEndian.getInt(bytes, offset);
+  }
+
+  static int hashKey(byte[] bytes, int offset) {
+    return (int) KeyGroups.hashKey(bytes, offset + HEADER_BYTES, getKeyLength(bytes, offset));
+  }
+
+  static boolean hasSameKey(byte[] first, int firstOffset, byte[] second, int secondOffset) {
+    return Arrays.equals(
+        first,
+        firstOffset + HEADER_BYTES,
+        firstOffset + HEADER_BYTES + getKeyLength(first, firstOffset),
+        second,
+        secondOffset + HEADER_BYTES,
+        secondOffset + HEADER_BYTES + getKeyLength(second, secondOffset));
+  }
+
+  /** Marks a row that a later one has replaced. Only its length can be read afterwards. */
+  static void markReplaced(byte[] bytes, int offset) {
+    LittleEndian.putInt(bytes, offset + KEY_LENGTH_OFFSET, -1);
+  }
+
+  static boolean isReplaced(byte[] bytes, int offset) {
+    return getKeyLength(bytes, offset) < 0;
+  }
+
+  private static int getKeyLength(byte[] bytes, int offset) {
+    return LittleEndian.getInt(bytes, offset + KEY_LENGTH_OFFSET);
+  }
+}
