@@ -5,9 +5,9 @@ package dev.weir.api;
  * it is passed to.
  *
  * <p>An emitted record must not be changed afterwards, unless no consumer keeps it. A shuffle, a
- * {@link Summation} and an append stream are done with a record when {@code emitRecord} returns; an
- * upsert stream, a window and a {@link Combiner} may keep it. The same holds for a record that a
- * codec or an input format overwrites with the next one.
+ * {@link Summation} and an output stream are done with a record when {@code emitRecord} returns; a
+ * window and a {@link Combiner} may keep it. The same holds for a record that a codec or an input
+ * format overwrites with the next one.
  */
 public interface RecordContext<R> {
   /** Returns the input partition that the record derives from, or -1 in a timer or callback. */
@@ -22,7 +22,9 @@ public interface RecordContext<R> {
   /**
    * Returns the watermark of the record's partition, with the record itself applied. It depends
    * only on the partition's log, so a lateness decision based on it is the same on every run. In a
-   * timer it is the timer's timestamp minus one.
+   * timer it is the timer's timestamp minus one. The records that a timer emits carry that
+   * watermark too, unless the job watermark had passed it before the timer was registered: then
+   * they carry the job watermark.
    */
   long getRecordWatermark();
 

@@ -24,17 +24,24 @@ public final class SpillStore {
   private final Retrier retrier;
   private final BufferBudget budget;
   private final long epoch;
-  private final String uniqueId;
+  private final int workerIndex;
+  private final String nonce;
   private final AtomicLong nameCount = new AtomicLong();
 
-  /** Creates a store whose object names contain {@code uniqueId}. */
+  /** Creates a store whose object names contain {@code workerIndex} and {@code nonce}. */
   public SpillStore(
-      ObjectStore objects, Retrier retrier, BufferBudget budget, long epoch, String uniqueId) {
+      ObjectStore objects,
+      Retrier retrier,
+      BufferBudget budget,
+      long epoch,
+      int workerIndex,
+      String nonce) {
     this.objects = objects;
     this.retrier = retrier;
     this.budget = budget;
     this.epoch = epoch;
-    this.uniqueId = uniqueId;
+    this.workerIndex = workerIndex;
+    this.nonce = nonce;
   }
 
   public BufferBudget getBudget() {
@@ -44,7 +51,9 @@ public final class SpillStore {
   /** Returns a new object name for data of {@code checkpoint}. */
   public String createName(long checkpoint, String kind) {
     return ObjectNames.createName(
-        checkpoint, epoch, "spilled-" + kind + "-" + uniqueId + "-" + nameCount.getAndIncrement());
+        checkpoint,
+        epoch,
+        "spilled-" + kind + "-" + workerIndex + "-" + nonce + "-" + nameCount.getAndIncrement());
   }
 
   Block writeBlock(long checkpoint, String kind, byte[] bytes) {

@@ -27,6 +27,8 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
   private final DeferredRecords<T> deferred;
   private final boolean hasReadOnlyCallback;
   private boolean isInCheckpointCallback;
+  private boolean isInTimer;
+  private long timerWatermark;
   private boolean hasDueCallbacks;
   private int dueCallsPerStep;
   private long barrierWatermark;
@@ -103,7 +105,8 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
 
   /**
    * Fires some timers up to {@code watermark}, and returns whether all have fired. Downstream tasks
-   * know {@code previousWatermark}.
+   * know {@code previousWatermark}, so an emitted record carries at least that: with a lower one it
+   * could reopen a window that has fired.
    */
   boolean fireTimers(long previousWatermark, long watermark) {
     for (int count = 0; count < MAX_CALLS_PER_STEP; count++) {
@@ -115,11 +118,12 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
       if (!store.selectDueTimer(watermark)) return true;
       runDueCallback();
       long timestamp = store.getSelectedTimer();
+      timerWatermark = timestamp == Long.MIN_VALUE ? timestamp : timestamp - 1;
       position.moveTo(
-          RecordPosition.NONE,
-          RecordPosition.NONE,
-          timestamp > previousWatermark ? timestamp - 1 : previousWatermark);
+          RecordPosition.NONE, RecordPosition.NONE, Math.max(timerWatermark, previousWatermark));
+      isInTimer = true;
       function.processTimer(timestamp, this);
+      isInTimer = false;
     }
     return false;
   }
@@ -175,6 +179,11 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
     isInCheckpointCallback = isInCallback;
     position.isBehindBarrier = isInCallback && hasReadOnlyCallback;
     store.setReadOnly(position.isBehindBarrier);
+  }
+
+  @Override
+  public long getRecordWatermark() {
+    return isInTimer ? timerWatermark : position.watermark;
   }
 
   @Override

@@ -36,7 +36,7 @@ class OperatorOutputs<R> implements RecordContext<R> {
   }
 
   @Override
-  public final long getRecordWatermark() {
+  public long getRecordWatermark() {
     return position.watermark;
   }
 

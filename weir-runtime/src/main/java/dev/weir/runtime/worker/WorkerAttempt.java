@@ -137,8 +137,9 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             context.links(),
             context.platform().scheduler(),
             this);
-    String uniqueId = context.platform().scheduler().createUniqueId();
-    SpillStore spills = new SpillStore(objects, retrier, budget, getId().epoch(), uniqueId);
+    String nonce = context.platform().scheduler().createNonce();
+    SpillStore spills =
+        new SpillStore(objects, retrier, budget, getId().epoch(), deployment.workerIndex(), nonce);
     TaskEnvironment environment =
         new TaskEnvironment(
             deployment, plan, context.platform(), exchange, gate, spills, stagedOutput, this);

@@ -17,7 +17,7 @@ public final class SpillFixture implements ObjectStore {
   private final Map<String, byte[]> objectsByName = new HashMap<>();
 
   public SpillStore createStore(long limitBytes) {
-    return new SpillStore(this, new Retrier(scheduler), new BufferBudget(limitBytes), 1, "test");
+    return new SpillStore(this, new Retrier(scheduler), new BufferBudget(limitBytes), 1, 0, "test");
   }
 
   /** Returns the stored arrays themselves. */

@@ -46,7 +46,8 @@ class DeferredRecordsTest {
       while (deferred.peekRecord(key) != null) {
         DeferredRecords.Entry<Integer> entry = deferred.removeRecord(key);
         int value = entry.record();
-        assertThat(entry).isEqualTo(new DeferredRecords.Entry<>(value, 1, key.get(0), value, -value));
+        assertThat(entry)
+            .isEqualTo(new DeferredRecords.Entry<>(value, 1, key.get(0), value, -value));
         appendRecord(processedByKey, key.get(0), value);
       }
     }

@@ -51,6 +51,10 @@ public final class RemoteService {
     return true;
   }
 
+  void countEvent(String kind, Object subject) {
+    loop.getTrace().countEvent(kind, subject);
+  }
+
   /** Makes every call from the node time out. Its effect may still happen. */
   public void startOutage(String nodeName, long durationNanos) {
     outageEndNanosByNode.merge(nodeName, loop.getNanos() + durationNanos, Math::max);

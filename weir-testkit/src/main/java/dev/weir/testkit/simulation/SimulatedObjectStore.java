@@ -7,12 +7,16 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** A remote snapshot store. Besides the faults of every service, it reports false 404s. */
 record SimulatedObjectStore(RemoteService service, MemoryObjectStore content)
     implements ObjectStore {
+  private static final Pattern SPILL_KIND = Pattern.compile("spilled-[a-z]+");
+
   @Override
   public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
+    SPILL_KIND.matcher(name).results().forEach(kind -> service.countEvent(kind.group(), name));
     byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
     service.callServer(
         "put",

@@ -59,16 +59,6 @@ final class LedgerJob {
   private static final OutputTag<long[]> WINDOWS = new OutputTag<>("windows");
   private static final OutputTag<long[]> TOTALS = new OutputTag<>("totals");
 
-  private static final Codec<Transfer> TRANSFER_CODEC =
-      Codecs.createCodec(
-          "transfer",
-          (transfer, output) -> {
-            output.writeLong(transfer.branch());
-            output.writeLong(transfer.windowEnd());
-            output.writeLong(transfer.amount());
-          },
-          input -> new Transfer(input.readLong(), input.readLong(), input.readLong()));
-
   private LedgerJob() {}
 
   static long getWindowEnd(long time) {
@@ -140,7 +130,9 @@ final class LedgerJob {
     FunctionStream<long[]> branches =
         transfers
             .partitionByKey(
-                transfer -> Long.toString(transfer.branch()), Codecs.STRING, TRANSFER_CODEC)
+                transfer -> Long.toString(transfer.branch()),
+                Codecs.STRING,
+                createTransferCodec(options))
             .applyFunction("branches", BranchFunction::new);
     branches.writeUpserts("branches", createFormat("branch", "total"), "branch");
     branches
@@ -171,6 +163,18 @@ final class LedgerJob {
         input ->
             new Payment(
                 input.readInt(), input.readLong(), input.readLong(), amountCodec.readValue(input)));
+  }
+
+  private static Codec<Transfer> createTransferCodec(Options options) {
+    Codec<Long> amountCodec = createPaddedCodec(options.recordPaddingBytes());
+    return Codecs.createCodec(
+        "transfer",
+        (transfer, output) -> {
+          output.writeLong(transfer.branch());
+          output.writeLong(transfer.windowEnd());
+          amountCodec.writeValue(transfer.amount(), output);
+        },
+        input -> new Transfer(input.readLong(), input.readLong(), amountCodec.readValue(input)));
   }
 
   private static Codec<Long> createPaddedCodec(int paddingBytes) {

@@ -41,6 +41,9 @@ final class SimulationTest {
             "permanent cut from a server",
             "permanent cut of a coordinator",
             "split",
+            "spilled-output",
+            "spilled-upserts",
+            "spilled-batches",
             "lag check");
   }
 

@@ -1,0 +1,66 @@
+package dev.weir.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.api.KeyedContext;
+import dev.weir.api.KeyedFunction;
+import dev.weir.api.Pipeline;
+import dev.weir.api.codec.Codecs;
+import dev.weir.api.source.EventTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class TimerTest {
+  private static final int RECORD_COUNT = 200;
+
+  private record Firing(long timestamp, long watermark) {}
+
+  /** Runs {@code function} on one key, with records that are their own times. */
+  private static JobHarness createHarness(KeyedFunction<Long, Long, Firing> function) {
+    TestInput<Long> input =
+        TestInput.fromRecords(
+            LongStream.range(0, RECORD_COUNT).map(index -> index * 1000).boxed().toList());
+    return JobHarness.forPipeline(
+        connectors -> {
+          Pipeline pipeline = new Pipeline(connectors.getSink());
+          pipeline
+              .readSource(
+                  "input",
+                  connectors.getSource(input),
+                  EventTime.<Long>fromClock(time -> time, Duration.ZERO))
+              .partitionByLongKey(_ -> 0, Codecs.LONG)
+              .applyFunction("timers", _ -> function)
+              .writeAppends("firings", Firing.class);
+          return pipeline;
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void timerThatIsAlreadyDueSeesItsTimestampMinusOne(long seed) {
+    KeyedFunction<Long, Long, Firing> function =
+        new KeyedFunction<>() {
+          @Override
+          public void processRecord(Long time, KeyedContext<Long, Firing> context) {
+            context.registerTimer(time - 1_000_000);
+          }
+
+          @Override
+          public void processTimer(long timestamp, KeyedContext<Long, Firing> context) {
+            context.emitRecord(new Firing(timestamp, context.getRecordWatermark()));
+          }
+        };
+
+    List<Map<String, Object>> rows =
+        createHarness(function).withFailures(seed).runJob().getRows("firings");
+
+    assertThat(rows)
+        .hasSize(RECORD_COUNT)
+        .allSatisfy(
+            row -> assertThat(row).containsEntry("watermark", (long) row.get("timestamp") - 1));
+  }
+}
