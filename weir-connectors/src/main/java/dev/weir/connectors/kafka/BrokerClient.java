@@ -415,16 +415,7 @@ public final class BrokerClient implements AutoCloseable {
     if (cause == null) {
       return new IOException("the connection to " + formatAddress(node) + " failed");
     }
-    return createAuthenticationFailure(formatAddress(node), cause);
-  }
-
-  /** Returns the error for a failed TLS handshake or SASL login at {@code address}. */
-  public static JobHaltedException createAuthenticationFailure(
-      String address, AuthenticationException cause) {
-    String detail = cause.getCause() == null ? "" : ": " + cause.getCause().getMessage();
-    return new JobHaltedException(
-        "Authentication with Kafka at %s failed (%s%s); check --kafka-config"
-            .formatted(address, cause.getMessage(), detail));
+    return LoginFailures.translateFailure(formatAddress(node), cause);
   }
 
   private static IOException createTimeout(Node node) {

@@ -55,6 +55,8 @@ public final class KafkaClientConfig {
           "key.deserializer",
           "value.deserializer");
 
+  private static final int LOGIN_TIMEOUT_MILLIS = 10_000;
+
   private final String flagName;
   private final @Nullable Path file;
 
@@ -78,20 +80,24 @@ public final class KafkaClientConfig {
    * the file's properties, the fixed properties and the location's {@code bootstrap.servers}.
    *
    * @throws ConfigurationException if the file or a property in it is invalid
-   * @throws IOException if no bootstrap address can be resolved
+   * @throws IOException if no bootstrap address can be resolved, or a login may succeed later
    */
   public <T> T createClient(KafkaLocation location, Function<Map<String, Object>, T> factory)
       throws IOException {
     Map<String, Object> properties = loadProperties();
     properties.putAll(FIXED_VALUES);
     properties.putIfAbsent("client.id", "weir");
+    // The library's default is to wait forever for a token endpoint, under a process-wide lock.
+    properties.putIfAbsent("sasl.login.connect.timeout.ms", LOGIN_TIMEOUT_MILLIS);
+    properties.putIfAbsent("sasl.login.read.timeout.ms", LOGIN_TIMEOUT_MILLIS);
     properties.put("bootstrap.servers", location.getBootstrapServers());
     try {
       return factory.apply(properties);
     } catch (KafkaException | IllegalArgumentException | SecurityException exception) {
       // The exception is not kept as the cause, because its messages may quote secrets.
       String cause = describeWithoutSecrets(exception, properties);
-      if (cause.contains("No resolvable bootstrap urls")) {
+      if (cause.contains("No resolvable bootstrap urls")
+          || LoginFailures.isCreationTransient(exception)) {
         throw new IOException("Cannot reach Kafka at %s: %s".formatted(location, cause));
       }
       throw createError(cause);
@@ -149,7 +155,9 @@ public final class KafkaClientConfig {
           .anyMatch(frame -> frame.getClassName().endsWith(".JaasConfig"))) {
         return "sasl.jaas.config is malformed";
       }
-      messages.append(messages.isEmpty() ? "" : ": ").append(cause.getMessage());
+      // The message of a LoginException may be a whole stack trace.
+      String message = String.valueOf(cause.getMessage()).split("\\R\\tat ", 2)[0];
+      messages.append(messages.isEmpty() ? "" : ": ").append(message);
     }
     String description = messages.toString();
     for (Map.Entry<String, Object> property : properties.entrySet()) {

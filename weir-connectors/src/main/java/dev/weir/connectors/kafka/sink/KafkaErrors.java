@@ -2,6 +2,7 @@ package dev.weir.connectors.kafka.sink;
 
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.FencedException;
+import dev.weir.connectors.kafka.LoginFailures;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import org.apache.kafka.common.errors.AuthenticationException;
@@ -62,6 +63,7 @@ final class KafkaErrors {
                       .formatted(cause.getClass().getSimpleName()),
               failure);
         }
+        case AuthenticationException refusal when LoginFailures.isTransient(refusal) -> {}
         case AuthorizationException _, AuthenticationException _ ->
             throw new JobHaltedException(
                 prefix

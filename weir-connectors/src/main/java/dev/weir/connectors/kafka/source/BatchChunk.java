@@ -13,18 +13,22 @@ import org.jspecify.annotations.Nullable;
  * A cursor over complete record batches as the broker sent them. It allocates nothing for a record.
  *
  * <p>Invariant: the position passes a batch, even a marker or an aborted one, only after its CRC
- * was checked. A corrupt batch halts the job at every attempt to read it.
+ * was checked, and passes an offset only if it is a consumed record, a marker or aborted. A corrupt
+ * batch or a missing offset halts the job at every attempt to read it.
  */
 final class BatchChunk implements RecordChunk {
   private static final short ABORT_MARKER_TYPE = 0;
 
   private final ByteBuffer batches;
-  private final ChunkMemory memory;
+  private final ArrayPool arrays;
+  private final DecompressionBuffer decompressionBuffer;
   private final @Nullable AbortedTransactions abortedTransactions;
   private int nextBatchIndex;
 
   // The open batch, if unreadRecordCount > 0.
-  private @Nullable Decompressor decompressor;
+  private int batchIndex;
+  private boolean isCompressed;
+  private boolean hasVisibleOffsets;
   private byte[] records;
   private int recordIndex;
   private int recordLimit;
@@ -38,9 +42,11 @@ final class BatchChunk implements RecordChunk {
       ByteBuffer source,
       int length,
       @Nullable List<AbortedTransaction> transactions,
-      ChunkMemory memory) {
-    this.memory = memory;
-    records = memory.acquireArray(length);
+      ArrayPool arrays,
+      DecompressionBuffer decompressionBuffer) {
+    this.arrays = arrays;
+    this.decompressionBuffer = decompressionBuffer;
+    records = arrays.acquireArray(length);
     source.get(source.position(), records, 0, length);
     batches = ByteBuffer.wrap(records, 0, length);
     abortedTransactions =
@@ -52,17 +58,29 @@ final class BatchChunk implements RecordChunk {
   @Override
   public <T> int readRecords(
       ReadPosition position, int maxRecordCount, RecordGroup<T> group, RecordConsumer<T> consumer) {
+    try {
+      return readBatches(position, maxRecordCount, group, consumer);
+    } finally {
+      records = batches.array(); // The decompressed records may be evicted before the next read.
+    }
+  }
+
+  private <T> int readBatches(
+      ReadPosition position, int maxRecordCount, RecordGroup<T> group, RecordConsumer<T> consumer) {
+    if (unreadRecordCount > 0 && isCompressed && !decompressRecords(position)) {
+      return BLOCKED;
+    }
     int recordCount = 0;
     while (recordCount < maxRecordCount && !isExhausted()) {
-      if (unreadRecordCount == 0) {
-        openBatch(position);
+      if (unreadRecordCount == 0 && !openBatch(position)) {
+        return BLOCKED;
       }
       int readCount =
           Math.min(
               Math.min(unreadRecordCount, maxRecordCount - recordCount),
               RecordGroup.MAX_RECORD_COUNT);
       if (!emitRecords(position, readCount, group, consumer)) {
-        return REFUSED;
+        return BLOCKED;
       }
       recordCount += readCount;
       if (unreadRecordCount == 0) {
@@ -84,7 +102,7 @@ final class BatchChunk implements RecordChunk {
 
   @Override
   public void releaseMemory() {
-    memory.releaseArray(batches.array());
+    arrays.releaseArray(batches.array());
   }
 
   /** Reads {@code readCount} records of the open batch. Returns false if one is refused. */
@@ -146,7 +164,8 @@ final class BatchChunk implements RecordChunk {
         throw createCorrupt(position, "a record exceeds its length or its batch");
       }
       long offset = baseOffset + Varints.getValue(offsetDelta);
-      if (offset >= nextOffset && offset < endOffset) {
+      if (offset >= nextOffset && nextOffset < endOffset) {
+        if (offset > nextOffset) throw InputFailures.createCompacted(position, nextOffset);
         group.setRecord(groupCount++, offset, valueIndex, valueLength);
         nextOffset = offset + 1;
       }
@@ -156,9 +175,13 @@ final class BatchChunk implements RecordChunk {
     return groupCount;
   }
 
-  /** Opens the next batch. A marker or an aborted batch is opened with no records. */
-  private void openBatch(ReadPosition position) {
+  /**
+   * Opens the next batch. A marker or an aborted batch is opened with no records. Returns false if
+   * it must wait for memory.
+   */
+  private boolean openBatch(ReadPosition position) {
     int index = nextBatchIndex;
+    batchIndex = index;
     int endIndex = index + BatchHeader.getBatchBytes(batches, index);
     baseOffset = BatchHeader.getBaseOffset(batches, index);
     batchNextOffset = BatchHeader.getNextOffset(batches, index);
@@ -173,35 +196,44 @@ final class BatchChunk implements RecordChunk {
     if (recordCount < 0) {
       throw createCorrupt(position, "its record count is " + recordCount);
     }
+    if (baseOffset > position.getOffset() && !position.isFinished()) {
+      throw InputFailures.createCompacted(position, position.getOffset());
+    }
     recordIndex = 0;
     recordLimit = 0;
-    if (BatchHeader.isControl(batches, index)) {
-      if (abortedTransactions != null && recordCount > 0) {
-        loadRecords(position, index, endIndex);
-        if (readMarkerType(position) == ABORT_MARKER_TYPE) {
-          abortedTransactions.recordAbortMarker(
-              BatchHeader.getProducerId(batches, index), batchNextOffset);
-        }
-        recordIndex = recordLimit;
-      }
-    } else if (recordCount > 0 && !isAborted(index)) {
-      loadRecords(position, index, endIndex);
+    boolean isControl = BatchHeader.isControl(batches, index);
+    hasVisibleOffsets = !isControl && !isAborted(index);
+    if (recordCount > 0 && hasVisibleOffsets) {
+      if (!loadRecords(position, endIndex)) return false;
       unreadRecordCount = recordCount;
+    } else if (recordCount > 0 && isControl && abortedTransactions != null) {
+      if (!loadRecords(position, endIndex)) return false;
+      if (readMarkerType(position) == ABORT_MARKER_TYPE) {
+        abortedTransactions.recordAbortMarker(
+            BatchHeader.getProducerId(batches, index), batchNextOffset);
+      }
+      recordIndex = recordLimit;
     }
     nextBatchIndex = endIndex;
+    return true;
   }
 
   private void closeBatch(ReadPosition position) {
-    if (recordIndex != recordLimit) {
-      unreadRecordCount = 1; // Keeps the batch open, so that no later read passes it.
-      recordLimit = 0;
-      throw createCorrupt(position, "it has more records than its header says");
+    boolean hasUncountedRecords = recordIndex != recordLimit;
+    if (isCompressed) {
+      decompressionBuffer.closeBatch();
+      isCompressed = false;
+    }
+    if (hasUncountedRecords
+        || (hasVisibleOffsets
+            && position.getOffset() < batchNextOffset
+            && !position.isFinished())) {
+      nextBatchIndex = batchIndex; // No later read passes the batch.
+      throw hasUncountedRecords
+          ? createCorrupt(position, "it has more records than its header says")
+          : InputFailures.createCompacted(position, position.getOffset());
     }
     position.advanceOffset(batchNextOffset, leaderEpoch);
-    if (decompressor != null) {
-      memory.releaseDecompressor(decompressor);
-      decompressor = null;
-    }
   }
 
   private boolean isAborted(int index) {
@@ -211,33 +243,38 @@ final class BatchChunk implements RecordChunk {
             BatchHeader.getProducerId(batches, index), batchNextOffset);
   }
 
-  private void loadRecords(ReadPosition position, int index, int endIndex) {
-    int compressionId = BatchHeader.getCompressionId(batches, index);
-    int startIndex = index + BatchHeader.SIZE_BYTES;
-    if (compressionId == 0) {
-      records = batches.array();
-      recordIndex = startIndex;
-      recordLimit = endIndex;
-      return;
+  private boolean loadRecords(ReadPosition position, int endIndex) {
+    isCompressed = BatchHeader.getCompressionId(batches, batchIndex) != 0;
+    if (isCompressed) {
+      return decompressRecords(position);
     }
-    decompressor = memory.acquireDecompressor();
+    records = batches.array();
+    recordIndex = batchIndex + BatchHeader.SIZE_BYTES;
+    recordLimit = endIndex;
+    return true;
+  }
+
+  private boolean decompressRecords(ReadPosition position) {
     try {
-      recordLimit =
-          decompressor.decompressRecords(
-              compressionId, batches.array(), startIndex, endIndex - startIndex);
-    } catch (Decompressor.OversizedBatchException _) {
-      throw new JobHaltedException(
-          ("Kafka topic %s partition=%d: the record batch at offset=%d decompresses to more than"
-                  + " %d MiB; resume the job with --kafka-reader consumer")
-              .formatted(
-                  position.getTopicName(),
-                  position.getPartition(),
-                  baseOffset,
-                  Decompressor.MAX_OUTPUT_BYTES >> 20));
+      byte[] output =
+          decompressionBuffer.loadBatch(
+              BatchHeader.getCompressionId(batches, batchIndex),
+              batches.array(),
+              batchIndex + BatchHeader.SIZE_BYTES,
+              BatchHeader.getBatchBytes(batches, batchIndex) - BatchHeader.SIZE_BYTES);
+      if (output == null) return false;
+      records = output;
+      recordLimit = decompressionBuffer.getLengthBytes();
+      return true;
+    } catch (DecompressionBuffer.OversizedBatchException _) {
+      throw InputFailures.createOversized(
+          position.getTopicName(),
+          "partition=%d: the decompressed record batch at offset=%d"
+              .formatted(position.getPartition(), baseOffset),
+          decompressionBuffer.getMaxBatchBytes());
     } catch (IOException exception) {
       throw createCorrupt(position, String.valueOf(exception.getMessage()));
     }
-    records = decompressor.getOutput();
   }
 
   /** Returns the type in a control record's key, which is a 16-bit version and a 16-bit type. */

@@ -33,6 +33,13 @@ final class BrokerFetchState {
   private static final int LIVE_POLL_MILLIS = 500;
 
   private static final int IDLE_POLL_MILLIS = 4_000;
+
+  /**
+   * The wait of a fetch that asks for no minimum of bytes, which only a read from tiered storage
+   * uses. Kafka 3.6 and 3.7 cancel such a read when the request's wait ends.
+   */
+  private static final int REMOTE_READ_MILLIS = 8_000;
+
   private static final long OVERDUE_MILLIS = 2_000;
   private static final long OVERDUE_REPEAT_MILLIS = 500;
   private static final long TIMEOUT_MILLIS = 10_000;
@@ -89,18 +96,18 @@ final class BrokerFetchState {
       return sendMillis + LIVE_INTERVAL_MILLIS;
     }
     // A long poll delays all later requests to its broker, so it must leave out no partition.
-    int maxWaitMillis = 0;
+    int longPollMillis = 0;
     if (!hasBacklog && fetchablePartitions.size() == partitions.size()) {
-      maxWaitMillis = wasEmpty ? IDLE_POLL_MILLIS : LIVE_POLL_MILLIS;
+      longPollMillis = wasEmpty ? IDLE_POLL_MILLIS : LIVE_POLL_MILLIS;
     }
     pending =
         client.sendRequest(
             node,
-            createRequest(fetchablePartitions, maxWaitMillis),
+            createRequest(fetchablePartitions, longPollMillis),
             FetchResponse.class,
-            Duration.ofMillis(maxWaitMillis + TIMEOUT_MILLIS));
+            Duration.ofMillis(longPollMillis + TIMEOUT_MILLIS));
     sendMillis = nowMillis;
-    overdueMillis = nowMillis + maxWaitMillis + OVERDUE_MILLIS;
+    overdueMillis = nowMillis + longPollMillis + OVERDUE_MILLIS;
     return overdueMillis;
   }
 
@@ -144,8 +151,8 @@ final class BrokerFetchState {
     }
   }
 
-  private FetchRequest.Builder createRequest(
-      List<PartitionFetchState> fetchablePartitions, int maxWaitMillis) {
+  FetchRequest.Builder createRequest(
+      List<PartitionFetchState> fetchablePartitions, int longPollMillis) {
     Map<TopicPartition, FetchRequest.PartitionData> queries = new LinkedHashMap<>();
     for (PartitionFetchState partition : fetchablePartitions) {
       ReadPosition position = partition.position;
@@ -159,8 +166,8 @@ final class BrokerFetchState {
             ApiKeys.FETCH.latestVersion(false),
             FetchRequest.CONSUMER_REPLICA_ID,
             /* replicaEpoch= */ -1,
-            maxWaitMillis,
-            /* minBytes= */ 1,
+            /* maxWait= */ longPollMillis > 0 ? longPollMillis : REMOTE_READ_MILLIS,
+            /* minBytes= */ longPollMillis > 0 ? 1 : 0,
             queries)
         .isolationLevel(IsolationLevel.READ_COMMITTED)
         .setMaxBytes(responseRecordBytes);

@@ -4,12 +4,17 @@ import dev.weir.api.source.RecordConsumer;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
-/** The records that one poll of the stock consumer returned for one partition. */
+/**
+ * The values that one poll of the stock consumer returned for one partition. It does not keep the
+ * records, whose headers refer to the consumer's buffers.
+ */
 final class ConsumerChunk implements RecordChunk {
-  /** The heap size of a {@link ConsumerRecord} with its headers object and array headers. */
-  private static final int RECORD_OVERHEAD_BYTES = 160;
+  /** The heap size of a record's array elements, and of its value's header and alignment. */
+  private static final int RECORD_OVERHEAD_BYTES = 96;
 
-  private final List<ConsumerRecord<byte[], byte[]>> records;
+  private final long[] offsets;
+  private final int[] leaderEpochs;
+  private final byte[][] values;
   private final long nextOffset;
   private final int leaderEpoch;
   private final int sizeBytes;
@@ -17,33 +22,36 @@ final class ConsumerChunk implements RecordChunk {
 
   /** {@code nextOffset} lies after any markers and aborted records that follow {@code records}. */
   ConsumerChunk(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset, int leaderEpoch) {
-    this.records = records;
     this.nextOffset = nextOffset;
     this.leaderEpoch = leaderEpoch;
+    offsets = new long[records.size()];
+    leaderEpochs = new int[records.size()];
+    values = new byte[records.size()][];
     long totalBytes = 0;
-    for (ConsumerRecord<byte[], byte[]> record : records) {
-      totalBytes +=
-          (long) RECORD_OVERHEAD_BYTES + record.serializedKeySize() + record.serializedValueSize();
+    for (int index = 0; index < records.size(); index++) {
+      ConsumerRecord<byte[], byte[]> record = records.get(index);
+      offsets[index] = record.offset();
+      leaderEpochs[index] = record.leaderEpoch().orElse(KafkaPosition.NO_EPOCH);
+      values[index] = record.value();
+      totalBytes += (long) RECORD_OVERHEAD_BYTES + record.serializedValueSize();
     }
-    sizeBytes = (int) Math.min(totalBytes, Integer.MAX_VALUE / 2);
+    sizeBytes = Math.toIntExact(totalBytes);
   }
 
   @Override
   public <T> int readRecords(
       ReadPosition position, int maxRecordCount, RecordGroup<T> group, RecordConsumer<T> consumer) {
-    int recordCount = Math.min(maxRecordCount, records.size() - recordIndex);
+    int recordCount = Math.min(maxRecordCount, offsets.length - recordIndex);
     for (int endIndex = recordIndex + recordCount; recordIndex < endIndex; recordIndex++) {
-      ConsumerRecord<byte[], byte[]> record = records.get(recordIndex);
-      if (record.offset() < position.getEndOffset()) {
-        byte[] value = record.value() == null ? new byte[0] : record.value();
-        group.setRecord(
-            0, record.offset(), 0, record.value() == null ? RecordGroup.NULL_LENGTH : value.length);
-        if (group.emitRecords(value, 1, consumer) == 0) {
-          return REFUSED;
+      long offset = offsets[recordIndex];
+      if (offset < position.getEndOffset()) {
+        byte[] value = values[recordIndex];
+        group.setRecord(0, offset, 0, value == null ? RecordGroup.NULL_LENGTH : value.length);
+        if (group.emitRecords(value == null ? new byte[0] : value, 1, consumer) == 0) {
+          return BLOCKED;
         }
       }
-      position.advanceOffset(
-          record.offset() + 1, record.leaderEpoch().orElse(KafkaPosition.NO_EPOCH));
+      position.advanceOffset(offset + 1, leaderEpochs[recordIndex]);
     }
     if (isExhausted()) {
       position.advanceOffset(nextOffset, leaderEpoch);
@@ -53,7 +61,7 @@ final class ConsumerChunk implements RecordChunk {
 
   @Override
   public boolean isExhausted() {
-    return recordIndex == records.size();
+    return recordIndex == offsets.length;
   }
 
   @Override

@@ -4,18 +4,22 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.LoginFailures;
 import dev.weir.connectors.kafka.MonotonicTime;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -26,10 +30,13 @@ import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.errors.RecordDeserializationException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.Deserializer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,15 +48,24 @@ import org.slf4j.LoggerFactory;
  */
 final class ConsumerFetcher extends Fetcher {
   private static final Logger LOG = LoggerFactory.getLogger(ConsumerFetcher.class);
+  private static final byte[] NO_KEY = new byte[0];
   private static final Duration BACKLOG_POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration IDLE_POLL_TIMEOUT = Duration.ofSeconds(1);
 
   /** The consumer hides outages, so the leader of a partition this long idle is probed. */
   private static final long PROBE_INTERVAL_MILLIS = 2_000;
 
-  /** The consumer reports its metadata updates to a deserializer that listens for them. */
-  private final class ListeningDeserializer extends ByteArrayDeserializer
-      implements ClusterResourceListener {
+  /** What the consumer keeps of a paused partition: a response, and a decompression stream. */
+  private static final int PAUSED_PARTITION_BYTES = 2 << 20;
+
+  /** Drops keys. The consumer reports its metadata updates to a deserializer that listens. */
+  private final class ListeningDeserializer
+      implements Deserializer<byte[]>, ClusterResourceListener {
+    @Override
+    public byte[] deserialize(String topicName, byte[] key) {
+      return NO_KEY;
+    }
+
     @Override
     public void onUpdate(ClusterResource cluster) {
       isVerified = false;
@@ -62,6 +78,10 @@ final class ConsumerFetcher extends Fetcher {
   private final TopicInspector inspector;
   private final Map<TopicPartition, PartitionQueue> queuesByPartition = new HashMap<>();
   private final Map<PartitionQueue, Long> activityMillisByQueue = new HashMap<>();
+  private final Map<PartitionQueue, GapVerifier> verifiersByQueue = new HashMap<>();
+  private final Set<TopicPartition> assignedPartitions = new HashSet<>();
+  private final BoundedDeserializer valueDeserializer;
+  private final int maxRecordBytes;
   private final StallDetector stallDetector = new StallDetector();
   private ConsumerRecords<byte[], byte[]> heldRecords = ConsumerRecords.empty();
   private boolean isVerified;
@@ -71,9 +91,12 @@ final class ConsumerFetcher extends Fetcher {
       KafkaLocation location,
       KafkaClientConfig config,
       List<KafkaPosition> positions,
+      InputMemory memory,
       Runnable dataListener)
       throws IOException {
-    super(positions, dataListener);
+    super(positions, memory, PAUSED_PARTITION_BYTES, dataListener);
+    maxRecordBytes = memory.maxBatchBytes;
+    valueDeserializer = new BoundedDeserializer(partitionFetchBytes, maxRecordBytes);
     this.location = location;
     this.config = config;
     client = new BrokerClient(location, config);
@@ -85,23 +108,47 @@ final class ConsumerFetcher extends Fetcher {
       throw exception;
     }
     for (PartitionQueue queue : queues) {
-      int partition = queue.getFetchPosition().getPartition();
-      queuesByPartition.put(new TopicPartition(location.name(), partition), queue);
+      queuesByPartition.put(getTopicPartition(queue), queue);
+      verifiersByQueue.put(
+          queue, new GapVerifier(start -> inspector.fetchBatches(start, partitionFetchBytes)));
+      recordActivity(queue);
     }
-    assignPartitions();
   }
 
-  private void assignPartitions() {
-    consumer.assign(queuesByPartition.keySet());
+  @Override
+  void handleRewind(PartitionQueue queue) {
+    unassignPartition(queue);
+  }
+
+  /** The consumer drops what it has buffered for a partition only when that is unassigned. */
+  private void unassignPartition(PartitionQueue queue) {
+    if (assignedPartitions.remove(getTopicPartition(queue))) consumer.assign(assignedPartitions);
+  }
+
+  /** Assigns the partitions whose queues accept chunks, each new one at its fetch position. */
+  private void updateAssignment() {
+    List<PartitionQueue> addedQueues = new ArrayList<>();
     for (PartitionQueue queue : queues) {
-      recordActivity(queue);
-      KafkaPosition position = queue.getFetchPosition().toPosition();
-      Optional<Integer> leaderEpoch =
-          Optional.of(position.leaderEpoch()).filter(epoch -> epoch != KafkaPosition.NO_EPOCH);
-      consumer.seek(
-          new TopicPartition(location.name(), position.partition()),
-          new OffsetAndMetadata(position.offset(), leaderEpoch, ""));
+      if (queue.isDiscarding() || queue.getFetchPosition().isFinished()) {
+        unassignPartition(queue);
+      } else if (!assignedPartitions.contains(getTopicPartition(queue))) {
+        addedQueues.add(queue);
+      }
     }
+    if (addedQueues.isEmpty()) return;
+    addedQueues.forEach(queue -> assignedPartitions.add(getTopicPartition(queue)));
+    consumer.assign(assignedPartitions);
+    for (PartitionQueue queue : addedQueues) {
+      ReadPosition position = queue.getFetchPosition();
+      Optional<Integer> leaderEpoch =
+          Optional.of(position.getLeaderEpoch()).filter(epoch -> epoch != KafkaPosition.NO_EPOCH);
+      consumer.seek(
+          getTopicPartition(queue), new OffsetAndMetadata(position.getOffset(), leaderEpoch, ""));
+    }
+  }
+
+  private TopicPartition getTopicPartition(PartitionQueue queue) {
+    return new TopicPartition(location.name(), queue.getFetchPosition().getPartition());
   }
 
   @Override
@@ -127,6 +174,7 @@ final class ConsumerFetcher extends Fetcher {
 
   @Override
   void wakeUp() {
+    client.wakeUp();
     consumer.wakeup();
   }
 
@@ -145,25 +193,31 @@ final class ConsumerFetcher extends Fetcher {
   private KafkaConsumer<byte[], byte[]> createConsumer(Map<String, Object> properties) {
     properties.putIfAbsent("max.poll.records", 2_000);
     properties.putIfAbsent("max.partition.fetch.bytes", partitionFetchBytes);
-    properties.putIfAbsent("fetch.max.bytes", 8 << 20);
+    // One paused partition keeps the whole response in memory.
+    properties.putIfAbsent("fetch.max.bytes", 1 << 20);
     properties.putIfAbsent("fetch.min.bytes", 64 << 10);
     properties.putIfAbsent("fetch.max.wait.ms", 200);
     properties.putIfAbsent("request.timeout.ms", 10_000);
     properties.putIfAbsent("receive.buffer.bytes", -1);
     // The library registers an MBean for each client id, and warns if an id is in use.
     properties.put("client.id", properties.get("client.id") + "-" + System.identityHashCode(this));
-    return new KafkaConsumer<>(
-        properties, new ListeningDeserializer(), new ByteArrayDeserializer());
+    return new KafkaConsumer<>(properties, new ListeningDeserializer(), valueDeserializer);
   }
 
   private void pollConsumer() throws IOException {
+    updateAssignment();
+    if (assignedPartitions.isEmpty()) {
+      client.pollNetwork(BACKLOG_POLL_TIMEOUT.toMillis());
+      return;
+    }
     List<TopicPartition> pausedPartitions = new ArrayList<>();
     List<TopicPartition> activePartitions = new ArrayList<>();
     boolean hasBacklog = false;
-    for (Map.Entry<TopicPartition, PartitionQueue> entry : queuesByPartition.entrySet()) {
-      boolean isActive = isFetchable(entry.getValue());
-      (isActive ? activePartitions : pausedPartitions).add(entry.getKey());
-      hasBacklog |= isActive && entry.getValue().hasBacklog();
+    for (TopicPartition partition : assignedPartitions) {
+      PartitionQueue queue = Objects.requireNonNull(queuesByPartition.get(partition));
+      boolean isActive = isFetchable(queue);
+      (isActive ? activePartitions : pausedPartitions).add(partition);
+      hasBacklog |= isActive && queue.hasBacklog();
     }
     // The poll's own timeout uses the wall clock, and stalls while that clock is set back.
     CompletableFuture<Boolean> timeout =
@@ -173,12 +227,16 @@ final class ConsumerFetcher extends Fetcher {
     try {
       consumer.pause(pausedPartitions);
       consumer.resume(activePartitions);
+      valueDeserializer.beginPoll();
       heldRecords = consumer.poll(hasBacklog ? BACKLOG_POLL_TIMEOUT : IDLE_POLL_TIMEOUT);
     } catch (WakeupException _) {
       // A queue has room again, the poll is overdue, or the fetcher is closing.
     } catch (KafkaException exception) {
       inspector.describeTopic(listUnfinishedPositions()); // A recreated topic is the real cause.
       throw translateFailure(exception);
+    } catch (IllegalStateException exception) { // The consumer's answer to an unusual error code.
+      replaceConsumer();
+      throw new IOException(exception.getMessage(), exception);
     } finally {
       timeout.cancel(false);
     }
@@ -186,28 +244,51 @@ final class ConsumerFetcher extends Fetcher {
 
   private void queueHeldRecords() {
     boolean isChanged = false;
-    for (Map.Entry<TopicPartition, PartitionQueue> entry : queuesByPartition.entrySet()) {
-      PartitionQueue queue = entry.getValue();
-      OffsetAndMetadata next = heldRecords.nextOffsets().get(entry.getKey());
+    boolean hasFailed = false;
+    for (TopicPartition partition : List.copyOf(assignedPartitions)) {
+      PartitionQueue queue = Objects.requireNonNull(queuesByPartition.get(partition));
+      OffsetAndMetadata next = heldRecords.nextOffsets().get(partition);
       if (next != null) {
-        int leaderEpoch = next.leaderEpoch().orElse(KafkaPosition.NO_EPOCH);
-        queue.addChunk(
-            new ConsumerChunk(heldRecords.records(entry.getKey()), next.offset(), leaderEpoch),
-            next.offset(),
-            leaderEpoch);
-        stallDetector.recordFetch(entry.getKey().partition());
-        recordActivity(queue);
-        queue.clearFailure();
         isChanged = true;
+        try {
+          if (!queueRecords(queue, heldRecords.records(partition), next)) {
+            unassignPartition(queue);
+            queue.updateBacklog(true);
+            continue;
+          }
+        } catch (IOException exception) {
+          unassignPartition(queue);
+          recordFailure(queue, exception.getMessage());
+          hasFailed = true;
+        }
       }
       if ((next != null || queue.hasBacklog()) && !queue.hasFailure()) {
-        isChanged |= queue.updateBacklog(consumer.currentLag(entry.getKey()).orElse(1) > 0);
+        isChanged |= queue.updateBacklog(consumer.currentLag(partition).orElse(1) > 0);
       }
     }
     heldRecords = ConsumerRecords.empty();
     if (isChanged) {
       notifyListener();
     }
+    if (hasFailed) {
+      waitBeforeRetry();
+    }
+  }
+
+  /** Returns false if the records are discarded, because there is no memory for them. */
+  private boolean queueRecords(
+      PartitionQueue queue, List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next)
+      throws IOException {
+    Objects.requireNonNull(verifiersByQueue.get(queue))
+        .verifyRecords(queue.getFetchPosition(), records, next.offset());
+    stallDetector.recordFetch(queue.getFetchPosition().getPartition());
+    recordActivity(queue);
+    queue.clearFailure();
+    int leaderEpoch = next.leaderEpoch().orElse(KafkaPosition.NO_EPOCH);
+    ConsumerChunk chunk = new ConsumerChunk(records, next.offset(), leaderEpoch);
+    if (!queue.reserveChunk(chunk.getSizeBytes())) return false;
+    queue.addChunk(chunk, next.offset(), leaderEpoch);
+    return true;
   }
 
   private void probeIdlePartitions() throws IOException {
@@ -254,11 +335,12 @@ final class ConsumerFetcher extends Fetcher {
   }
 
   private void replaceConsumer() throws IOException {
-    LOG.warn("Replacing the consumer of {}, which does not fetch the available records", location);
+    LOG.warn("Replacing the consumer of {}, which does not return the available records", location);
     KafkaConsumer<byte[], byte[]> stalledConsumer = consumer;
     consumer = config.createClient(location, this::createConsumer);
     stalledConsumer.close(CloseOptions.timeout(Duration.ZERO));
-    assignPartitions();
+    assignedPartitions.clear();
+    queues.forEach(this::recordActivity);
   }
 
   private JobHaltedException translateFailure(KafkaException failure) throws IOException {
@@ -271,7 +353,20 @@ final class ConsumerFetcher extends Fetcher {
           : inspector.diagnoseOutOfRange(position);
     }
     if (failure instanceof AuthenticationException cause) {
-      return BrokerClient.createAuthenticationFailure(location.getBootstrapServers(), cause);
+      Exception translated = LoginFailures.translateFailure(location.getBootstrapServers(), cause);
+      if (translated instanceof JobHaltedException halt) return halt;
+      throw (IOException) translated;
+    }
+    if (failure instanceof RecordDeserializationException refused
+        && refused.getCause() instanceof BoundedDeserializer.LimitExceededException) {
+      return InputFailures.createOversized(
+          location.name(),
+          "partition=%d: the record at offset=%d"
+              .formatted(refused.topicPartition().partition(), refused.offset()),
+          maxRecordBytes);
+    }
+    if (failure instanceof RetriableException && !(failure instanceof CorruptRecordException)) {
+      throw new IOException(failure.getMessage(), failure);
     }
     if (failure instanceof TopicAuthorizationException) {
       return InputFailures.createUnauthorized(location.name());

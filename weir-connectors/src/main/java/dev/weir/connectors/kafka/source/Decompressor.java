@@ -4,20 +4,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
+import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 
-/** Decompresses the records of one batch at a time into a reused array. */
+/** Decompresses the records of a batch into the caller's array. One thread uses it at a time. */
 final class Decompressor {
-  static final int MAX_OUTPUT_BYTES = 128 << 20;
-
-  private static final int MAX_REUSED_BYTES = 8 << 20;
-  private static final int STREAM_READ_BYTES = 16 << 10;
-  private static final int LZ4_COMPRESSION_ID = 3;
   private static final int LZ4_MAGIC = 0x184D2204;
   private static final int LZ4_INDEPENDENT_BLOCKS_FLAG = 0x20;
   private static final int LZ4_BLOCK_CHECKSUM_FLAG = 0x10;
@@ -29,89 +24,80 @@ final class Decompressor {
         LZ4Factory.fastestInstance().safeDecompressor();
   }
 
-  /** A batch whose records exceed {@link #MAX_OUTPUT_BYTES}. */
-  static final class OversizedBatchException extends IOException {
-    private static final long serialVersionUID = 1;
-  }
-
   private final BufferSupplier streamBuffers = BufferSupplier.create();
-  private byte[] output = new byte[0];
 
-  /** Returns the length of the decompressed records, which are then in {@link #getOutput}. */
-  int decompressRecords(int compressionId, byte[] input, int index, int length) throws IOException {
+  /**
+   * Returns the decompressed size of the records, which are in {@code output} if they fit. Counting
+   * stops at some size above {@code maxSizeBytes}.
+   */
+  long decompressRecords(
+      int compressionId, byte[] input, int index, int length, byte[] output, int maxSizeBytes)
+      throws IOException {
     try {
-      return compressionId == LZ4_COMPRESSION_ID
-          ? decompressLz4Frame(input, index, length)
-          : decompressStream(
-              CompressionType.forId(compressionId), ByteBuffer.wrap(input, index, length));
+      CompressionType type = CompressionType.forId(compressionId);
+      int lengthBytes =
+          type == CompressionType.LZ4 ? decompressLz4Frame(input, index, length, output) : -1;
+      return lengthBytes >= 0
+          ? lengthBytes
+          : decompressStream(type, ByteBuffer.wrap(input, index, length), output, maxSizeBytes);
     } catch (RuntimeException exception) {
       throw new IOException("decompression failed: " + exception, exception);
     }
   }
 
-  byte[] getOutput() {
-    return output;
-  }
-
-  boolean isReusable() {
-    return output.length <= MAX_REUSED_BYTES;
-  }
-
   /**
    * Decompresses each block straight into the output, where the library's stream would copy it. The
-   * frame's own checksums are not verified, because the batch's CRC covers the frame.
+   * frame's own checksums are not verified, because the batch's CRC covers the frame. Returns -1 if
+   * a block does not fit or is malformed.
    */
-  private int decompressLz4Frame(byte[] input, int index, int length) throws IOException {
+  private static int decompressLz4Frame(byte[] input, int index, int length, byte[] output)
+      throws IOException {
     ByteBuffer frame = ByteBuffer.wrap(input, index, length).order(ByteOrder.LITTLE_ENDIAN);
     int magic = frame.getInt();
     int flags = frame.get();
-    int maxBlockBytes = 1 << (8 + 2 * ((frame.get() >> 4) & 7));
     if (magic != LZ4_MAGIC || (flags & LZ4_INDEPENDENT_BLOCKS_FLAG) == 0) {
       throw new IOException("the records are not an LZ4 frame of independent blocks");
     }
     int contentSizeBytes = (flags & LZ4_CONTENT_SIZE_FLAG) != 0 ? Long.BYTES : 0;
     int blockChecksumBytes = (flags & LZ4_BLOCK_CHECKSUM_FLAG) != 0 ? Integer.BYTES : 0;
-    frame.position(frame.position() + contentSizeBytes + 1); // 1 is the header checksum.
+    frame.position(frame.position() + contentSizeBytes + 2); // The block size and header checksum.
     int outputLength = 0;
     for (int blockHeader = frame.getInt(); blockHeader != 0; blockHeader = frame.getInt()) {
       int blockIndex = frame.position();
       int blockBytes = blockHeader & Integer.MAX_VALUE;
       frame.position(blockIndex + blockBytes + blockChecksumBytes);
-      reserveOutput(outputLength, maxBlockBytes);
+      int freeBytes = output.length - outputLength;
       if (blockHeader < 0) { // The block is stored without compression.
+        if (blockBytes > freeBytes) return -1;
         System.arraycopy(input, blockIndex, output, outputLength, blockBytes);
         outputLength += blockBytes;
       } else {
-        outputLength +=
-            Lz4.BLOCK_DECOMPRESSOR.decompress(
-                input, blockIndex, blockBytes, output, outputLength, maxBlockBytes);
+        try {
+          outputLength +=
+              Lz4.BLOCK_DECOMPRESSOR.decompress(
+                  input, blockIndex, blockBytes, output, outputLength, freeBytes);
+        } catch (LZ4Exception _) {
+          return -1;
+        }
       }
     }
     return outputLength;
   }
 
-  private int decompressStream(CompressionType type, ByteBuffer compressed) throws IOException {
+  private long decompressStream(
+      CompressionType type, ByteBuffer compressed, byte[] output, int maxSizeBytes)
+      throws IOException {
     Compression compression = Compression.of(type).build();
     try (InputStream stream =
         compression.wrapForInput(compressed, BatchHeader.SUPPORTED_FORMAT, streamBuffers)) {
-      int outputLength = 0;
-      while (true) {
-        reserveOutput(outputLength, STREAM_READ_BYTES);
-        int readBytes = stream.read(output, outputLength, output.length - outputLength);
-        if (readBytes < 0) {
-          return outputLength;
-        }
-        outputLength += readBytes;
+      long sizeBytes = 0;
+      while (sizeBytes <= maxSizeBytes) {
+        int index = sizeBytes < output.length ? (int) sizeBytes : 0; // The rest is only counted.
+        int readBytes = stream.read(output, index, output.length - index);
+        if (readBytes < 0) break;
+        sizeBytes += readBytes;
       }
-    }
-  }
-
-  private void reserveOutput(int usedBytes, int extraBytes) throws OversizedBatchException {
-    if (usedBytes > MAX_OUTPUT_BYTES) {
-      throw new OversizedBatchException();
-    }
-    if (output.length - usedBytes < extraBytes) {
-      output = Arrays.copyOf(output, Math.min(2 * usedBytes, MAX_OUTPUT_BYTES) + extraBytes);
+      return sizeBytes;
     }
   }
 }

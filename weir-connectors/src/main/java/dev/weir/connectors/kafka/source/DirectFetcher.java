@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.source;
 
+import dev.weir.api.JobHaltedException;
 import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
@@ -37,10 +39,12 @@ final class DirectFetcher extends Fetcher {
   /** How long the socket collects a response that no task waits for, so that it takes few reads. */
   private static final long READ_DELAY_NANOS = 2_000_000;
 
+  private static final long RECEIVE_RETRY_MILLIS = 2;
+
   private final ReceiveBufferPool receivePool;
   private final BrokerClient client;
   private final TopicInspector inspector;
-  private final ChunkMemory memory = new ChunkMemory(partitionFetchBytes);
+  private final InputMemory memory;
   private final List<PartitionFetchState> partitions;
   private final Map<Node, BrokerFetchState> brokersByNode = new HashMap<>();
   private long nextRefreshMillis;
@@ -50,15 +54,17 @@ final class DirectFetcher extends Fetcher {
       KafkaLocation location,
       KafkaClientConfig config,
       List<KafkaPosition> positions,
+      InputMemory memory,
       Runnable dataListener)
       throws IOException {
-    super(positions, dataListener);
+    super(positions, memory, /* fetcherBytes= */ 0, dataListener);
+    this.memory = memory;
     partitions =
         queues.stream().map(queue -> new PartitionFetchState(queue, partitionFetchBytes)).toList();
     long recordBytes =
         Math.min(
             BrokerFetchState.MAX_RESPONSE_RECORD_BYTES, (long) partitionFetchBytes * queues.size());
-    receivePool = new ReceiveBufferPool((int) recordBytes + RESPONSE_HEADER_BYTES);
+    receivePool = new ReceiveBufferPool(memory, (int) recordBytes + RESPONSE_HEADER_BYTES);
     client = new BrokerClient(location, config, receivePool);
     inspector = new TopicInspector(client, location);
   }
@@ -72,7 +78,8 @@ final class DirectFetcher extends Fetcher {
       LockSupport.parkNanos(READ_DELAY_NANOS);
     }
     long nowMillis = getNowMillis();
-    long wakeMillis = Long.MAX_VALUE;
+    long wakeMillis =
+        receivePool.getRefusedBytes() > 0 ? nowMillis + RECEIVE_RETRY_MILLIS : Long.MAX_VALUE;
     for (BrokerFetchState broker : brokersByNode.values()) {
       if (broker.pollOverdue(nowMillis)) { // The metadata may name a new leader.
         suspendRequestedPartitions(broker, "broker " + broker.node.id() + " does not answer");
@@ -93,6 +100,18 @@ final class DirectFetcher extends Fetcher {
     // Handling a response may poll the network again, and so complete another.
     while (handleCompletedFetch()) {}
     client.releaseReceiveBuffers();
+    if (receivePool.getRefusedBytes() > memory.maxBatchBytes) {
+      throw createOversizedResponse();
+    }
+  }
+
+  @Override
+  void handleRewind(PartitionQueue queue) {
+    PartitionFetchState partition = partitions.get(queues.indexOf(queue));
+    partition.changeLeader(partition.leader);
+    if (partition.leader == null || partition.isSuspended) {
+      nextRefreshMillis = Math.min(nextRefreshMillis, getNowMillis() + backoffMillis);
+    }
   }
 
   @Override
@@ -109,6 +128,21 @@ final class DirectFetcher extends Fetcher {
   void closeClients() {
     client.close();
     receivePool.close();
+  }
+
+  /** A response exceeds the requested size only if it is a single batch. */
+  private JobHaltedException createOversizedResponse() {
+    String candidates =
+        brokersByNode.values().stream()
+            .flatMap(broker -> broker.getRequestedPartitions().stream())
+            .map(partition -> partition.position)
+            .map(at -> "partition=%d offset=%d".formatted(at.getPartition(), at.getOffset()))
+            .collect(Collectors.joining(" or "));
+    return InputFailures.createOversized(
+        partitions.getFirst().position.getTopicName(),
+        "%s: a stored record batch of about %d bytes"
+            .formatted(candidates, receivePool.getRefusedBytes()),
+        memory.maxBatchBytes);
   }
 
   /** Returns whether a fetch is in flight, and each requested partition still has queued data. */
@@ -144,9 +178,6 @@ final class DirectFetcher extends Fetcher {
         queues.stream().anyMatch(PartitionQueue::hasFailure)
             ? Math.min(MAX_BACKOFF_MILLIS, 2 * backoffMillis)
             : MIN_BACKOFF_MILLIS;
-    if (queues.stream().noneMatch(PartitionQueue::hasBacklog)) {
-      memory.discardFreeArrays();
-    }
   }
 
   /** A partition whose fetches succeed keeps its leader if the metadata is missing or stale. */
@@ -215,7 +246,7 @@ final class DirectFetcher extends Fetcher {
       for (FetchResponseData.PartitionData result : topic.partitions()) {
         PartitionFetchState partition = broker.removeRequestedPartition(result.partitionIndex());
         if (partition != null && checkResult(broker, partition, result)) {
-          if (partition.queueBatches(result, memory)) {
+          if (partition.queueBatches(result, memory.arrays)) {
             servedPartitions.add(partition);
           }
           partition.isSuspended = false;

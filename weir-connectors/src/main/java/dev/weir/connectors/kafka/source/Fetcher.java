@@ -3,19 +3,21 @@ package dev.weir.connectors.kafka.source;
 import dev.weir.api.JobHaltedException;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The background thread that fills the queues of one reader. It retries through outages without
- * limit, and ends when it is closed, when bounded input is fetched, or when the job must halt.
+ * limit, and ends when it is closed, when bounded input is read, or when the job must halt.
  */
 abstract class Fetcher {
   private static final long CLOSE_TIMEOUT_MILLIS = 100;
   private static final int READER_FETCH_BYTES = 8 << 20;
   private static final int MIN_PARTITION_FETCH_BYTES = 256 << 10;
+  private static final int MAX_PARTITION_FETCH_BYTES = 1 << 20;
 
-  /** Leaves room for the array header, so that an array does not take two 1 MiB heap regions. */
-  private static final int MAX_PARTITION_FETCH_BYTES = (1 << 20) - 64;
+  /** How often a fetcher that has fetched all bounded input checks for evicted chunks. */
+  private static final long DRAIN_POLL_NANOS = 50_000_000;
 
   /** The most that one fetch returns for one partition, unless a single batch is larger. */
   final int partitionFetchBytes;
@@ -27,20 +29,37 @@ abstract class Fetcher {
   private volatile boolean isClosed;
   private volatile @Nullable Throwable failure;
 
-  Fetcher(List<KafkaPosition> positions, Runnable dataListener) {
+  /** {@code fetcherBytes} is what the fetcher may hold for a partition whose queue is full. */
+  Fetcher(
+      List<KafkaPosition> positions, InputMemory memory, int fetcherBytes, Runnable dataListener) {
     this.dataListener = dataListener;
-    partitionFetchBytes =
+    int shareBytes =
         Math.clamp(
             READER_FETCH_BYTES / Math.max(1, positions.size()),
             MIN_PARTITION_FETCH_BYTES,
             MAX_PARTITION_FETCH_BYTES);
+    partitionFetchBytes = Integer.highestOneBit(shareBytes) - ArrayPool.HEADER_BYTES;
+    Decompressor decompressor = new Decompressor();
     queues =
-        positions.stream().map(start -> new PartitionQueue(start, partitionFetchBytes)).toList();
+        positions.stream()
+            .map(
+                start ->
+                    new PartitionQueue(
+                        start,
+                        partitionFetchBytes,
+                        fetcherBytes,
+                        memory,
+                        decompressor,
+                        this::notifyListener))
+            .toList();
     thread = Thread.ofPlatform().daemon().name("weir-kafka-fetcher").unstarted(this::runLoop);
   }
 
   /** Does one round of requests and waiting. Any exception fails the reader. */
   abstract void fetchOnce();
+
+  /** Forgets all that was requested for {@code queue}, whose fetch position has moved back. */
+  abstract void handleRewind(PartitionQueue queue);
 
   /** Ends the current wait, because a queue has stopped being full. Thread-safe. */
   abstract void wakeUp();
@@ -68,7 +87,9 @@ abstract class Fetcher {
   /** Stops the thread. One that is blocked in a name look-up is left to end by itself. */
   final void close() {
     isClosed = true;
+    queues.forEach(PartitionQueue::close);
     abortRequests();
+    LockSupport.unpark(thread);
     try {
       thread.join(CLOSE_TIMEOUT_MILLIS);
     } catch (InterruptedException _) {
@@ -101,8 +122,16 @@ abstract class Fetcher {
 
   private void runLoop() {
     try {
-      while (!isClosed && !isFinished()) {
-        fetchOnce();
+      while (!isClosed && !queues.stream().allMatch(PartitionQueue::isDrained)) {
+        for (PartitionQueue queue : queues) {
+          if (queue.applyRewind()) handleRewind(queue);
+        }
+        if (isFinished()) {
+          queues.forEach(PartitionQueue::clearFailure);
+          LockSupport.parkNanos(DRAIN_POLL_NANOS);
+        } else {
+          fetchOnce();
+        }
       }
     } catch (Throwable throwable) { // Even an Error must reach the task, which would wait forever.
       failure = throwable;

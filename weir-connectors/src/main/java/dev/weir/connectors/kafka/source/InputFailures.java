@@ -14,6 +14,23 @@ final class InputFailures {
             .formatted(topicName, partition, offset, firstOffset));
   }
 
+  static JobHaltedException createCompacted(ReadPosition position, long offset) {
+    return new JobHaltedException(
+        ("Kafka topic %s partition=%d: offset=%d is missing and is not part of an aborted"
+                + " transaction, so compaction has removed records that the job has not read;"
+                + " restore the log, or start a new job on a topic or offset range that was never"
+                + " compacted")
+            .formatted(position.getTopicName(), position.getPartition(), offset));
+  }
+
+  /** {@code subject} names the partition, the offset, and what is too large. */
+  static JobHaltedException createOversized(String topicName, String subject, int limitBytes) {
+    return new JobHaltedException(
+        ("Kafka topic %s %s exceeds the limit of %d MiB, which is an eighth of the heap and at most"
+                + " 1 GiB; raise -Xmx in WEIR_JAVA_OPTIONS and resume the job")
+            .formatted(topicName, subject, limitBytes >> 20));
+  }
+
   static JobHaltedException createTruncated(String topicName, int partition, long offset) {
     return new JobHaltedException(
         ("Kafka topic %s partition=%d: the log was truncated below offset=%d, so Kafka has lost"

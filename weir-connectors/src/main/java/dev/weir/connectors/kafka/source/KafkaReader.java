@@ -7,10 +7,18 @@ import dev.weir.api.source.SourceReader;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The task thread's side of a reader. It decodes what a {@link Fetcher} has queued. */
 final class KafkaReader<T> implements SourceReader<T> {
+  private static final Executor MEMORY_POLL_EXECUTOR =
+      CompletableFuture.delayedExecutor(
+          MemoryBudget.IDLE_MILLIS / 5, TimeUnit.MILLISECONDS, Runnable::run);
+
   private final Fetcher fetcher;
   private final RecordGroup<T> group;
   private final @Nullable PartitionQueue[] queuesByPartition;
@@ -20,6 +28,8 @@ final class KafkaReader<T> implements SourceReader<T> {
    * them is read again, so that one fetch serves all partitions that drained in the same round.
    */
   private final BitSet refillablePartitions = new BitSet();
+
+  private final AtomicBoolean isMemoryPollScheduled = new AtomicBoolean();
 
   KafkaReader(Fetcher fetcher, RecordGroup<T> group) {
     this.fetcher = fetcher;
@@ -42,18 +52,32 @@ final class KafkaReader<T> implements SourceReader<T> {
     PartitionQueue queue = getQueue(partition);
     boolean wasRefillable = refillablePartitions.get(partition);
     int remainingCount = maxRecordCount;
-    RecordChunk chunk;
-    while (remainingCount > 0 && (chunk = queue.peekChunk()) != null) {
-      int recordCount = chunk.readRecords(queue.getReadPosition(), remainingCount, group, consumer);
-      if (recordCount == RecordChunk.REFUSED) {
-        break;
+    try {
+      RecordChunk chunk = queue.beginRead();
+      while (remainingCount > 0 && chunk != null) {
+        int recordCount =
+            chunk.readRecords(queue.getReadPosition(), remainingCount, group, consumer);
+        if (recordCount == RecordChunk.BLOCKED) {
+          break;
+        }
+        remainingCount -= recordCount;
+        if (chunk.isExhausted()) {
+          chunk = queue.removeChunk();
+        }
       }
-      remainingCount -= recordCount;
-      if (chunk.isExhausted() && queue.removeChunk()) {
+    } finally {
+      if (queue.endRead()) {
         refillablePartitions.set(partition);
       }
     }
     ReadStatus status = queue.getStatus();
+    if (queue.isWaitingForMemory() && isMemoryPollScheduled.compareAndSet(false, true)) {
+      MEMORY_POLL_EXECUTOR.execute(
+          () -> {
+            isMemoryPollScheduled.set(false);
+            fetcher.notifyListener();
+          });
+    }
     if (wasRefillable || (status != ReadStatus.AVAILABLE && refillablePartitions.get(partition))) {
       refillablePartitions.clear();
       fetcher.wakeUp();

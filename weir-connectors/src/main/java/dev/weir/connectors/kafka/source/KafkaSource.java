@@ -119,6 +119,12 @@ public final class KafkaSource<T> implements Source<T> {
   @Override
   public SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
       throws IOException {
+    return openReader(positions, InputMemory.PROCESS, dataListener);
+  }
+
+  SourceReader<T> openReader(
+      List<PartitionPosition> positions, InputMemory memory, Runnable dataListener)
+      throws IOException {
     List<KafkaPosition> startPositions = decodePositions(positions);
     RecordGroup<T> group =
         formatName.equals(JSON_FORMAT)
@@ -126,8 +132,8 @@ public final class KafkaSource<T> implements Source<T> {
             : RecordGroup.forBinary(format);
     Fetcher fetcher =
         readerName.equals(DIRECT_READER)
-            ? new DirectFetcher(location, config, startPositions, dataListener)
-            : new ConsumerFetcher(location, config, startPositions, dataListener);
+            ? new DirectFetcher(location, config, startPositions, memory, dataListener)
+            : new ConsumerFetcher(location, config, startPositions, memory, dataListener);
     fetcher.startThread();
     return new KafkaReader<>(fetcher, group);
   }

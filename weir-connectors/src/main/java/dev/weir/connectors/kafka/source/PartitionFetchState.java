@@ -48,8 +48,8 @@ final class PartitionFetchState {
         Optional.of(position.getLeaderEpoch()));
   }
 
-  /** Queues the complete batches of {@code result}, and returns whether there were any. */
-  boolean queueBatches(FetchResponseData.PartitionData result, ChunkMemory memory) {
+  /** Queues or discards the complete batches of {@code result}. Returns whether there were any. */
+  boolean queueBatches(FetchResponseData.PartitionData result, ArrayPool arrays) {
     if (!(result.records() instanceof MemoryRecords records) || records.sizeInBytes() == 0) {
       return false;
     }
@@ -59,10 +59,17 @@ final class PartitionFetchState {
     if (range.lengthBytes() == 0) {
       return false;
     }
-    queue.addChunk(
-        new BatchChunk(bytes, range.lengthBytes(), result.abortedTransactions(), memory),
-        range.nextOffset(),
-        range.leaderEpoch());
+    if (queue.reserveChunk(arrays.computeLength(range.lengthBytes()))) {
+      queue.addChunk(
+          new BatchChunk(
+              bytes,
+              range.lengthBytes(),
+              result.abortedTransactions(),
+              arrays,
+              queue.decompressionBuffer),
+          range.nextOffset(),
+          range.leaderEpoch());
+    }
     return true;
   }
 

@@ -20,6 +20,11 @@ final class ReadPosition {
     }
   }
 
+  void rewindTo(KafkaPosition position) {
+    offset = position.offset();
+    leaderEpoch = position.leaderEpoch();
+  }
+
   String getTopicName() {
     return start.topic().topicName();
   }

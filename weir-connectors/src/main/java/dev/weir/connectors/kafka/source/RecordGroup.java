@@ -4,6 +4,7 @@ import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.connectors.text.RecordDecoder;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -86,8 +87,19 @@ final class RecordGroup<T> {
           records[index] = Objects.requireNonNull(record, "A format returned null");
       } catch (InvalidRecordException exception) {
         records[index] = null;
-        failures[index] = String.valueOf(exception.getMessage());
+        failures[index] = describeFailure(exception, bytes, index);
       }
     }
+  }
+
+  /** Names the prefix of a zero byte and a 32-bit schema id, if the value has one. */
+  private String describeFailure(InvalidRecordException failure, byte[] bytes, int index) {
+    String detail = String.valueOf(failure.getMessage());
+    if (valueLengths[index] <= 1 + Integer.BYTES || bytes[valueIndexes[index]] != 0) return detail;
+    int schemaId = ByteBuffer.wrap(bytes).getInt(valueIndexes[index] + 1);
+    if (schemaId <= 0) return detail;
+    return ("%s; the value seems to start with the Confluent Schema Registry prefix (schema id"
+            + " %d), which Weir does not remove")
+        .formatted(detail, schemaId);
   }
 }

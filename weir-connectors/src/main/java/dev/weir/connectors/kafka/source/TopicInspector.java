@@ -13,14 +13,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -33,6 +37,8 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEnd
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -51,6 +57,7 @@ final class TopicInspector {
   private static final long PROPAGATION_TIMEOUT_MILLIS = 2_000;
 
   private static final long RETRY_DELAY_MILLIS = 100;
+  private static final short LAST_FETCH_VERSION_WITH_NAMES = 12;
 
   private final BrokerClient client;
   private final KafkaLocation location;
@@ -168,16 +175,59 @@ final class TopicInspector {
     return offsetsByPartition;
   }
 
-  /** Returns why the leader refused the offset of {@code position} as out of range. */
+  /**
+   * Returns why the leader refused the offset of {@code position} as out of range.
+   *
+   * @throws IOException if the log has that offset, as while a new leader loads the index of its
+   *     tiered storage
+   */
   JobHaltedException diagnoseOutOfRange(KafkaPosition position) throws IOException {
     int partition = position.partition();
     TopicMetadata metadata = describeTopic(List.of(position));
     long firstOffset =
         listOffsets(metadata, List.of(partition), ListOffsetsRequest.EARLIEST_TIMESTAMP)
             .getOrDefault(partition, 0L);
-    return position.offset() < firstOffset
-        ? InputFailures.createDeleted(topicName, partition, position.offset(), firstOffset)
-        : InputFailures.createTruncated(topicName, partition, position.offset());
+    if (position.offset() < firstOffset) {
+      return InputFailures.createDeleted(topicName, partition, position.offset(), firstOffset);
+    }
+    if (position.offset()
+        < listOffsets(metadata, List.of(partition), ListOffsetsRequest.LATEST_TIMESTAMP)
+            .getOrDefault(partition, 0L)) {
+      throw new IOException(
+          "the leader has offset=%d, but cannot serve it yet".formatted(position.offset()));
+    }
+    return InputFailures.createTruncated(topicName, partition, position.offset());
+  }
+
+  /** Returns the batches from {@code position} on, as the leader stores them. */
+  FetchResponseData.PartitionData fetchBatches(KafkaPosition position, int maxBytes)
+      throws IOException {
+    Leader leader = getLeader(describeTopic(List.of(position)), position.partition());
+    FetchRequest.PartitionData query =
+        new FetchRequest.PartitionData(
+            Uuid.ZERO_UUID,
+            position.offset(),
+            FetchRequest.INVALID_LOG_START_OFFSET,
+            maxBytes,
+            Optional.of(leader.epoch()));
+    FetchRequest.Builder request =
+        FetchRequest.Builder.forConsumer(
+                LAST_FETCH_VERSION_WITH_NAMES,
+                /* maxWait= */ (int) REQUEST_TIMEOUT.toMillis() / 2,
+                /* minBytes= */ 0,
+                Map.of(new TopicPartition(topicName, position.partition()), query))
+            .isolationLevel(IsolationLevel.READ_COMMITTED);
+    FetchResponse response =
+        client.executeRequest(leader.broker(), request, FetchResponse.class, REQUEST_TIMEOUT);
+    checkErrorCode(response.error().code());
+    if (response.data().responses().isEmpty()) {
+      throw new IOException("a quota throttles the fetch of offset=" + position.offset());
+    }
+    FetchResponseData.PartitionData result =
+        response.data().responses().getFirst().partitions().getFirst();
+    if (result.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) throw diagnoseOutOfRange(position);
+    checkErrorCode(result.errorCode());
+    return result;
   }
 
   Leader getLeader(TopicMetadata metadata, int partition) throws IOException {
@@ -202,6 +252,9 @@ final class TopicInspector {
   /** Returns null if the topic does not exist. */
   private @Nullable TopicMetadata parseMetadata(
       MetadataResponse response, List<KafkaPosition> positions) throws IOException {
+    if (response.brokers().isEmpty()) { // A broker that is starting knows no topics either.
+      throw new IOException("Kafka at %s has no live broker in its metadata".formatted(location));
+    }
     String clusterId = Objects.requireNonNullElse(response.clusterId(), "");
     for (KafkaPosition position : positions) {
       TopicIdentity saved = position.topic();

@@ -27,6 +27,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
@@ -53,7 +54,10 @@ final class KafkaSourceTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
-    cluster = KafkaCluster.start(directory);
+    cluster =
+        KafkaCluster.createBuilder(directory)
+            .addProperties(Map.of("log.cleaner.backoff.ms", "100"))
+            .start();
     admin = TestTopic.createAdmin(cluster.getBootstrapServers());
   }
 
@@ -363,14 +367,54 @@ final class KafkaSourceTest {
     topic.createTopic(1);
     Source<String> source = topic.createUnboundedSource("direct");
     List<PartitionPosition> positions = source.discoverPartitions(List.of());
-    AlterConfigOp change =
-        new AlterConfigOp(
-            new ConfigEntry("cleanup.policy", "delete,compact"), AlterConfigOp.OpType.SET);
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name);
-    admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+    setTopicConfig("cleanup.policy", "delete,compact");
     addPartitions(2); // The broker applies metadata changes in order.
     assertHalts(() -> source.discoverPartitions(positions), "is compacted");
     assertHalts(() -> source.discoverPartitions(List.of()), "is compacted");
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void haltsOnRecordsThatWereCompactedWhileStopped(String readerName) throws Exception {
+    topic.createTopic(1).appendValues(0, generateValues("read", 3));
+    Source<String> source = topic.createUnboundedSource(readerName);
+    List<PartitionPosition> positions;
+    try (ReaderDriver driver = new ReaderDriver(source)) {
+      driver.readToOffset(0, 3);
+      positions = List.of(driver.reader.getPosition(0));
+    }
+    topic.appendValues(0, generateValues("unread", 10));
+    setTopicConfig("min.cleanable.dirty.ratio", "0");
+    setTopicConfig("segment.ms", "1");
+    setTopicConfig("cleanup.policy", "compact");
+    TopicPartition partition = new TopicPartition(topic.name, 0);
+    OffsetSpec firstRecord = OffsetSpec.forTimestamp(0);
+    long firstOffset = 0;
+    for (int attempt = 0; attempt < 500 && firstOffset <= 3; attempt++) {
+      topic.appendValues(0, List.of("starts a segment"));
+      Thread.sleep(100);
+      firstOffset =
+          admin.listOffsets(Map.of(partition, firstRecord)).all().get().get(partition).offset();
+    }
+    assertThat(firstOffset).isGreaterThan(3);
+    setTopicConfig("cleanup.policy", "delete");
+    try (ReaderDriver driver = new ReaderDriver(source, positions)) {
+      assertHalts(() -> driver.readRecords(0, 1), "partition=0: offset=3 is missing");
+      assertThat(driver.reader.getPosition(0).offset()).isEqualTo(3);
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void namesTheSchemaRegistryPrefix(String readerName) throws Exception {
+    topic.createTopic(1).appendValues(0, List.of("\0\0\0\0\7{\"text\":\"a\"}", "not JSON"));
+    Source<String> source =
+        createSource(topic.getLocation(), readerName, "bounded", "true", "input-format", "json");
+    try (ReaderDriver driver = new ReaderDriver(source)) {
+      List<String> records = driver.readToEnd(0);
+      assertThat(records.get(0)).contains("0!", "Schema Registry prefix (schema id 7)");
+      assertThat(records.get(1)).startsWith("1!").doesNotContain("Schema Registry");
+    }
   }
 
   @Test
@@ -412,6 +456,13 @@ final class KafkaSourceTest {
             Map.of("transactional.id", topic.name + suffix, "compression.type", "lz4"));
     producer.initTransactions();
     return producer;
+  }
+
+  private void setTopicConfig(String name, String value) throws Exception {
+    AlterConfigOp change =
+        new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name);
+    admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
   }
 
   private void addPartitions(int partitionCount) throws Exception {

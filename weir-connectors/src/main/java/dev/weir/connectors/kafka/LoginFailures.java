@@ -1,0 +1,51 @@
+package dev.weir.connectors.kafka;
+
+import dev.weir.api.JobHaltedException;
+import java.io.IOException;
+import java.net.SocketException;
+import java.util.regex.Pattern;
+import javax.security.auth.login.LoginException;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.IllegalSaslStateException;
+
+/** Tells an outage of an identity provider from credentials that an operator must correct. */
+public final class LoginFailures {
+  /** JAAS turns a login module's exception into the message of a {@link LoginException}. */
+  private static final Pattern PERMANENT_LOGIN_FAILURE =
+      Pattern.compile("The response code 40[013] and|No LoginModule found");
+
+  private LoginFailures() {}
+
+  /**
+   * Returns whether {@code failure} says nothing against the configured credentials. An OAuth token
+   * expires while its endpoint is down, and the library replaces it when the endpoint is back. A
+   * broker reports an illegal state for a second re-authentication within one second.
+   */
+  public static boolean isTransient(AuthenticationException failure) {
+    return failure instanceof IllegalSaslStateException
+        || String.valueOf(failure.getMessage()).contains("invalid_token");
+  }
+
+  /**
+   * Returns the error for a failed TLS handshake or SASL exchange at {@code address}: an {@link
+   * IOException} if a retry may succeed, and otherwise a {@link JobHaltedException}.
+   */
+  public static Exception translateFailure(String address, AuthenticationException failure) {
+    String detail = failure.getCause() == null ? "" : ": " + failure.getCause().getMessage();
+    String message =
+        "Authentication with Kafka at %s failed (%s%s); check --kafka-config"
+            .formatted(address, failure.getMessage(), detail);
+    return isTransient(failure) ? new IOException(message) : new JobHaltedException(message);
+  }
+
+  /** Returns whether a client whose creation threw {@code failure} may be created later. */
+  static boolean isCreationTransient(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof LoginException) {
+        return !PERMANENT_LOGIN_FAILURE.matcher(String.valueOf(cause.getMessage())).find();
+      }
+      if (cause instanceof SocketException) return true;
+    }
+    return false;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.weir.connectors.kafka.source;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The memory that all Kafka readers of a process share. Each stage of a batch has its own budget of
+ * {@code maxBatchBytes}, and waits only for a later stage, so the stages cannot deadlock.
+ */
+final class InputMemory {
+  static final InputMemory PROCESS =
+      new InputMemory(Math.clamp(Runtime.getRuntime().maxMemory() / 8, 8 << 20, 1 << 30));
+
+  /** The largest batch that can be read, as stored and decompressed. */
+  final int maxBatchBytes;
+
+  /** The totals of the {@link ReceiveBufferPool}s. */
+  final AtomicLong directReceiveBytes = new AtomicLong();
+
+  final AtomicLong heapReceiveBytes = new AtomicLong();
+  final MemoryBudget queueBudget;
+  final MemoryBudget decompressionBudget;
+  final ArrayPool arrays;
+
+  InputMemory(int maxBatchBytes) {
+    this.maxBatchBytes = maxBatchBytes;
+    queueBudget = new MemoryBudget(maxBatchBytes);
+    decompressionBudget = new MemoryBudget(maxBatchBytes);
+    arrays = new ArrayPool(maxBatchBytes);
+  }
+}
