@@ -157,6 +157,7 @@ public final class LocalCluster {
     arguments.add("--credentials=" + directory.getCredentialsDirectory());
     arguments.add("--pid-file=" + directory.getPidFile(name));
     Path logFile = directory.getLogFile(name);
+    arguments.add("--rotate-log=" + logFile);
     Files.createDirectories(logFile.getParent());
     ProcessBuilder builder =
         Launcher.createBuilder(arguments, javaOptions)

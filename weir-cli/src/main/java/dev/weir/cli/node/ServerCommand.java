@@ -27,6 +27,10 @@ abstract class ServerCommand implements Callable<Integer> {
       description = "Write the pid to this file and keep it locked.")
   private @Nullable Path pidFilePath;
 
+  /** The file to which {@code weir cluster start} has redirected this process's output. */
+  @Option(names = "--rotate-log", hidden = true)
+  private @Nullable Path logFile;
+
   /** Starts the server and returns what must stay reachable while it runs. */
   abstract Object startServer(ClusterCredentials credentials, @Nullable PidFile pidFile)
       throws IOException, InterruptedException;
@@ -35,6 +39,7 @@ abstract class ServerCommand implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     try (PidFile pidFile =
         pidFilePath == null ? null : PidFile.acquireFile(pidFilePath, pidFilePath)) {
+      if (logFile != null) LogRotator.startRotation(logFile);
       Object server =
           startServer(ClusterCredentials.loadCredentials(credentialsDirectory), pidFile);
       try {
