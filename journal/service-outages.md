@@ -50,3 +50,9 @@ would restart a long copy at each throttled request, and would delay the refusal
 for a minute, because a silent MinIO server delays the others for up to 34 s. Calls to ZooKeeper were already repeated without limit.
 
 A leader also kept a failed claim of a job's record for its whole term. It now repeats the claim at its next listing.
+
+## Silent failures
+
+Garbage collection that fails for ever, for example on a damaged savepoint, now shows in the status, a metric and an alert.
+
+A local cluster's logs are copied and truncated by their own process. A logging library's rotation would miss what the JVM itself prints.

@@ -43,6 +43,13 @@ groups:
         annotations:
           summary: "The stage after {{ $labels.stage }} of {{ $labels.job_name }} cannot keep up."
 
+      - alert: WeirGarbageCollectionFailing
+        expr: max by (job_name) (weir_job_garbage_collection_failing) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The snapshot store keeps the garbage of {{ $labels.job_name }}. weir status --json names the cause."
+
       - alert: WeirNoStandby
         expr: max(weir_coordinators) < 2
         for: 10m

@@ -97,6 +97,11 @@ final class ClusterMetrics {
         tags,
         job.settings().checkpointIntervalMillis(),
         "The configured interval");
+    addGauge(
+        "job_garbage_collection_failing",
+        tags,
+        job.garbageCollectionFailure().isEmpty() ? 0 : 1,
+        "1 if the latest garbage collection failed");
     if (job.state().isActive()) {
       addDuration(
           "job_lag",

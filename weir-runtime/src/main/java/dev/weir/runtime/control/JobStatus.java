@@ -15,6 +15,7 @@ import java.util.TreeMap;
  * @param consumedOffsetCount the sum of all partitions' offsets at the latest saved checkpoint
  * @param savedRowCounts the rows of each output stream in the checkpoints that this leader has
  *     saved
+ * @param garbageCollectionFailure why the latest garbage collection failed, or empty
  */
 public record JobStatus(
     String name,
@@ -33,7 +34,8 @@ public record JobStatus(
     List<StageStatus> stages,
     List<WatermarkStatus> watermarks,
     List<CheckpointStatus> checkpoints,
-    List<RecoveryStatus> recoveries) {
+    List<RecoveryStatus> recoveries,
+    String garbageCollectionFailure) {
   /**
    * All tasks of one source or keyed function. Rates and fractions cover the last second or so.
    *

@@ -4,6 +4,7 @@ import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.platform.ProtocolStep;
+import dev.weir.runtime.protocol.Failure;
 import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
 import dev.weir.state.storage.ObjectInfo;
@@ -12,7 +13,9 @@ import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +34,7 @@ final class GarbageCollector {
   private final CollectionSchedule schedule;
   private CheckpointLog collectedLog = CheckpointLog.EMPTY;
   private boolean isRunning;
+  private @Nullable String failureMessage;
 
   GarbageCollector(JobContext job) {
     this.job = job;
@@ -58,12 +62,20 @@ final class GarbageCollector {
             () -> deleteGarbage(log),
             _ -> {
               collectedLog = log;
+              failureMessage = null;
               finishCollection();
             },
             failure -> {
-              LOG.debug("Garbage collection of job {} failed", job.getRecord().name(), failure);
+              String message = Failure.classifyFailure("collect garbage", failure).message();
+              if (failureMessage == null) LOG.warn("Job {}: {}", job.getRecord().name(), message);
+              failureMessage = message;
               finishCollection();
             });
+  }
+
+  /** Returns why the latest collection failed, if it did. */
+  Optional<String> findFailure() {
+    return Optional.ofNullable(failureMessage);
   }
 
   private void finishCollection() {

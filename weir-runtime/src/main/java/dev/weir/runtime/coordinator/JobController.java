@@ -386,7 +386,7 @@ final class JobController implements AttemptListener {
 
   /** Returns the status of a job that has a configuration. */
   JobStatus buildStatus(Optional<String> metadataOutage) {
-    JobStatusBuilder builder = new JobStatusBuilder(job, attempt);
+    JobStatusBuilder builder = new JobStatusBuilder(job, attempt, collector);
     if (preparation != null)
       return builder.buildStatus(
           JobState.WAITING, Optional.of("A worker is checking the job's state, input and output."));

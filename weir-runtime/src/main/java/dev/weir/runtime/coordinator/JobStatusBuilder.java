@@ -17,7 +17,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a job's status, with one sentence on what holds the job up. */
-record JobStatusBuilder(JobContext job, @Nullable AttemptController attempt) {
+record JobStatusBuilder(
+    JobContext job, @Nullable AttemptController attempt, GarbageCollector collector) {
   private static final long SLOW_PHASE_MILLIS = 5000;
   private static final double SATURATED_FRACTION = 0.8;
 
@@ -69,7 +70,8 @@ record JobStatusBuilder(JobContext job, @Nullable AttemptController attempt) {
         stages,
         watermarks,
         job.history().listCheckpoints(),
-        job.history().listRecoveries());
+        job.history().listRecoveries(),
+        collector.findFailure().orElse(""));
   }
 
   private List<StageStatus> mergeStages() {
@@ -105,6 +107,7 @@ record JobStatusBuilder(JobContext job, @Nullable AttemptController attempt) {
                     .map(channel -> "The channel from " + channel + " is out of credit."))
         .or(() -> StageWatermarks.findLaggingPartition(watermarks))
         .or(() -> StageWatermarks.findFunctionWithoutWatermark(stages, watermarks))
+        .or(() -> collector.findFailure().map("The snapshot store is growing. "::concat))
         .orElse("Nothing holds the job up.");
   }
 

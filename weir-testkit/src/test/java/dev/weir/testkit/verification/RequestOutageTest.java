@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.weir.api.Pipeline;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.platform.MetadataStore;
@@ -32,7 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** An operator's requests while a store is down or damaged. Each request is sent only once. */
+/** An operator's requests through faults of a store or the leader. Each is sent only once. */
 final class RequestOutageTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Duration OUTAGE = Duration.ofSeconds(30);
@@ -99,6 +101,34 @@ final class RequestOutageTest {
         });
   }
 
+  @Test
+  void reportsGarbageCollectionFailureUntilItsCauseIsRemoved() {
+    runScript(
+        () -> {
+          submitJob("original", null);
+          waitUntilRunning("original");
+          long damagedSavepoint = sendRequest(control -> control.createSavepoint("original"));
+          CheckpointLocation location =
+              sendRequest(control -> control.locateLatestCheckpoint("original"));
+          cluster
+              .getStoredObjects()
+              .invertContent(location.jobPrefix() + location.manifestObject());
+          sendRequest(control -> control.createSavepoint("original"));
+          loop.sleepFor(OUTAGE.toNanos());
+
+          JobStatus status = client.findJobStatus("original").orElseThrow();
+          assertThat(status.message()).contains("store is growing", location.manifestObject());
+          assertThat(status.garbageCollectionFailure()).contains(location.manifestObject());
+
+          sendRequest(
+              control ->
+                  control.deleteSavepoint("original", damagedSavepoint).thenApply(_ -> true));
+          loop.sleepFor(OUTAGE.toNanos());
+          assertThat(client.findJobStatus("original").orElseThrow().garbageCollectionFailure())
+              .isEmpty();
+        });
+  }
+
   private void replaceEntry(String key, MetadataStore.Entry entry) {
     Map<String, MetadataStore.Entry> entries = new HashMap<>(cluster.getMetadata().createBackup());
     entries.put(key, entry);
@@ -106,8 +136,12 @@ final class RequestOutageTest {
   }
 
   private void runScript(Runnable script) {
+    runScript(1, script);
+  }
+
+  private void runScript(int workerCount, Runnable script) {
     try (SimulatedCluster opened =
-        new SimulatedCluster(loop, new ClusterSettings(1, 1, 1, 16 << 20, 0, 64 << 20))) {
+        new SimulatedCluster(loop, new ClusterSettings(1, workerCount, 1, 16 << 20, 0, 64 << 20))) {
       cluster = opened;
       client = new ClusterClient(cluster);
       SimulatedSource<Long> source = cluster.addSource(false);
