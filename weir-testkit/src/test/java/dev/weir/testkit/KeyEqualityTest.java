@@ -87,12 +87,12 @@ final class KeyEqualityTest {
         new KeyType<>(
             "Double",
             Codecs.forClass(Double.class),
-            List.of(0.0, Double.MIN_VALUE, Double.NaN, Double.POSITIVE_INFINITY),
+            List.of(0.0, -0.0, Double.MIN_VALUE, Double.NaN, Double.POSITIVE_INFINITY),
             key -> key),
         new KeyType<>(
             "Float",
             Codecs.forClass(Float.class),
-            List.of(0f, 0.1f, Math.nextUp(0.1f), Float.NaN),
+            List.of(0f, -0f, 0.1f, Math.nextUp(0.1f), Float.NaN),
             Float::doubleValue),
         new KeyType<>(
             "byte[]",

@@ -121,7 +121,7 @@ final class ChunkBuilder<T> {
     return switch (column) {
       case Column.OfLong<T> longs -> KeyGroups.hashLongKey(longs.getter().applyAsLong(row));
       case Column.OfString<T> strings -> hashText(strings.getter().apply(row));
-      // The two floating-point zeros are one key, as they are in SQL.
+      // A key must never move to another shard, and -0.0 has always shared that of 0.0.
       case Column.OfDouble<T> doubles ->
           hashText(Double.toString(doubles.getter().applyAsDouble(row) + 0.0));
       case Column.OfBoolean<T> booleans -> hashText(Boolean.toString(booleans.getter().test(row)));

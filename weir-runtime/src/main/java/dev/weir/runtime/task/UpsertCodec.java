@@ -95,7 +95,8 @@ final class UpsertCodec<T> {
       case Column.OfLong<T> _ -> new Column.OfLong<>(column.name(), getter);
       case Column.OfDouble<T> _ -> new Column.OfDouble<>(column.name(), getter);
       case Column.OfBoolean<T> _ -> new Column.OfBoolean<>(column.name(), getter);
-      case Column.OfString<T> _ -> new Column.OfString<>(column.name(), getter);
+      case Column.OfString<T> text ->
+          new Column.OfString<>(column.name(), getter, text.isInstant());
     };
   }
 
@@ -112,23 +113,20 @@ final class UpsertCodec<T> {
   void encodeRow(T row, ByteArrayOutput output) {
     output.truncateTo(0);
     output.reserveBytes(HEADER_BYTES);
-    for (int index = 0; index < keyColumnCount; index++)
-      writeValue(columns[index], row, true, output);
+    for (int index = 0; index < keyColumnCount; index++) writeValue(columns[index], row, output);
     LittleEndian.putInt(output.getArray(), KEY_LENGTH_OFFSET, output.getLength() - HEADER_BYTES);
     for (int index = keyColumnCount; index < columns.length; index++)
-      writeValue(columns[index], row, false, output);
+      writeValue(columns[index], row, output);
     LittleEndian.putInt(output.getArray(), 0, output.getLength());
   }
 
-  /** The two floating-point zeros are one key, as they are in SQL. */
-  private void writeValue(Column<T> column, T row, boolean isKey, ByteArrayOutput output) {
+  /** As in state, 0.0 and -0.0 are two keys, and all NaNs are one. */
+  private void writeValue(Column<T> column, T row, ByteArrayOutput output) {
     switch (column) {
       case Column.OfLong<T> longs -> output.writeLong(longs.getter().applyAsLong(row));
       case Column.OfString<T> strings -> output.writeString(strings.getter().apply(row));
-      case Column.OfDouble<T> doubles -> {
-        double value = doubles.getter().applyAsDouble(row);
-        output.writeLong(Double.doubleToLongBits(isKey ? value + 0.0 : value));
-      }
+      case Column.OfDouble<T> doubles ->
+          output.writeLong(Double.doubleToLongBits(doubles.getter().applyAsDouble(row)));
       case Column.OfBoolean<T> booleans -> output.writeLong(booleans.getter().test(row) ? 1 : 0);
     }
   }

@@ -79,7 +79,7 @@ class UpsertTableTest {
   }
 
   @Example
-  void bothZerosAreOneKeyAndSoIsNaN() {
+  void keepsBothZerosAndOneNaN() {
     UpsertCodec<Row> codec = createCodec("version");
     UpsertTable table = new UpsertTable();
     double otherNaN = Double.longBitsToDouble(Double.doubleToRawLongBits(Double.NaN) + 1);
@@ -87,7 +87,10 @@ class UpsertTableTest {
     for (double key : List.of(0.0, Double.NaN, -0.0, otherNaN))
       table.putRow(encodeRow(codec, new Row(id++, key, "", true, "")), 0);
     assertThat(decodeRows(codec, table::drainRows))
-        .containsExactly(new Row(2, 0.0, "", true, ""), new Row(3, Double.NaN, "", true, ""));
+        .containsExactlyInAnyOrder(
+            new Row(0, 0.0, "", true, ""),
+            new Row(2, -0.0, "", true, ""),
+            new Row(3, Double.NaN, "", true, ""));
   }
 
   @Example
