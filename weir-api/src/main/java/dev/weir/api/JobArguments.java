@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The flags of a job, by name without the leading dashes. A flag that the job does not read is an
@@ -36,6 +37,7 @@ public final class JobArguments {
   private final FileLoader fileLoader;
   private final Set<String> readNames = new TreeSet<>();
   private final SortedMap<String, String> parameters = new TreeMap<>();
+  private @Nullable Set<String> savedParameterNames;
 
   /** Creates arguments whose relative paths and files are those of this process. */
   public JobArguments(Map<String, String> flags) {
@@ -46,6 +48,13 @@ public final class JobArguments {
     this.flags = Map.copyOf(flags);
     this.workingDirectory = workingDirectory;
     this.fileLoader = fileLoader;
+  }
+
+  /** Returns unread arguments for a job that continues from a checkpoint with these parameters. */
+  public JobArguments withSavedParameters(Set<String> parameterNames) {
+    JobArguments arguments = new JobArguments(flags, workingDirectory, fileLoader);
+    arguments.savedParameterNames = Set.copyOf(parameterNames);
+    return arguments;
   }
 
   /** Reads a file of at most 16 MiB from this machine. */
@@ -65,6 +74,21 @@ public final class JobArguments {
         name,
         value instanceof Duration duration ? Durations.formatDuration(duration) : value.toString());
     return value;
+  }
+
+  /**
+   * Returns a parameter that an earlier version of the job did not have, and in which it behaved as
+   * with {@code earlierText}. A job that was saved without the parameter keeps that value until an
+   * upgrade gives another; only new jobs get {@code defaultText}.
+   */
+  public <T> T getAddedParameter(
+      String name, String defaultText, String earlierText, Function<String, T> parser) {
+    if (savedParameterNames == null || savedParameterNames.contains(name))
+      return getParameter(name, defaultText, parser);
+    T value = getSetting(name, earlierText, parser);
+    return value.equals(parser.apply(earlierText))
+        ? value
+        : getParameter(name, earlierText, parser);
   }
 
   public String getString(String name, String defaultValue) {

@@ -18,8 +18,8 @@ import dev.weir.api.source.EventTime;
  *    +----------+------------------+-> rejected
  * </pre>
  *
- * Every decision depends only on a record, its partition watermark and the earlier records of its
- * meter, so neither timing nor parallelism can change a row.
+ * Every decision depends only on a record, its partition's watermark and expiry limit, and the
+ * earlier records of its meter, so neither timing nor parallelism can change a row.
  */
 public final class MeterJob implements Job {
   @Override
@@ -37,11 +37,13 @@ public final class MeterJob implements Job {
             "readings",
             Connectors.createSource(arguments, "input", new ReadingFormat()),
             EventTime.fromClock(Reading::getReceivedAt, parameters.allowedDelay())
+                .withClockConfirmation(parameters.clockConfirmation())
                 .withClockLimits(parameters.maxClockJump(), parameters.retention())
+                .withFutureLimit(Reading::getTimestamp, ScreenFunction.MAX_FUTURE)
+                .withRetention(parameters.retention())
                 .withMaxDrift(arguments.getSetting("max-drift", "10m", Durations::parseDuration)));
 
-    FunctionStream<Reading> screened =
-        readings.applyFunction("screen", new ScreenFunction(parameters.retention()));
+    FunctionStream<Reading> screened = readings.applyFunction("screen", new ScreenFunction());
 
     FunctionStream<FeederEnergy> meters =
         screened

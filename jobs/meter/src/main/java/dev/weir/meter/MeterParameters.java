@@ -1,6 +1,7 @@
 package dev.weir.meter;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.Durations;
 import dev.weir.api.JobArguments;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -10,6 +11,7 @@ record MeterParameters(
     ZoneId timeZone,
     Duration allowedDelay,
     Duration retention,
+    Duration clockConfirmation,
     Duration maxClockJump,
     FeederLimits feederLimits) {
 
@@ -23,6 +25,7 @@ record MeterParameters(
         arguments.getParameter("time-zone", "Europe/London", ZoneId::of),
         arguments.getDuration("allowed-delay", Duration.ofSeconds(30)),
         arguments.getDuration("retention", Duration.ofDays(35)),
+        arguments.getAddedParameter("clock-confirmation", "1m", "0s", Durations::parseDuration),
         maxClockJump,
         FeederLimits.parseArguments(arguments));
   }

@@ -14,6 +14,14 @@ public record SourceSnapshot(String name, List<PartitionState> partitions) {
         .orElse(Long.MAX_VALUE);
   }
 
+  /** Returns the minimum expiry limit of the partitions. */
+  public long computeExpiryLimit() {
+    return partitions.stream()
+        .mapToLong(PartitionState::getExpiryLimit)
+        .min()
+        .orElse(Long.MIN_VALUE);
+  }
+
   public List<PartitionPosition> listPositions() {
     return partitions.stream().map(PartitionState::position).toList();
   }

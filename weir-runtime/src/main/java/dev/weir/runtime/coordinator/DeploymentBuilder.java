@@ -69,6 +69,7 @@ final class DeploymentBuilder {
         sources,
         partitionCounts,
         operators,
-        manifest.shape().shardCounts());
+        manifest.shape().shardCounts(),
+        List.copyOf(manifest.shape().parameters().keySet()));
   }
 }

@@ -39,6 +39,7 @@ public sealed interface Command {
    * need.
    *
    * @param partitionCounts by source
+   * @param parameterNames the parameters that the restored checkpoint has
    */
   record Deploy(
       AttemptId attempt,
@@ -50,7 +51,8 @@ public sealed interface Command {
       List<SourceSnapshot> sources,
       Map<String, Integer> partitionCounts,
       List<OperatorSnapshot> operators,
-      Map<String, Integer> shardCounts)
+      Map<String, Integer> shardCounts,
+      List<String> parameterNames)
       implements Command {}
 
   /**

@@ -64,6 +64,20 @@ public final class ExecutionPlan {
     return sources;
   }
 
+  /** Returns the sources whose records can reach the keyed function {@code functionName}. */
+  public List<SourceNode<?>> listUpstreamSources(String functionName) {
+    SortedSet<Integer> stages = new TreeSet<>();
+    List<SourceNode<?>> sources = new ArrayList<>();
+    for (int stage = getStageCount() - 1; stage >= 0; stage--) {
+      Node node = getStageNode(stage);
+      boolean isFunction = node instanceof KeyedNode<?, ?, ?> && node.name().equals(functionName);
+      if (!isFunction && !stages.contains(stage)) continue;
+      stages.addAll(upstreamStages.get(stage));
+      if (node instanceof SourceNode<?> source) sources.addFirst(source);
+    }
+    return sources;
+  }
+
   int getNodeIndex(int stage) {
     return stageNodeIndexes.get(stage);
   }

@@ -11,7 +11,9 @@ import dev.weir.runtime.task.ExecutionPlan;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the graphs of jobs from their stored definitions. Thread-safe. */
 final class JobCatalog {
@@ -45,8 +47,10 @@ final class JobCatalog {
         definitionsByJobId);
   }
 
-  /** Blocks. */
-  LoadedJob loadJob(String jobId, String definitionObject) throws IOException {
+  /** Blocks. {@code savedParameterNames} are those of the checkpoint to continue from, if any. */
+  LoadedJob loadJob(
+      String jobId, String definitionObject, @Nullable Set<String> savedParameterNames)
+      throws IOException {
     CachedDefinition cached = definitionsByJobId.get(jobId);
     if (cached == null || !cached.objectName().equals(definitionObject)) {
       cached =
@@ -56,6 +60,7 @@ final class JobCatalog {
       definitionsByJobId.put(jobId, cached);
     }
     JobArguments arguments = cached.definition().createArguments();
+    if (savedParameterNames != null) arguments = arguments.withSavedParameters(savedParameterNames);
     JobGraph graph = loader.loadPipeline(cached.definition(), arguments).buildGraph();
     arguments.checkAllFlagsRead();
     return new LoadedJob(

@@ -16,16 +16,20 @@ import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.publish.OutputCheck;
 import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.SnapshotCopier;
+import dev.weir.state.snapshot.SnapshotRoot;
+import dev.weir.state.snapshot.StateDescriptor;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,28 +47,35 @@ final class JobPreparer {
   private final Platform platform;
   private final Command.Prepare command;
   private final ObjectStore objects;
+  private final ObjectStore savedObjects;
+  private final @Nullable CheckpointRef savedRef;
+  private final @Nullable CheckpointManifest saved;
   private final JobCatalog.LoadedJob job;
 
   JobPreparer(Platform platform, JobCatalog catalog, Command.Prepare command) throws IOException {
     this.platform = platform;
     this.command = command;
     objects = platform.objects().withPrefix(JobRecord.getPrefix(command.job().id()));
-    job = catalog.loadJob(command.job().id(), command.configuration().definitionObject());
+    Command.Origin origin = command.origin();
+    savedObjects =
+        origin == null
+            ? objects
+            : platform.objects().withPrefix(JobRecord.getPrefix(origin.jobId()));
+    savedRef = origin == null ? command.job().checkpoints().saved() : origin.savepoint();
+    saved =
+        savedRef == null
+            ? null
+            : CheckpointManifest.FORMAT.readDocument(savedObjects, savedRef.manifestObject());
+    job =
+        catalog.loadJob(
+            command.job().id(),
+            command.configuration().definitionObject(),
+            saved == null ? null : saved.shape().parameters().keySet());
   }
 
   CheckpointRef prepareJob() throws IOException {
     CheckpointLog log = command.job().checkpoints();
     Command.Origin origin = command.origin();
-    ObjectStore savedObjects =
-        origin == null
-            ? objects
-            : platform.objects().withPrefix(JobRecord.getPrefix(origin.jobId()));
-    CheckpointRef savedRef = origin == null ? log.saved() : origin.savepoint();
-    CheckpointManifest saved =
-        savedRef == null
-            ? null
-            : CheckpointManifest.FORMAT.readDocument(savedObjects, savedRef.manifestObject());
-
     SortedMap<String, StateDeclarations> functions = new TreeMap<>();
     for (Node node : job.plan().getGraph().nodes()) {
       if (node instanceof KeyedNode<?, ?, ?> keyed)
@@ -72,8 +83,30 @@ final class JobPreparer {
     }
     if (saved != null) checkCompatibility(saved, functions);
     List<SourceSnapshot> sources = new ArrayList<>();
-    for (SourceNode<?> node : job.plan().listSources())
-      sources.add(discoverPartitions(node, saved));
+    for (SourceNode<?> node : job.plan().listSources()) sources.add(discoverPartitions(node));
+    checkNewRejections(sources);
+    EventTimeUpgrade upgrade = new EventTimeUpgrade(job.plan(), sources);
+    List<OperatorSnapshot> operators = new ArrayList<>();
+    Map<String, JobShape.OperatorShape> shapes = new TreeMap<>();
+    for (Map.Entry<String, StateDeclarations> function : functions.entrySet()) {
+      String name = function.getKey();
+      OperatorSnapshot operator = upgrade.continueFunction(name, findOperator(name));
+      Map<String, JobShape.Expiry> expiries = readSavedExpiries(operator);
+      operators.add(operator);
+      shapes.put(
+          name,
+          function
+              .getValue()
+              .describeShape(
+                  (state, retentionMillis) ->
+                      upgrade.continueTimeMap(
+                          operator,
+                          state,
+                          expiries.getOrDefault(
+                              state,
+                              new JobShape.Expiry(retentionMillis, StateDescriptor.NOT_EXPIRED)),
+                          retentionMillis)));
+    }
     Sink sink = job.plan().getGraph().sink();
 
     OutputCheck.checkLastCommit(sink, sink.readLastCommit(), command.job().id(), log);
@@ -84,11 +117,7 @@ final class JobPreparer {
                 job.plan().getGraph().getOutputSchemas(),
                 command.configuration().settings().parallelism()));
     long checkpoint = savedRef == null ? 0 : savedRef.checkpoint();
-    List<OperatorSnapshot> operators =
-        functions.keySet().stream().map(name -> findOperator(saved, name)).toList();
     if (origin != null) operators = copyState(operators, origin);
-    Map<String, JobShape.OperatorShape> shapes = new TreeMap<>();
-    functions.forEach((name, declarations) -> shapes.put(name, declarations.describeShape()));
     CheckpointManifest manifest =
         new CheckpointManifest(
             command.job().id(),
@@ -101,7 +130,7 @@ final class JobPreparer {
                 sink.getClass().getName(),
                 describeStreams(),
                 shardCounts),
-            sources,
+            upgrade.listSources(),
             operators,
             List.of());
     String name =
@@ -134,6 +163,12 @@ final class JobPreparer {
             "The job no longer has the source %s, whose saved positions would be lost"
                 .formatted(source.name()));
       }
+    }
+    String firstSourceName = saved.sources().getFirst().name();
+    if (!job.plan().listSources().getFirst().name().equals(firstSourceName)) {
+      throw new ConfigurationException(
+          "The source %s must remain the first, because commit records and --on-clock-jump name its partitions by number alone. Call readSource for it before any other."
+              .formatted(firstSourceName));
     }
 
     if (!command.job().checkpoints().unpublished().isEmpty()
@@ -177,8 +212,7 @@ final class JobPreparer {
   }
 
   /** Returns the saved partitions and the new ones, whose watermark starts at the job watermark. */
-  private SourceSnapshot discoverPartitions(SourceNode<?> node, @Nullable CheckpointManifest saved)
-      throws IOException {
+  private SourceSnapshot discoverPartitions(SourceNode<?> node) throws IOException {
     Optional<SourceSnapshot> savedSource =
         Optional.ofNullable(saved).stream()
             .flatMap(manifest -> manifest.sources().stream())
@@ -204,6 +238,7 @@ final class JobPreparer {
                         .mapToLong(OperatorSnapshot::watermark)
                         .max()
                         .orElse(Long.MIN_VALUE));
+    long expiryLimit = savedSource.map(SourceSnapshot::computeExpiryLimit).orElse(Long.MIN_VALUE);
     if (positions.isEmpty())
       throw new ConfigurationException(
           "The input " + node.source().describeLocation() + " has no partitions");
@@ -219,17 +254,73 @@ final class JobPreparer {
                 .formatted(node.name(), positions.get(partition).partition(), partition));
       }
       partitions.add(
-          new PartitionState(positions.get(partition), EventTime.NO_CLOCK, watermark, null, null));
+          new PartitionState(positions.get(partition), EventTime.NO_CLOCK, watermark, null, null)
+              .raiseExpiryLimit(expiryLimit));
     }
     return new SourceSnapshot(node.name(), partitions);
   }
 
-  private static OperatorSnapshot findOperator(@Nullable CheckpointManifest saved, String name) {
+  private @Nullable OperatorSnapshot findOperator(String name) {
     return Optional.ofNullable(saved).stream()
         .flatMap(manifest -> manifest.operators().stream())
         .filter(operator -> operator.name().equals(name))
         .findFirst()
-        .orElse(new OperatorSnapshot(name, Long.MIN_VALUE, List.of()));
+        .orElse(null);
+  }
+
+  /**
+   * Returns the expiry of each saved time map. Before manifest version 3, only snapshots had it.
+   */
+  private Map<String, JobShape.Expiry> readSavedExpiries(OperatorSnapshot operator)
+      throws IOException {
+    Map<String, JobShape.Expiry> expiries = new HashMap<>();
+    JobShape.OperatorShape shape =
+        saved == null ? null : saved.shape().operators().get(operator.name());
+    if (shape == null || shape.states().values().stream().noneMatch(JobShape.StateShape::isTimeMap))
+      return expiries;
+    shape
+        .states()
+        .forEach(
+            (name, state) -> {
+              if (state.expiry() != null) expiries.put(name, state.expiry());
+            });
+    if (!expiries.isEmpty()) return expiries;
+    for (StateHandle handle : operator.handles()) {
+      if (handle.rootObject() == null) continue;
+      for (StateDescriptor state : SnapshotRoot.loadRoot(savedObjects, handle).states()) {
+        expiries.merge(
+            state.name(),
+            new JobShape.Expiry(state.retentionMillis(), state.expiredTime()),
+            (first, second) ->
+                second.initialExpiredTime() > first.initialExpiredTime() ? second : first);
+      }
+    }
+    return expiries;
+  }
+
+  /**
+   * Refuses to add a rejection of a record that was already read, since it would have no effect.
+   */
+  private void checkNewRejections(List<SourceSnapshot> sources) {
+    JobRecord.Configuration previous = command.job().configuration();
+    if (previous == null) return;
+    Map<String, Boolean> added =
+        new TreeMap<>(command.configuration().settings().clockJumpDecisions());
+    added.entrySet().removeAll(previous.settings().clockJumpDecisions().entrySet());
+    added.values().removeIf(isAccepted -> isAccepted);
+    ClockJumpDecisions rejections = new ClockJumpDecisions(added);
+    for (int index = 0; index < sources.size(); index++) {
+      for (PartitionPosition position : sources.get(index).listPositions()) {
+        String partition =
+            PartitionState.formatName(index, sources.get(index).name(), position.partition());
+        Long offset = rejections.getRecordDecisions(partition).lowerKey(position.offset());
+        if (offset != null) {
+          throw new ConfigurationException(
+              "Invalid --on-clock-jump %s:%d=reject: the job has read this partition up to offset=%d, and its rows stand. To reject the record, start a new job with this decision, or one from an earlier savepoint."
+                  .formatted(partition, offset, position.offset()));
+        }
+      }
+    }
   }
 
   /** Returns a name that no other request uses, and that is kept until a later save. */
@@ -251,14 +342,14 @@ final class JobPreparer {
             createName(origin.savepoint().checkpoint(), "copy") + "-");
     Map<StateHandle, StateHandle> copies =
         copier.copySnapshots(
-            operators.stream().flatMap(saved -> saved.handles().stream()).toList());
+            operators.stream().flatMap(operator -> operator.handles().stream()).toList());
     return operators.stream()
         .map(
-            saved ->
+            operator ->
                 new OperatorSnapshot(
-                    saved.name(),
-                    saved.watermark(),
-                    saved.handles().stream().map(copies::get).toList()))
+                    operator.name(),
+                    operator.watermark(),
+                    operator.handles().stream().map(copies::get).toList()))
         .toList();
   }
 }

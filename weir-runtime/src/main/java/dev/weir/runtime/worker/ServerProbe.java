@@ -20,7 +20,7 @@ final class ServerProbe {
       throws IOException {
     var _ = StoreProbe.probeStore(platform.objects());
     var _ = platform.metadata().readEntry(JobRecord.getKey(probe.jobName()));
-    ExecutionPlan plan = catalog.loadJob(probe.jobId(), probe.definitionObject()).plan();
+    ExecutionPlan plan = catalog.loadJob(probe.jobId(), probe.definitionObject(), null).plan();
     List<SourceNode<?>> sources = plan.listSources();
     for (int index = 0; index < probe.sources().size(); index++) {
       sources.get(index).source().checkReachable(probe.sources().get(index).listPositions());

@@ -8,15 +8,18 @@ import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
 import dev.weir.runtime.checkpoint.JobShape;
+import dev.weir.state.snapshot.StateDescriptor;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The state that one keyed function declares, found by creating the function without a store. */
 final class StateDeclarations implements StateRegistry {
-  private record Declaration(String kind, Codec<?> valueCodec) {}
+  private record Declaration(String kind, Codec<?> valueCodec, @Nullable Duration retention) {}
 
   private final KeyedNode<?, ?, ?> node;
   private final SortedMap<String, Declaration> declarations = new TreeMap<>();
@@ -31,13 +34,21 @@ final class StateDeclarations implements StateRegistry {
     return collected;
   }
 
-  JobShape.OperatorShape describeShape() {
+  /** {@code expiryFunction} gets the name of a time map and its retention in milliseconds. */
+  JobShape.OperatorShape describeShape(BiFunction<String, Long, JobShape.Expiry> expiryFunction) {
     Map<String, JobShape.StateShape> states = new TreeMap<>();
     declarations.forEach(
-        (name, declaration) ->
-            states.put(
-                name,
-                new JobShape.StateShape(declaration.kind(), declaration.valueCodec().getSchema())));
+        (name, declaration) -> {
+          Duration retention = declaration.retention();
+          JobShape.Expiry expiry =
+              retention == null
+                  ? null
+                  : expiryFunction.apply(name, StateDescriptor.convertRetention(retention));
+          states.put(
+              name,
+              new JobShape.StateShape(
+                  declaration.kind(), declaration.valueCodec().getSchema(), expiry));
+        });
     return new JobShape.OperatorShape(node.partitioning().keyCodec().getSchema(), states);
   }
 
@@ -80,7 +91,7 @@ final class StateDeclarations implements StateRegistry {
   @Override
   @SuppressWarnings("unchecked")
   public <V> ValueState<V> declareValueState(String name, Codec<V> codec) {
-    return declareState(name, new Declaration("value", codec), ValueState.class);
+    return declareState(name, new Declaration("value", codec, null), ValueState.class);
   }
 
   @Override
@@ -88,13 +99,18 @@ final class StateDeclarations implements StateRegistry {
   public <K, V> MapState<K, V> declareMapState(
       String name, Codec<K> keyCodec, Codec<V> valueCodec) {
     return declareState(
-        name, new Declaration("map from " + keyCodec.getSchema(), valueCodec), MapState.class);
+        name,
+        new Declaration("map from " + keyCodec.getSchema(), valueCodec, null),
+        MapState.class);
   }
 
   @Override
   @SuppressWarnings("unchecked")
   public <V> TimeMapState<V> declareTimeMapState(String name, Codec<V> codec, Duration retention) {
-    return declareState(name, new Declaration("time map", codec), TimeMapState.class);
+    return declareState(
+        name,
+        new Declaration(JobShape.StateShape.TIME_MAP_KIND, codec, retention),
+        TimeMapState.class);
   }
 
   private <S> S declareState(String name, Declaration declaration, Class<S> type) {

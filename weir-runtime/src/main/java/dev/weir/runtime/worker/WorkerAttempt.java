@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -124,7 +125,10 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
                 () ->
                     context
                         .catalog()
-                        .loadJob(getId().jobId(), deployment.configuration().definitionObject())),
+                        .loadJob(
+                            getId().jobId(),
+                            deployment.configuration().definitionObject(),
+                            Set.copyOf(deployment.parameterNames()))),
         job -> restoreTasks(job.plan()),
         thrown -> handleFailure(Failure.classifyFailure("load the job", thrown)));
   }

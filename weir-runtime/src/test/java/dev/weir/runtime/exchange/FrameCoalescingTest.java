@@ -143,7 +143,8 @@ class FrameCoalescingTest {
             List.of(),
             Map.of(),
             List.of(),
-            Map.of()),
+            Map.of(),
+            List.of()),
         List.of(List.of(), List.of(0)),
         links,
         createStub(

@@ -38,8 +38,6 @@ public final class TieredStore implements KeyedStore {
 
   private static final int BYTES_PER_TIMER = 32 + INDEX_BYTES_PER_ROW;
 
-  private static final Duration MAX_RETENTION = Duration.ofMillis(Long.MAX_VALUE);
-
   private final MemoryBudget.Account account;
   private final SnapshotWriter writer;
   private final ColdReader coldReader;
@@ -134,7 +132,7 @@ public final class TieredStore implements KeyedStore {
       throw new ConfigurationException(
           "The state '%s' has the negative retention %s".formatted(name, retention));
     }
-    long millis = retention.compareTo(MAX_RETENTION) < 0 ? retention.toMillis() : Long.MAX_VALUE;
+    long millis = StateDescriptor.convertRetention(retention);
     StateDescriptor descriptor = catalog.declareState(name, Kind.TIME_MAP, "", codec, millis);
     var timeMap = new StoredTimeMapState<>(selection, coldReader, account, descriptor, codec);
     timeMaps.add(timeMap);
