@@ -90,7 +90,7 @@ class RunCommandTest extends ProcessTest {
         """
         meter_id,feeder_id,timestamp,received_at,energy_milliwh
         1,1,1800000000000,1800000015000,5
-        1,1,1800000015000,1900000000000,5
+        1,1,1800000015000,1700000000000,5
         """);
     String command = RUN_METER.replace("--input input", "--input input.csv");
     weir.tryCommand(command).assertFailure(6, "halted", "--on-clock-jump");

@@ -107,6 +107,7 @@ class MeterRulesTest extends FileJobFixture {
         formatReading(1, START + 5 * MINUTE, START, 2),
         formatReading(1, START + 5 * MINUTE, START, 4),
         formatHeartbeat(START + HOUR),
+        formatHeartbeat(expiry - MINUTE - 1), // Confirms the jump, and starts another run.
         formatReading(1, START + 5 * MINUTE, expiry - 1, 8),
         formatReading(1, START, expiry - 1, 16),
         formatReading(1, START + 15 * SECOND, expiry, 32),
@@ -120,7 +121,7 @@ class MeterRulesTest extends FileJobFixture {
 
     assertThat(readValues(RowStream.REJECTED))
         .containsExactlyInAnyOrder(
-            "0 0 future", "0 2 duplicate", "0 4 duplicate", "0 6 expired", "0 7 expired");
+            "0 0 future", "0 2 duplicate", "0 5 duplicate", "0 7 expired", "0 8 expired");
     assertThat(readValues(RowStream.BILLING)).containsExactly("1 2027-01 18 0 0 2");
   }
 
@@ -163,6 +164,7 @@ class MeterRulesTest extends FileJobFixture {
       lines.add(formatReading(1, timestamp, timestamp, energies[minute]));
     }
     long lastMinute = START + 20 * MINUTE;
+    lines.add(formatHeartbeat(lastMinute));
     lines.add("2,2,%d,%d,600".formatted(lastMinute, lastMinute + 90 * SECOND - 1));
     lines.add("2,2,%d,%d,9000".formatted(lastMinute, lastMinute + 90 * SECOND - 1)); // A duplicate.
     lines.add(
@@ -182,6 +184,26 @@ class MeterRulesTest extends FileJobFixture {
             "1 " + (START + 5 * MINUTE) + " raised -601",
             "1 " + (START + 7 * MINUTE) + " cleared 0",
             "2 " + lastMinute + " raised 60");
+  }
+
+  @Test
+  void raisesAlarmDespiteStrayClockAndFollowsConfirmedGap() throws Exception {
+    long gapEnd = START + 2 * WINDOW;
+    writeCsvPartition(
+        0,
+        formatReading(1, START, START, 1),
+        formatReading(2, START, START + 55 * MINUTE, 1), // Ahead, so the clock stays.
+        formatReading(1, START + MINUTE, START + MINUTE, 20_000),
+        formatReading(3, START, gapEnd, 2),
+        formatReading(4, START, gapEnd + MINUTE - 1, 4),
+        formatReading(5, START, gapEnd + MINUTE, 8)); // Confirms the gap, and so is late.
+
+    runAndVerifyJob("--feeder-limit-w", 600, "--clock-confirmation=1m");
+
+    assertThat(readValues(RowStream.ALARMS))
+        .containsExactly("1 " + (START + MINUTE) + " raised 1200");
+    assertThat(readValues(RowStream.USAGE))
+        .contains("4 " + START + " 0 4 0 1", "5 " + START + " 1 8 0 1");
   }
 
   @Test
@@ -238,6 +260,7 @@ class MeterRulesTest extends FileJobFixture {
         formatReading(1, monthEnd, monthEnd, 2),
         formatReading(1, monthEnd - 30 * SECOND, monthEnd, 4),
         formatReading(2, monthEnd, monthEnd, 8),
+        formatHeartbeat(lastAccepted - MINUTE),
         formatReading(1, monthEnd - 45 * SECOND, lastAccepted, 16),
         formatReading(2, monthEnd - 45 * SECOND, lastAccepted, 32));
 

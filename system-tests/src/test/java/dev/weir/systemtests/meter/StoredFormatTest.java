@@ -37,7 +37,7 @@ final class StoredFormatTest {
   @ParameterizedTest
   @MethodSource("listJobArchives")
   void continuesStoredJobWithExactOutput(Kind kind, Path archive) throws Exception {
-    extractArchive(archive);
+    extractArchive(archive, directory);
     try (StoredJob job = new StoredJob(kind, directory)) {
       List<String> lines = Files.readAllLines(job.getReadingsFile());
       assertThat(lines).hasSizeGreaterThan(SECOND_HALT_OFFSET + 1);
@@ -58,7 +58,7 @@ final class StoredFormatTest {
   @MethodSource("listClusterArchives")
   void restartsStoredClusterWithItsSettingsAndJob(Path archive, @TempDir Path serverDirectory)
       throws Exception {
-    extractArchive(archive);
+    extractArchive(archive, directory);
     try (StoredCluster cluster = new StoredCluster(directory, serverDirectory)) {
       Result start = cluster.runCommand("cluster", "start");
       start.assertSuccess();
@@ -92,7 +92,7 @@ final class StoredFormatTest {
     }
   }
 
-  private void extractArchive(Path archive) throws IOException {
+  static void extractArchive(Path archive, Path directory) throws IOException {
     try (ZipInputStream input = new ZipInputStream(Files.newInputStream(archive))) {
       for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
         Path file = directory.resolve(entry.getName());

@@ -108,7 +108,7 @@ final class StoredFormatWriter {
       lines = new ArrayList<>(Files.readAllLines(files.findFirst().orElseThrow()));
     }
     String heartbeat =
-        "{\"received_at\":%d}".formatted(Instant.parse("2099-01-01T00:00:00Z").toEpochMilli());
+        "{\"received_at\":%d}".formatted(Instant.parse("2000-01-01T00:00:00Z").toEpochMilli());
     lines.add(FIRST_HALT_OFFSET, heartbeat);
     lines.add(SECOND_HALT_OFFSET, heartbeat);
     return lines;

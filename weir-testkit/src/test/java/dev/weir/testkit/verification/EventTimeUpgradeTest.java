@@ -1,0 +1,240 @@
+package dev.weir.testkit.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.DataStream;
+import dev.weir.api.KeyedFunction;
+import dev.weir.api.Pipeline;
+import dev.weir.api.codec.Codecs;
+import dev.weir.api.sink.RowFormat;
+import dev.weir.api.source.EventTime;
+import dev.weir.api.state.StateRegistry;
+import dev.weir.api.state.TimeMapState;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.JobSubmission;
+import dev.weir.testkit.simulation.ClusterClient;
+import dev.weir.testkit.simulation.ClusterSettings;
+import dev.weir.testkit.simulation.EventLoop;
+import dev.weir.testkit.simulation.LogEntry;
+import dev.weir.testkit.simulation.SimulatedCluster;
+import dev.weir.testkit.simulation.SimulatedSink;
+import dev.weir.testkit.simulation.SimulatedSource;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Upgrades a job that emits each time once, and remembers the times in a time map. */
+final class EventTimeUpgradeTest {
+  private static final String JOB_NAME = "distinct";
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final RowFormat<Long> FORMAT =
+      new RowFormat<Long>().withLong("time", time -> time);
+
+  private final EventLoop loop = new EventLoop(1, false);
+  private ClusterClient client;
+  private SimulatedSource<Long> source;
+  private SimulatedSource<Long> otherSource;
+  private SimulatedSink sink;
+  private int parallelism = 1;
+  private long retentionMillis = 100;
+  private boolean hasSourceRetention = true;
+  private boolean mergesSources;
+  private boolean isOtherSourceFirst;
+  private Map<String, Boolean> decisions = Map.of();
+
+  @Test
+  void keepsExpiryLimitThroughRaisedRetentionsAndInNewPartitions() {
+    runScript(
+        () -> {
+          for (long retention : new long[] {500, 800}) {
+            stopJob();
+            retentionMillis = retention;
+            parallelism++;
+            submitJob();
+          }
+
+          addPartition(source, 500, 900, 901, 950, 1000);
+
+          assertThat(readTimes()).containsExactly(500L, 900L, 950L, 1000L, 901L);
+        });
+  }
+
+  @Test
+  void refusesRaisedRetentionUntilSourceHasExpiryLimit() {
+    hasSourceRetention = false;
+    runScript(
+        () -> {
+          stopJob();
+          retentionMillis = 500;
+
+          assertThatThrownBy(this::submitJob)
+              .hasMessageContainingAll("state times", "at most 100ms", "withRetention");
+
+          hasSourceRetention = true;
+          submitJob();
+          addPartition(source, 900, 901);
+          assertThat(readTimes()).containsExactly(500L, 900L, 950L, 1000L, 901L);
+        });
+  }
+
+  @Test
+  void refusesToRaiseLoweredRetentionWithoutExpiryLimit() {
+    hasSourceRetention = false;
+    runScript(
+        () -> {
+          stopJob();
+          retentionMillis = 10;
+          submitJob();
+          stopJob();
+          retentionMillis = 100;
+
+          assertThatThrownBy(this::submitJob).hasMessageContaining("at most 10ms");
+        });
+  }
+
+  @Test
+  void refusesToFeedFunctionFromSourceThatIsBehindIt() {
+    runScript(
+        () -> {
+          stopJob();
+          mergesSources = true;
+
+          assertThatThrownBy(this::submitJob)
+              .hasMessageContaining(
+                  "source other is behind the watermark of the function distinct");
+        });
+  }
+
+  @Test
+  void refusesAnotherFirstSource() {
+    runScript(
+        () -> {
+          stopJob();
+          isOtherSourceFirst = true;
+
+          assertThatThrownBy(this::submitJob).hasMessageContaining("input must remain the first");
+        });
+  }
+
+  @Test
+  void rejectsFirstRecordOfNewPartitionButNoRecordThatWasRead() {
+    runScript(
+        () -> {
+          stopJob();
+          decisions = Map.of("0:3", false);
+          assertThatThrownBy(this::submitJob).hasMessageContaining("0:3=reject: the job has read");
+
+          decisions = Map.of("1:0", false);
+          submitJob();
+          addPartition(source, 1005, 1001);
+
+          assertThat(readTimes()).containsExactly(500L, 900L, 950L, 1000L, 1001L);
+        });
+  }
+
+  @Test
+  void countsStrayFirstRecordOfNewPartitionAsAhead() {
+    runScript(
+        () -> {
+          addPartition(source, 90_000, 1001);
+
+          assertThat(readTimes()).containsExactly(500L, 900L, 950L, 1000L, 90_000L, 1001L);
+          JobStatus status = client.findJobStatus(JOB_NAME).orElseThrow();
+          assertThat(status.stages().getFirst().eventCounts())
+              .isEqualTo(Map.of("ahead_record", 1L));
+        });
+  }
+
+  /** Runs {@code script} once the job's watermark is 1000, and that of the other source is 10. */
+  private void runScript(Runnable script) {
+    try (SimulatedCluster cluster =
+        new SimulatedCluster(loop, new ClusterSettings(1, 1, 1, 64 << 20, 0, 64 << 20))) {
+      client = new ClusterClient(cluster);
+      source = cluster.addSource(false);
+      otherSource = cluster.addSource(false);
+      sink = cluster.addSink(new SimulatedSink.Settings(1, false, 1));
+      cluster.startNodes((_, _) -> buildPipeline());
+      loop.runScenario(
+          () -> {
+            addPartition(source, 500, 900, 950, 1000);
+            addPartition(otherSource, 10);
+            submitJob();
+            script.run();
+          });
+    }
+  }
+
+  private Pipeline buildPipeline() {
+    Duration retention = Duration.ofMillis(retentionMillis);
+    EventTime<Long> eventTime =
+        EventTime.fromClock(Long::longValue, Duration.ZERO)
+            .withClockConfirmation(Duration.ofSeconds(1));
+    if (hasSourceRetention) eventTime = eventTime.withRetention(retention);
+    Pipeline pipeline = new Pipeline(sink);
+    DataStream<Long> others =
+        isOtherSourceFirst ? pipeline.readSource("other", otherSource, eventTime) : null;
+    var times = pipeline.readSource("input", source, eventTime);
+    if (others == null) others = pipeline.readSource("other", otherSource, eventTime);
+    times
+        .getInvalidRecords()
+        .mapRecords(invalid -> invalid.offset())
+        .writeAppends("invalid", FORMAT);
+    others.writeAppends("others", FORMAT);
+    (mergesSources ? times.unionWith(others) : times)
+        .<Long>applyFunction(
+            "screen",
+            (time, context) -> {
+              if (time > context.getExpiryLimit()) context.emitRecord(time);
+            })
+        .partitionByKey(_ -> 0L, Long.class, Long.class)
+        .applyFunction("distinct", registry -> createFunction(registry, retention))
+        .writeAppends("times", FORMAT);
+    return pipeline;
+  }
+
+  private static KeyedFunction<Long, Long, Long> createFunction(
+      StateRegistry registry, Duration retention) {
+    TimeMapState<Long> times = registry.declareTimeMapState("times", Codecs.LONG, retention);
+    return (time, context) -> {
+      if (times.getValue(time) == null) context.emitRecord(time);
+      times.putValue(time, time);
+    };
+  }
+
+  private void addPartition(SimulatedSource<Long> target, long... times) {
+    target.addPartition(
+        LongStream.of(times).<LogEntry<Long>>mapToObj(LogEntry.Valid::new).toList(), 1, 1);
+    loop.sleepFor(TIMEOUT.toNanos());
+  }
+
+  private void submitJob() {
+    JobSubmission submission =
+        new JobSubmission(
+            JOB_NAME,
+            new JobDefinition(JOB_NAME, null, Map.of(), "/", Map.of()),
+            new JobSettings(parallelism, 1000, 1, decisions),
+            true,
+            null);
+    assertThat(
+            client.sendRequest(
+                control -> control.submitJob(submission).thenApply(_ -> true), TIMEOUT))
+        .isPresent();
+    loop.sleepFor(TIMEOUT.toNanos());
+  }
+
+  private void stopJob() {
+    assertThat(client.sendRequest(control -> control.stopJob(JOB_NAME), TIMEOUT)).isPresent();
+  }
+
+  private List<Object> readTimes() {
+    return sink.getPublications().stream()
+        .flatMap(publication -> publication.getRows("times").stream())
+        .map(List::getFirst)
+        .toList();
+  }
+}
