@@ -185,19 +185,21 @@ class MeterEndToEndTest {
     KafkaLocation topic = KafkaLocation.parseLocation(resolveTopic("grown"), null);
     try (WeirProcess job = startWeir(buildRunCommand(flags, "100ms"));
         Admin admin = Admin.create(topic.createConfig(Map.of()))) {
-      sendReading(topic, 0, Reading.createHeartbeat(start + 1_800_000));
-      sendReading(topic, 1, Reading.createHeartbeat(start + 1_800_000));
+      for (long receivedAt : new long[] {start + 1_740_000, start + 1_800_000}) {
+        sendReading(topic, 0, Reading.createHeartbeat(receivedAt));
+        sendReading(topic, 1, Reading.createHeartbeat(receivedAt));
+      }
       waitUntilPublished(job, "grown", output);
 
       admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(3))).all().get();
       sendReading(topic, 2, new Reading(1, 1, start, start, 5)); // On time by its own clock.
-      job.waitUntil(() -> countPublishedRecords(output) == 50 * 60 + 3);
+      job.waitUntil(() -> countPublishedRecords(output) == 50 * 60 + 5);
 
       Result lag = runTool(new LagCommand(), flags, "--duration=3s", "--warmup=2s");
       assertThat(lag.output()).contains("lag_seconds p50=");
     }
 
-    verifyOutput(flags);
+    verifyOutput(flags, "--clock-confirmation=1m");
     assertThat(readRows(output, RowStream.USAGE))
         .anyMatch(row -> row.startsWith("meter_id=1 window_start=" + start + " revision=1 "));
   }

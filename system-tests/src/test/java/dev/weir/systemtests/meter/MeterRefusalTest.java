@@ -66,7 +66,9 @@ class MeterRefusalTest extends FileJobFixture {
     writeOutage(start, start + 61 * MINUTE);
 
     runJob().assertFailure("offset=2", "FROM..TO");
-    runAndVerifyJob("--on-clock-jump=2020-01-06T11:00:00Z..2020-01-06T11:10:00Z=accept");
+    runAndVerifyJob(
+        "--clock-confirmation=1m",
+        "--on-clock-jump=2020-01-06T11:00:00Z..2020-01-06T11:10:00Z=accept");
 
     assertThat(readValues(RowStream.REJECTED)).isEmpty();
   }
@@ -76,7 +78,7 @@ class MeterRefusalTest extends FileJobFixture {
     long outageEnd = System.currentTimeMillis() / MINUTE * MINUTE - MINUTE;
     writeOutage(outageEnd - 61 * MINUTE, outageEnd);
 
-    runAndVerifyJob();
+    runAndVerifyJob("--clock-confirmation=1m");
 
     assertThat(readValues(RowStream.REJECTED)).isEmpty();
   }

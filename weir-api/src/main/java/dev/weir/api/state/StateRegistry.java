@@ -16,7 +16,8 @@ public interface StateRegistry {
 
   /**
    * Declares a map whose entry for {@code time} expires when {@code time + retention <= job
-   * watermark}.
+   * watermark}. An upgrade that raises {@code retention} is refused, unless the sources have {@link
+   * dev.weir.api.source.EventTime#withRetention}.
    */
   <V> TimeMapState<V> declareTimeMapState(String name, Codec<V> codec, Duration retention);
 

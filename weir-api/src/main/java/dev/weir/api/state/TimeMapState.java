@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * One map from event time to value for each key: history that is written about once and rarely
  * read. Entries of all keys are stored together by time, so use times that keys share, such as
  * window ends. When an expired entry disappears depends on timing; compare its time with the
- * record's watermark before reading it.
+ * record's watermark or expiry limit before reading it.
  */
 public interface TimeMapState<V> {
   @Nullable V getValue(long time);
