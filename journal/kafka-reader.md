@@ -72,3 +72,11 @@ Each comparison is one run, so trust the counts more than the times.
 - The cursor was expected to dominate. In a process's first 100 million records, compiling the library's network code costs more.
 - A fault test hung after a broker restart, and the reader was suspected. The stock producer could not write to a one-replica partition
   of Kafka 4.4 for two minutes after `kill -9` and a restart, with `min.insync.replicas=2`. With 1 it could.
+- Checking `cleanup.policy` was thought to exclude compaction. A topic can be compacted and set back while the job is stopped. Offsets are
+  dense in a log that was never compacted, because markers and aborted records have offsets too, so the direct reader now halts at the first missing one.
+  The consumer hides the reason for a gap, so `GapVerifier` fetches the batches around it. Checking only that the leader's log is dense
+  would miss a compacted follower.
+- `maxWait=0` was thought to mean only "do not wait for new records". Kafka 3.7 also uses it as the timeout of a read from tiered storage
+  (`DelayedRemoteFetch`). On a 3.7.0 broker with `LocalTieredStorage`, 4 million records were not read within 30 s. With `minBytes=0` and `maxWait=8000` they take 1.1 s.
+- Every `AuthenticationException` was taken as permanent. A token expires during an outage of its endpoint. The test for that also found that a
+  broker refuses a second re-authentication within one second, with an error about enabled mechanisms.
