@@ -57,6 +57,39 @@ class MeterRandomInputTest extends FileJobFixture {
     assertThat(readValues(RowStream.REJECTED)).hasSizeGreaterThan(300);
   }
 
+  @Test
+  void agreesOnClocksWithGapsStrayRecordsAndRangeDecision() throws Exception {
+    long wrongTime = parseTime("2090-01-01T00:00:00Z");
+    for (int partition = 0; partition < 3; partition++) {
+      List<String> lines = new ArrayList<>(List.of(formatHeartbeat(wrongTime)));
+      long time = START - 30 * 24 * HOUR;
+      lines.add(formatHeartbeat(time));
+      while (lines.size() < 5000) {
+        boolean isGap = random.nextInt(200) == 0;
+        time += isGap ? selectItem(List.of(MINUTE, MINUTE + 1, WINDOW)) : random.nextInt(2000);
+        long error = selectItem(List.of(-MINUTE, MINUTE, 2 * MINUTE, WINDOW));
+        long receivedAt = random.nextInt(30) == 0 ? time + error : time;
+        long timestamp = (time / 15_000 - random.nextInt(8)) * 15_000;
+        long id = 1 + partition + 3L * random.nextInt(20);
+        lines.add(formatReading(id, timestamp, receivedAt, random.nextInt(3000)));
+        if (random.nextInt(100) > 0) continue;
+        for (int count = random.nextInt(4); count > 0; count--)
+          lines.add(formatHeartbeat(wrongTime + random.nextLong(3 * MINUTE)));
+      }
+      writeCsvPartition(partition, lines.toArray(String[]::new));
+    }
+
+    runAndVerifyJob(
+        "--feeder-limit-w=3000",
+        "--on-clock-jump=2090-01-01T00:00:00Z..2090-01-02T00:00:00Z=reject");
+
+    assertThat(readValues(RowStream.ALARMS)).hasSizeGreaterThan(10);
+    assertThat(readValues(RowStream.REJECTED))
+        .contains("0 0 invalid")
+        .filteredOn(row -> row.endsWith("invalid"))
+        .hasSizeGreaterThan(10);
+  }
+
   private List<String> createCsvLines(String separator) {
     List<String> columns = new ArrayList<>(List.of((CSV_HEADER + ",note").split(",", -1)));
     List<String> lines = new ArrayList<>();

@@ -17,7 +17,7 @@ public record Rules(
     long defaultLimitW,
     Map<Long, Long> limitsByFeederId,
     ClockDecisions clockDecisions) {
-  public static final Duration DEFAULT_CLOCK_CONFIRMATION = Duration.ZERO;
+  public static final Duration DEFAULT_CLOCK_CONFIRMATION = Duration.ofMinutes(1);
 
   static final long READING_MILLIS = 15_000;
   static final long MINUTE_MILLIS = 60_000;
