@@ -55,4 +55,7 @@ A leader also kept a failed claim of a job's record for its whole term. It now r
 
 Garbage collection that fails for ever, for example on a damaged savepoint, now shows in the status, a metric and an alert.
 
+A drain belongs to one worker process, so the worker remembers it and reports it in each heartbeat. A record in ZooKeeper would have needed
+a stored format and a rule for its expiry.
+
 A local cluster's logs are copied and truncated by their own process. A logging library's rotation would miss what the JVM itself prints.

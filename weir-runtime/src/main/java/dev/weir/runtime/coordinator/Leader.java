@@ -306,8 +306,13 @@ final class Leader {
     return result;
   }
 
+  /**
+   * Also waits until the worker knows of the drain, because the next leader learns it from there.
+   */
   private void completeWhenDrained(WorkerSession worker, CompletableFuture<Void> result) {
-    if (countTasks(worker) == 0) {
+    boolean isAcknowledged =
+        worker.getHeartbeat().isDraining() || !context.workers().listResponsive().contains(worker);
+    if (isAcknowledged && countTasks(worker) == 0) {
       result.complete(null);
     } else {
       context.loop().scheduleEvent(Timeouts.TICK, () -> completeWhenDrained(worker, result));

@@ -34,7 +34,7 @@ final class WorkerSession {
   private int firstPeerCount;
   private int linkingTickCount;
   private int failedPreparationCount;
-  private Report.Heartbeat heartbeat = new Report.Heartbeat(List.of(), Map.of());
+  private Report.Heartbeat heartbeat = new Report.Heartbeat(List.of(), Map.of(), false);
 
   WorkerSession(Connection connection, Report.WorkerHello hello) {
     this.connection = connection;
@@ -110,6 +110,7 @@ final class WorkerSession {
 
   void recordHeartbeat(Report.Heartbeat newHeartbeat) {
     heartbeat = newHeartbeat;
+    isDraining |= newHeartbeat.isDraining();
     silentTickCount = 0;
     isResponsive = true;
   }
@@ -142,6 +143,7 @@ final class WorkerSession {
 
   void markDraining() {
     isDraining = true;
+    sendCommand(new Command.Drain());
   }
 
   void startQuarantine(Duration duration) {

@@ -17,6 +17,9 @@ public sealed interface Command {
   /** Asks for a {@link Report.Heartbeat}, so that liveness covers both directions. */
   record Ping() implements Command {}
 
+  /** Makes the worker process tell every later leader that it should get no tasks. */
+  record Drain() implements Command {}
+
   /**
    * Checks a definition against the saved checkpoint, the input and the output, and stores the
    * manifest to start from.

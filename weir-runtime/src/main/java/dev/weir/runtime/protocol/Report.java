@@ -23,8 +23,9 @@ public sealed interface Report {
   /** A standby's first message. It serves only the status. */
   record StandbyHello(long term, ClusterStatus.CoordinatorStatus coordinator) implements Report {}
 
-  /** Answers a ping. */
-  record Heartbeat(List<AttemptMetrics> attempts, Map<String, Long> staleWriteCounts)
+  /** Answers a ping. {@code isDraining} tells whether any leader has sent a drain command. */
+  record Heartbeat(
+      List<AttemptMetrics> attempts, Map<String, Long> staleWriteCounts, boolean isDraining)
       implements Report {}
 
   /** Accepts a {@link Command.Prepare}. */

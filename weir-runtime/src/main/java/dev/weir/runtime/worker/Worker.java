@@ -42,6 +42,7 @@ public final class Worker implements AutoCloseable {
   private final WorkerContext context;
   private final Map<String, WorkerAttempt> attemptsByJobId = new ConcurrentHashMap<>();
   private final Map<String, List<Integer>> lastTasksByJobId = new TreeMap<>();
+  private boolean isDraining;
 
   public Worker(
       Platform platform, WorkerSettings settings, StateBackend stateBackend, JobLoader jobLoader) {
@@ -192,7 +193,9 @@ public final class Worker implements AutoCloseable {
             leader.sendReport(
                 new Report.Heartbeat(
                     attemptsByJobId.values().stream().map(WorkerAttempt::measureTasks).toList(),
-                    context.staleWrites().getCounts()));
+                    context.staleWrites().getCounts(),
+                    isDraining));
+        case Command.Drain _ -> isDraining = true;
         case Command.Prepare prepare -> prepareJob(prepare);
         case Command.Probe probe -> probeServers(probe);
         case Command.ProbeStore probe -> probeStore(probe);

@@ -3,12 +3,14 @@ package dev.weir.testkit.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.weir.api.Pipeline;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.ClusterControl;
+import dev.weir.runtime.control.ClusterStatus.WorkerStatus;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
@@ -127,6 +129,28 @@ final class RequestOutageTest {
           assertThat(client.findJobStatus("original").orElseThrow().garbageCollectionFailure())
               .isEmpty();
         });
+  }
+
+  @Test
+  void keepsWorkerDrainedThroughALeaderChange() {
+    runScript(
+        2,
+        () -> {
+          assertThat(loop.waitUntil(() -> listWorkers().size() == 2, TIMEOUT)).isTrue();
+          sendRequest(control -> control.drainWorker("worker0").thenApply(_ -> true));
+          cluster.crashNode("coordinator0", Duration.ofSeconds(1).toNanos());
+          loop.sleepFor(OUTAGE.toNanos());
+          submitJob("original", null);
+          waitUntilRunning("original");
+
+          assertThat(listWorkers())
+              .extracting(WorkerStatus::name, WorkerStatus::isDraining, WorkerStatus::taskCount)
+              .containsExactly(tuple("worker0", true, 0), tuple("worker1", false, 1));
+        });
+  }
+
+  private List<WorkerStatus> listWorkers() {
+    return client.findStatus().orElseThrow().workers();
   }
 
   private void replaceEntry(String key, MetadataStore.Entry entry) {
