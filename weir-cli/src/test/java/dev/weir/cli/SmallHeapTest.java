@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,7 +37,20 @@ class SmallHeapTest extends ProcessTest {
   })
   void publishesEachRowOnce(BurstJob.Emitter emitter, BurstJob.Target target, int callCount)
       throws Exception {
-    int rowsPerCall = ROW_COUNT / callCount;
+    runJob(emitter, target, callCount, ROW_COUNT / callCount);
+  }
+
+  /**
+   * Each input record registers timers with distinct timestamps, of which the last emits its row.
+   */
+  @Test
+  void holdsManyPendingTimers() throws Exception {
+    runJob(BurstJob.Emitter.DISTINCT_TIMERS, BurstJob.Target.APPENDS, ROW_COUNT / 32, 1);
+  }
+
+  private void runJob(
+      BurstJob.Emitter emitter, BurstJob.Target target, int callCount, int rowsPerCall)
+      throws Exception {
     Files.writeString(
         directory.resolve("input.csv"),
         IntStream.range(0, callCount)
@@ -55,7 +69,7 @@ class SmallHeapTest extends ProcessTest {
       for (Path file : files.filter(path -> path.toString().endsWith(".jsonl")).toList())
         verifyRows(file, ids);
     }
-    assertThat(ids.cardinality()).isEqualTo(ids.length()).isEqualTo(ROW_COUNT);
+    assertThat(ids.cardinality()).isEqualTo(ids.length()).isEqualTo(callCount * rowsPerCall);
   }
 
   private static void verifyRows(Path file, BitSet ids) throws IOException {

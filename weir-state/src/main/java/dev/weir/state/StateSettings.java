@@ -10,9 +10,19 @@ import org.jspecify.annotations.Nullable;
  *     other backend may use it at the same time.
  * @param memoryBudgetBytes seven eighths are native memory for rows; the rest is heap for indexes
  * @param diskBudgetBytes the limit of {@code cacheDirectory}
+ * @param timerHeapBytes the heap for the lists that order timers
  */
 public record StateSettings(
-    @Nullable Path cacheDirectory, long memoryBudgetBytes, long diskBudgetBytes) {
+    @Nullable Path cacheDirectory,
+    long memoryBudgetBytes,
+    long diskBudgetBytes,
+    long timerHeapBytes) {
+  /** Gives the timers an eighth of the heap. */
+  public StateSettings(
+      @Nullable Path cacheDirectory, long memoryBudgetBytes, long diskBudgetBytes) {
+    this(cacheDirectory, memoryBudgetBytes, diskBudgetBytes, Runtime.getRuntime().maxMemory() / 8);
+  }
+
   public StateSettings {
     if (memoryBudgetBytes <= 0 || diskBudgetBytes < 0) {
       throw new IllegalArgumentException(

@@ -39,7 +39,7 @@ public final class TieredStateBackend implements StateBackend {
     TableSizes tableSizes = TableSizes.deriveFromBudget(budgetBytes);
     resources =
         new SharedResources(
-            new MemoryBudget(budgetBytes - cacheBytes),
+            new MemoryBudget(budgetBytes - cacheBytes, settings.timerHeapBytes()),
             new TableCache(Math.min(cacheBytes, Runtime.getRuntime().maxMemory() / 4)),
             new DiskCache(settings.cacheDirectory(), settings.diskBudgetBytes()),
             tableSizes,

@@ -91,7 +91,8 @@ final class StoreSimulation {
           new StateSettings(
               random.nextInt(4) == 0 ? null : cacheDirectory,
               1024L << random.nextInt(14),
-              4096L << random.nextInt(12));
+              4096L << random.nextInt(12),
+              128L << random.nextInt(14));
       backend = new TieredStateBackend(settings, backgroundJobs::add);
     }
     if (random.nextInt(3) == 0) damageLocalFiles();

@@ -20,12 +20,14 @@ import java.util.SplittableRandom;
  */
 public final class BurstJob implements Job {
   private static final int PAYLOAD_BYTES = 3000;
+  private static final int TIMERS_PER_KEY = 600;
 
   /** The call that emits the rows. */
   public enum Emitter {
     SOURCE,
     RECORD,
     TIMER,
+    DISTINCT_TIMERS,
     CALLBACK,
     READ_ONLY_CALLBACK
   }
@@ -99,13 +101,18 @@ public final class BurstJob implements Job {
       switch (emitter) {
         case SOURCE, RECORD -> emitRows(request, target, context);
         case TIMER -> context.registerTimer(1);
+        case DISTINCT_TIMERS -> {
+          for (int index = 1; index <= TIMERS_PER_KEY; index++)
+            context.registerTimer(request.firstId() * TIMERS_PER_KEY + index);
+        }
         case CALLBACK, READ_ONLY_CALLBACK -> context.requestCheckpointCallback();
       }
     }
 
     @Override
     public void processTimer(long timestamp, KeyedContext<Request, Row> context) {
-      emitRows(context.getKey(), target, context);
+      if (emitter == Emitter.TIMER || timestamp % TIMERS_PER_KEY == 0)
+        emitRows(context.getKey(), target, context);
     }
 
     @Override

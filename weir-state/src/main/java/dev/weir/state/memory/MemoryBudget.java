@@ -27,6 +27,7 @@ public final class MemoryBudget {
   }
 
   private final long limitBytes;
+  private final long timerHeapBytes;
   private final Set<Account> accounts = new LinkedHashSet<>();
   private final Map<String, JobChanges> changesByJobId = new HashMap<>();
 
@@ -41,8 +42,9 @@ public final class MemoryBudget {
   private volatile long copyBytes;
   private volatile int accountCount;
 
-  public MemoryBudget(long limitBytes) {
+  public MemoryBudget(long limitBytes, long timerHeapBytes) {
     this.limitBytes = limitBytes;
+    this.timerHeapBytes = timerHeapBytes;
   }
 
   /**
@@ -209,6 +211,11 @@ public final class MemoryBudget {
     /** Returns the size up to which a tree evicts nothing. */
     public long getSmallStoreBytes() {
       return limitBytes / 8 / Math.max(1, accountCount);
+    }
+
+    /** Returns this store's share of the heap for the lists that order timers. */
+    public long getTimerHeapBytes() {
+      return timerHeapBytes / Math.max(1, accountCount);
     }
 
     /** Stops counting this account. Its memory may be freed later. */

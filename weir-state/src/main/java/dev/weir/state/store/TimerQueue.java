@@ -8,6 +8,7 @@ import dev.weir.state.memory.RowArena;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.table.EntryKey;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -16,12 +17,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Orders the timers of a {@link TimerTree} in lists of keys, grouped by timestamp.
  *
- * <p>Invariant: every timer that has a row is in its timestamp's list. A list may also name deleted
- * timers, which are skipped.
+ * <p>Invariant: every timer that has a row, and is earlier than {@link #unlistedTimestamp}, is in
+ * its timestamp's list, and no list is later than that. A list may also name deleted timers, which
+ * are skipped.
  */
 final class TimerQueue {
   private static final int PREFETCH_COUNT = 64;
   private static final int MIN_REBUILD_COUNT = 1024;
+
+  /** The heap of a {@link TimerGroup} and its map entry, without the array's content. */
+  private static final int GROUP_HEAP_BYTES = 134;
+
   private static final byte[] NO_BYTES = {};
 
   /** The record keys of one timestamp, each after its length. */
@@ -29,6 +35,11 @@ final class TimerQueue {
     final ByteArrayOutput keys = new ByteArrayOutput(16);
     int readOffset;
     int prefetchOffset;
+    int unreadCount;
+
+    long getHeapBytes() {
+      return (long) GROUP_HEAP_BYTES + keys.getArray().length;
+    }
   }
 
   private final TimerTree tree;
@@ -45,7 +56,14 @@ final class TimerQueue {
   private int[] prefetchedRows = {};
   private long[] prefetchedAddresses = {};
   private long listedCount;
+  private long heapBytes;
   private long removedTimestamp;
+
+  /**
+   * From this timestamp on, timers are left out to keep the lists within their heap limit. A scan
+   * of the rows lists them when the lists are empty. Null if all timers are listed.
+   */
+  private @Nullable Long unlistedTimestamp;
 
   /** A lower bound of the timestamps in {@link #registrations}. */
   private long minPendingTimestamp = Long.MAX_VALUE;
@@ -104,15 +122,44 @@ final class TimerQueue {
   }
 
   private void listTimer(EntryKey key) {
-    ByteArrayOutput keys = groups.computeIfAbsent(key.getTime(), _ -> new TimerGroup()).keys;
+    if (unlistedTimestamp != null && key.getTime() >= unlistedTimestamp) return;
+    TimerGroup group = groups.computeIfAbsent(key.getTime(), _ -> new TimerGroup());
+    ByteArrayOutput keys = group.keys;
+    long previousBytes = keys.getLength() == 0 ? 0 : group.getHeapBytes();
     keys.writeVarLong(key.getLength() - Long.BYTES);
     keys.writeBytes(key.getBytes(), Long.BYTES, key.getLength() - Long.BYTES);
+    group.unreadCount++;
     listedCount++;
+    if (group.getHeapBytes() == previousBytes) return;
+    heapBytes += group.getHeapBytes() - previousBytes;
+    trimLists();
+  }
+
+  /**
+   * Drops the latest lists above the limit. A list that holds most of the timers stays and only
+   * stops growing, so that each scan of the rows yields many timers.
+   */
+  private void trimLists() {
+    long limitBytes = tree.getHeapLimitBytes();
+    while (heapBytes > limitBytes) {
+      Map.Entry<Long, TimerGroup> last = groups.lastEntry();
+      unlistedTimestamp = last.getKey();
+      if (heapBytes - last.getValue().getHeapBytes() <= limitBytes / 2) return;
+      removeGroup(last.getKey());
+    }
+  }
+
+  private void removeGroup(long timestamp) {
+    TimerGroup group = Objects.requireNonNull(groups.remove(timestamp));
+    heapBytes -= group.getHeapBytes();
+    listedCount -= group.unreadCount;
   }
 
   void rebuildLists() {
     groups.clear();
     listedCount = 0;
+    heapBytes = 0;
+    unlistedTimestamp = null;
     RowArena arena = table.getArena();
     arena.forEachRow(
         row -> {
@@ -172,6 +219,10 @@ final class TimerQueue {
         applyRegistrations();
         first = groups.firstEntry();
       }
+      if (first == null && unlistedTimestamp != null && unlistedTimestamp <= watermark) {
+        rebuildLists();
+        continue;
+      }
       if (first == null || first.getKey() > watermark) return NO_ROW;
       long timestamp = first.getKey();
       if (timestamp > Long.MIN_VALUE && tree.mayLackTimers(timestamp - 1)) return NO_ROW;
@@ -183,8 +234,9 @@ final class TimerQueue {
       boolean hasTimer = tree.hasTimer(row);
       if (removesFromList || !hasTimer) {
         group.readOffset = nextOffset;
-        if (nextOffset == group.keys.getLength()) groups.remove(timestamp);
+        group.unreadCount--;
         listedCount--;
+        if (nextOffset == group.keys.getLength()) removeGroup(timestamp);
       }
       if (hasTimer) return row;
     }

@@ -89,6 +89,11 @@ final class TimerTree {
     table.setDirty(tombstone);
   }
 
+  /** Returns the limit of the lists that order this tree's timers. */
+  long getHeapLimitBytes() {
+    return account.getTimerHeapBytes();
+  }
+
   /** Returns whether the later timers should be evicted, which needs all snapshots uploaded. */
   boolean shouldEvict() {
     long liveBytes = table.getLiveBytes();

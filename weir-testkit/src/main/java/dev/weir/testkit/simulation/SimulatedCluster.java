@@ -252,7 +252,8 @@ public final class SimulatedCluster implements AutoCloseable {
         new StateSettings(
             node.disk == null ? null : node.disk.getDirectory(),
             settings.memoryBudgetBytes(),
-            settings.diskBudgetBytes());
+            settings.diskBudgetBytes(),
+            /* timerHeapBytes= */ settings.memoryBudgetBytes() / 16);
     OwningStateBackend backend =
         new OwningStateBackend(
             new TieredStateBackend(
