@@ -1,6 +1,7 @@
 package dev.weir.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -62,5 +64,33 @@ final class TimerTest {
         .hasSize(RECORD_COUNT)
         .allSatisfy(
             row -> assertThat(row).containsEntry("watermark", (long) row.get("timestamp") - 1));
+  }
+
+  /** Each timer before {@code endTimestamp} registers one for the next millisecond. */
+  private static KeyedFunction<Long, Long, Firing> createPeriodicFunction(long endTimestamp) {
+    return new KeyedFunction<>() {
+      @Override
+      public void processRecord(Long time, KeyedContext<Long, Firing> context) {
+        if (time == 0) context.registerTimer(0);
+      }
+
+      @Override
+      public void processTimer(long timestamp, KeyedContext<Long, Firing> context) {
+        if (timestamp < endTimestamp) context.registerTimer(timestamp + 1);
+        else context.emitRecord(new Firing(timestamp, context.getRecordWatermark()));
+      }
+    };
+  }
+
+  @Test
+  void haltsIfTimersKeepRegisteringSuccessorsAfterTheInput() {
+    assertThatThrownBy(() -> createHarness(createPeriodicFunction(3_000_000)).runJob())
+        .hasMessageContaining("a timer of the function timers has registered 1000000 successors");
+  }
+
+  @Test
+  void successorsUpToTheLatestInputTimeDoNotCountTowardTheLimit() {
+    assertThat(createHarness(createPeriodicFunction(1_150_000)).runJob().getRows("firings"))
+        .containsExactly(Map.of("timestamp", 1_150_000L, "watermark", 1_149_999L));
   }
 }

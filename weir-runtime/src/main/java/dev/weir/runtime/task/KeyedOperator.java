@@ -2,6 +2,7 @@ package dev.weir.runtime.task;
 
 import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
+import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.runtime.exchange.BatchReader;
@@ -25,6 +26,7 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
   private final Codec<T> recordCodec;
   private final RecordPosition position;
   private final DeferredRecords<T> deferred;
+  private final TimerChainGuard chainGuard;
   private final boolean hasReadOnlyCallback;
   private boolean isInCheckpointCallback;
   private boolean isInTimer;
@@ -47,6 +49,13 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
     keyCodec = node.partitioning().keyCodec();
     recordCodec = node.partitioning().recordCodec();
     position = chain.getPosition();
+    chainGuard = new TimerChainGuard(node.name(), this::encodeKey);
+  }
+
+  private byte[] encodeKey() {
+    ByteArrayOutput output = new ByteArrayOutput(16);
+    keyCodec.writeValue(getKey(), output);
+    return output.toByteArray();
   }
 
   /** Processes or defers the next group of records, and returns their count. */
@@ -70,6 +79,7 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
         deferred.deferRecord(reader.getKey(index), record, reader.getLength(index), position, load);
       }
     }
+    chainGuard.recordInputTime(position.watermark);
     position.partition = RecordPosition.NONE;
     return count;
   }
@@ -121,6 +131,7 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
       timerWatermark = timestamp == Long.MIN_VALUE ? timestamp : timestamp - 1;
       position.moveTo(
           RecordPosition.NONE, RecordPosition.NONE, Math.max(timerWatermark, previousWatermark));
+      if (watermark == Long.MAX_VALUE) chainGuard.beginTimer(timestamp);
       isInTimer = true;
       function.processTimer(timestamp, this);
       isInTimer = false;
@@ -194,6 +205,11 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
   @Override
   public void registerTimer(long timestamp) {
     store.registerTimer(timestamp);
+    if (isInTimer) {
+      chainGuard.recordSuccessor(timestamp);
+    } else {
+      chainGuard.recordInputTime(timestamp);
+    }
   }
 
   @Override

@@ -1,0 +1,44 @@
+# Bounding the heap in bytes
+
+## The problem
+
+The intake gate stops tasks when staged output reaches its limit, but only until the checkpoint is triggered. After the trigger a task must
+process all that precedes the barrier, and fire every timer that is due at the barrier's watermark. One call may also emit any number of rows.
+So one checkpoint's output had no bound, and a restart met the same burst again. Upsert rows were objects that counted as 80 bytes each.
+
+`SmallHeapTest` emits 128 MB of rows that do not compress into a heap of 64 MB, from timers, records, sources and callbacks into appends,
+upserts, shuffles and combiners. At 4bcc293 all eight of these cases ended with `OutOfMemoryError`.
+
+## Options
+
+| Part | Option | Result |
+| --- | --- | --- |
+| Output | Let the barrier carry a lower watermark, so that a burst spreads over checkpoints | Not built. The rows of a checkpoint would no longer follow from its offsets, and one call is still unbounded |
+| | Spill to the local disk | Not built. Appended chunks must reach the snapshot store anyway, and a worker may have no disk |
+| | Upload in the background, and stop the task between calls | Not built. One call that emits without returning needs a blocking path as well, so there would be two |
+| | The emitting call uploads its own chunks, only above the limit | Chosen. The usual checkpoint makes the same requests as before. The cost is that a spilling task holds its thread during an upload, and during an outage of the store |
+| Upserts | Estimate the size of the objects | Not built. It counts, but nothing can leave the heap |
+| | Encode the columns into pages; spill runs sorted by key hash; merge 16 at a time | Chosen. The merge leaves one row for each key. Rows are decoded into one reused object for the sink's encoder, so no sink changed |
+| Shuffle | Block the emitting call until credit arrives | Rejected by reading, for two deadlocks. The receiver may need the same thread. Or it waits for the next trigger, which waits for the snapshot that the blocked sender has not finished copying |
+| | Queue batches beyond twice the largest window, spill the queue, and keep watermarks and the barrier behind it | Chosen |
+| Combiner | Learn the record size from the bytes of the last flush | Rejected by reading: small records grow the table, and wide ones then fill it |
+| | Encode a sample of the input with the shuffle's codec | Chosen. It needs a shuffle directly after the combiner, which windows always have |
+| Timer lists | Evict later timers above a heap limit, and ask for a checkpoint when the changed ones take half of it | Built, and it still ran out of memory: after the trigger, 1,000 queued records registered 600,000 timers that could not be evicted |
+| | Leave later timers out of the lists, and scan the native rows when the lists are empty | Chosen. It needs no checkpoint. Each refill scans all timers in memory, so firing far more timers than the lists hold is quadratic |
+
+## A mistake
+
+The upsert table first compacted when its replaced rows exceeded half of its pages. Rows of 11 KB leave much of a page empty, so the table grew
+to four times its live rows, and rows just above half a page would hardly ever have been compacted. It now compares with the bytes of all rows.
+
+## Endless timers
+
+With spilling, a timer that always registers its successor would fill the snapshot store at the end of bounded input. Whether a chain ends cannot
+be known. Counting all timers that are registered after the end would halt large sliding windows, so the guard follows one key's chain and halts
+after a million successors beyond the latest input time. With many endless keys, a million rows for each come first.
+
+## Still unbounded
+
+- Changed state, in native memory, between a trigger and its barrier.
+- The manifest, by one entry for each shard of each output object.
+- A combiner that no shuffle follows directly holds up to 65,536 records of any size.
