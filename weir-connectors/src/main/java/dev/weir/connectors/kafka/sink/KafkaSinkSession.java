@@ -9,7 +9,22 @@ import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.json.CommitRecordJson;
-import dev.weir.connectors.kafka.sink.PublicationRule.Verdict;
+import dev.weir.connectors.kafka.sink.chunk.ChunkBuilder;
+import dev.weir.connectors.kafka.sink.client.OutputTopic;
+import dev.weir.connectors.kafka.sink.client.OutputTopics;
+import dev.weir.connectors.kafka.sink.client.RetryingClient;
+import dev.weir.connectors.kafka.sink.client.SinkSettings;
+import dev.weir.connectors.kafka.sink.commit.CommitEntry;
+import dev.weir.connectors.kafka.sink.commit.CommitLog;
+import dev.weir.connectors.kafka.sink.commit.RowLossDetector;
+import dev.weir.connectors.kafka.sink.commit.RowPosition;
+import dev.weir.connectors.kafka.sink.inspection.OutputInspector;
+import dev.weir.connectors.kafka.sink.inspection.OutputState;
+import dev.weir.connectors.kafka.sink.transaction.TransactionCoordinatorClient;
+import dev.weir.connectors.kafka.sink.transaction.TransactionRecovery;
+import dev.weir.connectors.kafka.sink.writer.DirectWriter;
+import dev.weir.connectors.kafka.sink.writer.ProducerWriter;
+import dev.weir.connectors.kafka.sink.writer.TransactionalWriter;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,7 +49,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariants: a transaction commits only if its commit record directly follows the last commit
  * that this session knows of. That holds even if the session read from a deposed partition leader.
- * Rows are written only to partitions in which {@link PublicationRule} has found them absent. After
+ * Rows are written only to partitions in which {@code PublicationRule} has found them absent. After
  * any failure, the session begins and commits nothing.
  */
 final class KafkaSinkSession implements SinkSession {
@@ -77,7 +92,7 @@ final class KafkaSinkSession implements SinkSession {
     lastCommitAtOpening = state.lastCommit().map(CommitEntry::commit);
     if (lastCommitAtOpening.isPresent()) {
       checkNotReplaced(lastCommitAtOpening.get());
-    } else if (state.nextEvidence().abortedEntries().isEmpty()) {
+    } else if (!state.hasAbortedCommit()) {
       checkNoRows(rowPartitions);
     }
   }
@@ -258,12 +273,12 @@ final class KafkaSinkSession implements SinkSession {
       if (plan.hasCommitRecord()) {
         // A truncated transaction log can grant this session's epoch again, after an abort.
         if (state.lastCommit().isPresent()) {
-          inspector.confirmRows(state.lastCommit().get(), OutputState.PUBLISHED_VERDICTS);
+          inspector.checkPublishedRows(state.lastCommit().get());
         }
         recordOffset =
             writeCommitRecord(commit, RowPosition.assignRowCounts(positions, plan.rowCounts()));
       } else {
-        inspector.checkNoRowsBetween(state.lastEvidence(), firstOffsets);
+        inspector.checkNoRowsBetween(state, firstOffsets);
         recordOffset = state.lastCommit().orElseThrow().offset();
       }
       boolean hasWrites = plan.hasCommitRecord() || !plan.missingRowCounts().isEmpty();
@@ -272,7 +287,7 @@ final class KafkaSinkSession implements SinkSession {
       lossDetector.awaitMarkers();
       CommitEntry entry = commitLog.confirmCommit(recordOffset);
       entry = entry.withPositions(RowPosition.assignRowCounts(entry.positions(), plan.rowCounts()));
-      inspector.confirmRows(entry, Set.of(Verdict.PRESENT));
+      inspector.confirmRows(entry);
       if (hasWrites) writer.advanceEpoch();
       state =
           OutputState.createComplete(

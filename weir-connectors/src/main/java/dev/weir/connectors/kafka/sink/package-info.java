@@ -1,9 +1,10 @@
 /**
  * The Kafka sink: each checkpoint's rows and its commit record are one Kafka transaction.
  *
- * <p>Tasks encode rows into compressed record batches ({@code RowBatchEncoder}). {@code
- * KafkaSinkSession} holds the commit protocol, and a {@code TransactionalWriter} sends the batches,
- * either as they are or through the stock producer.
+ * <p>{@code KafkaSinkSession} holds the commit protocol. It settles earlier transactions ({@code
+ * transaction}), decides what is missing ({@code inspection}), sends the staged batches ({@code
+ * chunk}, {@code writer}) and appends a commit record ({@code commit}). The subpackages are
+ * internal.
  */
 @NullMarked
 package dev.weir.connectors.kafka.sink;

@@ -1,0 +1,360 @@
+package dev.weir.connectors.kafka.sink.client;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ConcurrentTransactionsException;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
+
+/** Reads offsets and a few records as a {@code read_committed} consumer sees them. */
+public final class CommittedRecordReader {
+  /** A transaction's last batch is followed by its marker, which the coordinator may repeat. */
+  private static final int TAIL_OFFSET_COUNT = 8;
+
+  /** The last version that identifies topics by name. */
+  private static final short MAX_FETCH_VERSION = 12;
+
+  private static final int MAX_FETCH_BYTES = 1 << 20;
+  private static final int MAX_MARKER_BYTES = 128;
+  private static final int MAX_FETCH_WAIT_MILLIS = 100;
+
+  /** A condition on a batch; {@code isVisible} says whether a consumer returns its records. */
+  @FunctionalInterface
+  public interface BatchMatcher {
+    boolean matchesBatch(RecordBatch batch, boolean isVisible);
+  }
+
+  private final RetryingClient client;
+
+  public CommittedRecordReader(RetryingClient client) {
+    this.client = client;
+  }
+
+  public long readStartOffset(TopicPartition partition) throws IOException {
+    return Objects.requireNonNull(
+            listOffsets(
+                    List.of(partition),
+                    ListOffsetsRequest.EARLIEST_TIMESTAMP,
+                    IsolationLevel.READ_UNCOMMITTED)
+                .get(partition))
+        .offset();
+  }
+
+  public long readEndOffset(TopicPartition partition, IsolationLevel isolation) throws IOException {
+    return Objects.requireNonNull(readEndOffsets(List.of(partition), isolation).get(partition));
+  }
+
+  /** Returns last stable offsets for {@code READ_COMMITTED}, and high watermarks otherwise. */
+  public Map<TopicPartition, Long> readEndOffsets(
+      List<TopicPartition> partitions, IsolationLevel isolation) throws IOException {
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    listOffsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP, isolation)
+        .forEach((partition, result) -> offsets.put(partition, result.offset()));
+    return offsets;
+  }
+
+  /** Returns when no partition has an open transaction before its entry in {@code minOffsets}. */
+  public void awaitStableOffsets(Map<TopicPartition, Long> minOffsets) throws IOException {
+    Map<TopicPartition, Long> pendingOffsets = new HashMap<>(minOffsets);
+    client.executeWithRetries(
+        "confirm a commit",
+        () -> {
+          Map<TopicPartition, Long> offsets =
+              readEndOffsets(List.copyOf(pendingOffsets.keySet()), IsolationLevel.READ_COMMITTED);
+          pendingOffsets
+              .entrySet()
+              .removeIf(
+                  entry -> Objects.requireNonNull(offsets.get(entry.getKey())) >= entry.getValue());
+          if (pendingOffsets.isEmpty()) return offsets;
+          throw new ConcurrentTransactionsException(
+              "a transaction is open in " + pendingOffsets.keySet().iterator().next());
+        });
+  }
+
+  /** Returns each partition's high watermark and current leader epoch. */
+  public Map<TopicPartition, ListOffsetsPartitionResponse> readLogEnds(
+      List<TopicPartition> partitions) throws IOException {
+    return listOffsets(
+        partitions, ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  /** Returns where the first epoch after {@code leaderEpoch} starts, or -1 if that is unknown. */
+  public long readEpochEndOffset(TopicPartition partition, int leaderEpoch) throws IOException {
+    OffsetForLeaderTopicCollection queries = new OffsetForLeaderTopicCollection();
+    queries.add(
+        new OffsetForLeaderTopic()
+            .setTopic(partition.topic())
+            .setPartitions(
+                List.of(
+                    new OffsetForLeaderPartition()
+                        .setPartition(partition.partition())
+                        .setLeaderEpoch(leaderEpoch))));
+    return client.executeWithRetries(
+        "read the leader epochs of " + partition,
+        () ->
+            client
+                .executeRequest(
+                    client.findLeader(partition),
+                    OffsetsForLeaderEpochRequest.Builder.forConsumer(queries),
+                    OffsetsForLeaderEpochResponse.class)
+                .data()
+                .topics()
+                .iterator()
+                .next()
+                .partitions()
+                .getFirst()
+                .endOffset());
+  }
+
+  /**
+   * Returns the transaction marker at each of {@code offsets}, with one request to each broker. It
+   * omits the partitions that have another batch there, none, or an error.
+   */
+  public Map<TopicPartition, RecordBatch> readMarkers(Map<TopicPartition, Long> offsets)
+      throws IOException {
+    return client.executeWithRetries(
+        "read transaction markers",
+        () -> {
+          Map<TopicPartition, RecordBatch> markers = new HashMap<>();
+          for (var group : client.groupByLeader(List.copyOf(offsets.keySet())).entrySet()) {
+            Map<TopicPartition, FetchRequest.PartitionData> positions = new HashMap<>();
+            for (TopicPartition partition : group.getValue()) {
+              positions.put(
+                  partition,
+                  createPosition(Objects.requireNonNull(offsets.get(partition)), MAX_MARKER_BYTES));
+            }
+            FetchResponse response =
+                client
+                    .getBrokerClient()
+                    .executeRequest(
+                        group.getKey(),
+                        FetchRequest.Builder.forConsumer(MAX_FETCH_VERSION, 0, 0, positions),
+                        FetchResponse.class,
+                        RetryingClient.REQUEST_TIMEOUT);
+            for (var fetched : response.responseData(Map.of(), MAX_FETCH_VERSION).entrySet()) {
+              var batches = FetchResponse.recordsOrFail(fetched.getValue()).batchIterator();
+              if (batches.hasNext() && batches.peek().isControlBatch()) {
+                markers.put(fetched.getKey(), batches.next());
+              }
+            }
+          }
+          return markers;
+        });
+  }
+
+  /** Compaction can leave a control batch without its marker. */
+  public static boolean isMarker(RecordBatch batch, ControlRecordType type) {
+    return batch.isControlBatch()
+        && batch.iterator().hasNext()
+        && ControlRecordType.parse(batch.iterator().next().key()) == type;
+  }
+
+  /** Returns the batch at {@code offset}, whatever its transaction's state. */
+  public RecordBatch readUncommittedBatch(TopicPartition partition, long offset)
+      throws IOException {
+    return FetchResponse.recordsOrFail(
+            fetchBatches(partition, offset, IsolationLevel.READ_UNCOMMITTED))
+        .batchIterator()
+        .next();
+  }
+
+  /** Returns the last batch of a committed transaction. It does not wait for open ones. */
+  public Optional<RecordBatch> findLastCommittedBatch(
+      TopicPartition partition, long endOffset, Predicate<RecordBatch> filter) throws IOException {
+    long logStartOffset = endOffset == 0 ? 0 : readStartOffset(partition);
+    List<RecordBatch> committedBatches = new ArrayList<>();
+    long startOffset = endOffset;
+    for (long offsetCount = TAIL_OFFSET_COUNT;
+        committedBatches.isEmpty() && startOffset > logStartOffset;
+        offsetCount *= 4) {
+      startOffset = Math.max(logStartOffset, endOffset - offsetCount);
+      Map<Long, RecordBatch> openBatchesByProducerId = new HashMap<>();
+      visitBatches(
+          partition,
+          startOffset,
+          endOffset,
+          IsolationLevel.READ_UNCOMMITTED,
+          (batch, _) -> {
+            if (!batch.isControlBatch()) {
+              openBatchesByProducerId.put(batch.producerId(), batch);
+              return;
+            }
+            RecordBatch lastBatch = openBatchesByProducerId.remove(batch.producerId());
+            if (lastBatch != null
+                && isMarker(batch, ControlRecordType.COMMIT)
+                && filter.test(lastBatch)) {
+              committedBatches.add(lastBatch);
+            }
+          });
+    }
+    return committedBatches.reversed().stream().findFirst();
+  }
+
+  /** Is like {@link #findBatch}, but returns every batch that {@code matcher} accepts. */
+  public List<RecordBatch> listBatches(
+      TopicPartition partition,
+      long startOffset,
+      long endOffset,
+      IsolationLevel isolation,
+      BatchMatcher matcher)
+      throws IOException {
+    List<RecordBatch> batches = new ArrayList<>();
+    visitBatches(
+        partition,
+        startOffset,
+        endOffset,
+        isolation,
+        (batch, isVisible) -> {
+          if (matcher.matchesBatch(batch, isVisible)) batches.add(batch);
+        });
+    return batches;
+  }
+
+  /** Is like {@link #findBatch}, but passes each batch and its visibility to {@code visitor}. */
+  public void visitBatches(
+      TopicPartition partition,
+      long startOffset,
+      long endOffset,
+      IsolationLevel isolation,
+      BiConsumer<RecordBatch, Boolean> visitor)
+      throws IOException {
+    var _ =
+        findBatch(
+            partition,
+            startOffset,
+            endOffset,
+            isolation,
+            (batch, isVisible) -> {
+              visitor.accept(batch, isVisible);
+              return false;
+            });
+  }
+
+  /**
+   * Returns the first batch that {@code matcher} accepts, of those that overlap {@code startOffset}
+   * up to, but excluding, {@code endOffset}. With {@code READ_COMMITTED} it waits for open
+   * transactions in that range to end.
+   */
+  public Optional<RecordBatch> findBatch(
+      TopicPartition partition,
+      long startOffset,
+      long endOffset,
+      IsolationLevel isolation,
+      BatchMatcher matcher)
+      throws IOException {
+    for (long offset = startOffset; offset < endOffset; ) {
+      FetchResponseData.PartitionData fetched = fetchBatches(partition, offset, isolation);
+      List<AbortedTransaction> abortedTransactions =
+          new ArrayList<>(Objects.requireNonNullElse(fetched.abortedTransactions(), List.of()));
+      for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
+        if (batch.baseOffset() >= endOffset) return Optional.empty();
+        batch.ensureValid();
+        if (batch.isControlBatch()) {
+          abortedTransactions.removeIf(transaction -> isInTransaction(batch, transaction));
+        }
+        boolean isAborted =
+            batch.isTransactional()
+                && abortedTransactions.stream()
+                    .anyMatch(transaction -> isInTransaction(batch, transaction));
+        if (matcher.matchesBatch(batch, !batch.isControlBatch() && !isAborted)) {
+          return Optional.of(batch);
+        }
+        offset = batch.nextOffset();
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Valid until the transaction's marker, which is the producer's next control batch. */
+  private static boolean isInTransaction(RecordBatch batch, AbortedTransaction transaction) {
+    return transaction.producerId() == batch.producerId()
+        && transaction.firstOffset() <= batch.baseOffset();
+  }
+
+  /** Returns at least one batch. */
+  private FetchResponseData.PartitionData fetchBatches(
+      TopicPartition partition, long offset, IsolationLevel isolation) throws IOException {
+    FetchRequest.PartitionData position = createPosition(offset, MAX_FETCH_BYTES);
+    FetchRequest.Builder request =
+        FetchRequest.Builder.forConsumer(
+                MAX_FETCH_VERSION, MAX_FETCH_WAIT_MILLIS, 1, Map.of(partition, position))
+            .isolationLevel(isolation);
+    return client.executeWithRetries(
+        "read %s at offset %d".formatted(partition, offset),
+        () ->
+            client
+                .executeRequest(client.findLeader(partition), request, FetchResponse.class)
+                .data()
+                .responses()
+                .stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .filter(
+                    fetched -> FetchResponse.recordsOrFail(fetched).batches().iterator().hasNext())
+                .findFirst()
+                .orElseThrow(() -> new IOException("a transaction is open there")));
+  }
+
+  private static FetchRequest.PartitionData createPosition(long offset, int maxBytes) {
+    return new FetchRequest.PartitionData(
+        Uuid.ZERO_UUID, offset, FetchRequest.INVALID_LOG_START_OFFSET, maxBytes, Optional.empty());
+  }
+
+  private Map<TopicPartition, ListOffsetsPartitionResponse> listOffsets(
+      List<TopicPartition> partitions, long timestamp, IsolationLevel isolation)
+      throws IOException {
+    if (partitions.isEmpty()) return Map.of();
+    return client.executeWithRetries(
+        "list the offsets of " + partitions.getFirst().topic(),
+        () -> {
+          Map<TopicPartition, ListOffsetsPartitionResponse> offsets = new HashMap<>();
+          for (var group : client.groupByLeader(partitions).entrySet()) {
+            Map<TopicPartition, ListOffsetsPartition> queries = new HashMap<>();
+            for (TopicPartition partition : group.getValue()) {
+              queries.put(
+                  partition,
+                  new ListOffsetsPartition()
+                      .setPartitionIndex(partition.partition())
+                      .setTimestamp(timestamp));
+            }
+            ListOffsetsRequest.Builder request =
+                ListOffsetsRequest.Builder.forConsumer(false, isolation)
+                    .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(queries));
+            for (var topic :
+                client
+                    .executeRequest(group.getKey(), request, ListOffsetsResponse.class)
+                    .topics()) {
+              topic
+                  .partitions()
+                  .forEach(
+                      result ->
+                          offsets.put(
+                              new TopicPartition(topic.name(), result.partitionIndex()), result));
+            }
+          }
+          return offsets;
+        });
+  }
+}

@@ -1,0 +1,167 @@
+package dev.weir.connectors.kafka.sink.client;
+
+import dev.weir.connectors.kafka.BrokerClient;
+import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.KafkaLocation;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ConcurrentTransactionsException;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.MetadataResponse;
+
+/**
+ * Adds routing and bounded retries to a {@link BrokerClient}. One thread uses it at a time.
+ *
+ * <p>Invariant: {@link #executeWithRetries} starts no attempt after {@link #RETRY_TIMEOUT}, so a
+ * stuck broker causes an {@link IOException} in about 30 seconds.
+ */
+public final class RetryingClient implements AutoCloseable {
+  public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(25);
+  private static final long MAX_BACKOFF_MILLIS = 250;
+
+  /** One attempt at an idempotent action. It reports error codes as the library's exceptions. */
+  @FunctionalInterface
+  public interface Attempt<R> {
+    R executeAttempt() throws IOException;
+  }
+
+  private final BrokerClient client;
+  private final Map<TopicPartition, Node> leadersByPartition = new HashMap<>();
+  private final Map<String, Node> coordinatorsByTransactionalId = new HashMap<>();
+
+  public RetryingClient(KafkaLocation location, KafkaClientConfig config) throws IOException {
+    client = new BrokerClient(location, config);
+  }
+
+  public BrokerClient getBrokerClient() {
+    return client;
+  }
+
+  /** Repeats {@code attempt} after network failures and retriable errors, with new routes. */
+  public <R> R executeWithRetries(String action, Attempt<R> attempt) throws IOException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      Exception failure;
+      try {
+        return attempt.executeAttempt();
+      } catch (InterruptedIOException exception) {
+        throw exception;
+      } catch (ConcurrentTransactionsException exception) {
+        failure = exception; // The previous transaction is completing; the routes are valid.
+      } catch (IOException | RetriableException exception) {
+        failure = exception;
+        leadersByPartition.clear();
+        coordinatorsByTransactionalId.clear();
+      } catch (KafkaException exception) {
+        throw KafkaErrors.translateFailure(action, exception);
+      }
+      long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
+      if (elapsedMillis >= RETRY_TIMEOUT.toMillis()) {
+        throw new IOException(
+            "Cannot %s within %d s: %s"
+                .formatted(action, elapsedMillis / 1000, failure.getMessage()),
+            failure);
+      }
+      try {
+        Thread.sleep(Math.clamp(elapsedMillis / 8, 1, MAX_BACKOFF_MILLIS));
+      } catch (InterruptedException exception) {
+        throw KafkaErrors.translateFailure(action, exception);
+      }
+    }
+  }
+
+  /** Makes the next request look up its leader again, at any broker. */
+  public void forgetRoutes() {
+    leadersByPartition.clear();
+    client.selectRandomBroker();
+  }
+
+  /** Sends a request once, and throws the library's exception for any error in the response. */
+  public <R extends AbstractResponse> R executeRequest(
+      Node broker, AbstractRequest.Builder<?> request, Class<R> responseType) throws IOException {
+    R response = client.executeRequest(broker, request, responseType, REQUEST_TIMEOUT);
+    KafkaErrors.checkResponse(response);
+    return response;
+  }
+
+  /** Looks up topics once and caches their leaders. The error codes are not checked. */
+  public MetadataResponse fetchMetadata(List<String> topicNames) throws IOException {
+    MetadataResponse metadata = client.fetchMetadata(topicNames, REQUEST_TIMEOUT);
+    for (MetadataResponse.TopicMetadata topic : metadata.topicMetadata()) {
+      for (MetadataResponse.PartitionMetadata partition : topic.partitionMetadata()) {
+        partition
+            .leaderId
+            .map(metadata.brokersById()::get)
+            .ifPresent(leader -> leadersByPartition.put(partition.topicPartition, leader));
+      }
+    }
+    return metadata;
+  }
+
+  /** Returns the leader of {@code partition}. It is called within an {@link Attempt}. */
+  public Node findLeader(TopicPartition partition) throws IOException {
+    if (!leadersByPartition.containsKey(partition)) {
+      fetchMetadata(List.of(partition.topic())).errors().values().forEach(Errors::maybeThrow);
+    }
+    Node leader = leadersByPartition.get(partition);
+    if (leader == null) throw new LeaderNotAvailableException(partition + " has no leader");
+    return leader;
+  }
+
+  /** Groups {@code partitions} by their leaders. It is called within an {@link Attempt}. */
+  public Map<Node, List<TopicPartition>> groupByLeader(List<TopicPartition> partitions)
+      throws IOException {
+    Map<Node, List<TopicPartition>> partitionsByLeader = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      partitionsByLeader
+          .computeIfAbsent(findLeader(partition), _ -> new ArrayList<>())
+          .add(partition);
+    }
+    return partitionsByLeader;
+  }
+
+  /** Returns a transaction coordinator. It is called within an {@link Attempt}. */
+  public Node findCoordinator(String transactionalId) throws IOException {
+    Node coordinator = coordinatorsByTransactionalId.get(transactionalId);
+    if (coordinator == null) {
+      FindCoordinatorRequestData request =
+          new FindCoordinatorRequestData()
+              .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
+              .setCoordinatorKeys(List.of(transactionalId));
+      FindCoordinatorResponseData.Coordinator result =
+          client
+              .executeOnAnyBroker(
+                  new FindCoordinatorRequest.Builder(request),
+                  FindCoordinatorResponse.class,
+                  REQUEST_TIMEOUT)
+              .coordinators()
+              .getFirst();
+      KafkaErrors.checkErrorCode(result.errorCode(), result.errorMessage());
+      coordinator = new Node(result.nodeId(), result.host(), result.port());
+      coordinatorsByTransactionalId.put(transactionalId, coordinator);
+    }
+    return coordinator;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

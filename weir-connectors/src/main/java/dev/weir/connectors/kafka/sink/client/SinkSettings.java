@@ -1,0 +1,97 @@
+package dev.weir.connectors.kafka.sink.client;
+
+import dev.weir.api.Durations;
+import dev.weir.api.JobArguments;
+import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.KafkaLocation;
+import java.time.Duration;
+import java.util.Optional;
+
+/** The location and flags of a Kafka output. */
+public record SinkSettings(
+    KafkaLocation location,
+    KafkaClientConfig clientConfig,
+    WriterType writerType,
+    Optional<Integer> partitionCount,
+    Duration transactionTimeout,
+    long acceptedLossCheckpoint,
+    long acceptedRepeatCheckpoint) {
+  private static final int MIN_DEFAULT_PARTITION_COUNT = 4;
+  private static final int MAX_DEFAULT_PARTITION_COUNT = 64;
+  private static final int MAX_PARTITION_COUNT = 1024;
+  private static final Duration MIN_TRANSACTION_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MAX_TRANSACTION_TIMEOUT = Duration.ofDays(1);
+
+  /** The values of {@code --kafka-writer}. Both publish the same chunks. */
+  public enum WriterType {
+    DIRECT,
+
+    /**
+     * Sends rows with the stock producer, so its properties and metrics apply. It is off because it
+     * needs several times the CPU and only the primary worker can publish. Turn it on if a proxy or
+     * a Kafka-compatible service refuses transactions that span connections. See
+     * journal/kafka-writer.md.
+     */
+    PRODUCER
+  }
+
+  public static SinkSettings parseSettings(
+      KafkaLocation location, KafkaClientConfig clientConfig, JobArguments arguments) {
+    return new SinkSettings(
+        location,
+        clientConfig,
+        arguments.getSetting("kafka-writer", "direct", SinkSettings::parseWriterType),
+        arguments.getSetting("output-partitions", "auto", SinkSettings::parsePartitionCount),
+        // The default is the brokers' default maximum. A long timeout delays no reader, because the
+        // next session aborts an abandoned transaction.
+        arguments.getSetting(
+            "kafka-transaction-timeout", "15m", SinkSettings::parseTransactionTimeout),
+        // Off by default, because it continues an incomplete output. It names one checkpoint, so a
+        // later loss halts the job again. See journal/fault-suite.md.
+        arguments.getSetting("accept-lost-rows", "0", Long::valueOf),
+        // Off by default, because consumers may get rows twice. It is for a checkpoint whose
+        // evidence retention has deleted. See journal/kafka-publication-rule.md.
+        arguments.getSetting("accept-repeated-rows", "0", Long::valueOf));
+  }
+
+  /** Returns the same id for every job and epoch, so that each session fences all earlier ones. */
+  public String getTransactionalId() {
+    return "weir-" + location.name();
+  }
+
+  public String getCommitsTopicName() {
+    return OutputTopics.getTopicName(location, OutputTopics.COMMITS);
+  }
+
+  /** Returns the partition count of a stream's topic that does not exist yet. */
+  public int choosePartitionCount(int parallelism) {
+    return partitionCount.orElse(
+        Math.clamp(parallelism, MIN_DEFAULT_PARTITION_COUNT, MAX_DEFAULT_PARTITION_COUNT));
+  }
+
+  private static WriterType parseWriterType(String text) {
+    return switch (text) {
+      case "direct" -> WriterType.DIRECT;
+      case "producer" -> WriterType.PRODUCER;
+      default -> throw new IllegalArgumentException("expected direct or producer");
+    };
+  }
+
+  private static Optional<Integer> parsePartitionCount(String text) {
+    if (text.equals("auto")) return Optional.empty();
+    if (!text.matches("[1-9]\\d{0,3}") || Integer.parseInt(text) > MAX_PARTITION_COUNT) {
+      throw new IllegalArgumentException(
+          "expected auto or an integer from 1 to " + MAX_PARTITION_COUNT);
+    }
+    return Optional.of(Integer.valueOf(text));
+  }
+
+  private static Duration parseTransactionTimeout(String text) {
+    Duration timeout = Durations.parseDuration(text);
+    if (timeout.compareTo(MIN_TRANSACTION_TIMEOUT) < 0
+        || timeout.compareTo(MAX_TRANSACTION_TIMEOUT) > 0) {
+      throw new IllegalArgumentException("expected a duration from 1s to 1d");
+    }
+    return timeout;
+  }
+}

@@ -1,0 +1,145 @@
+package dev.weir.connectors.kafka.sink.inspection;
+
+import dev.weir.connectors.kafka.sink.chunk.RowBatchEncoder;
+import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
+import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
+import dev.weir.connectors.kafka.sink.client.RetryingClient;
+import dev.weir.connectors.kafka.sink.commit.CommitEntry;
+import dev.weir.connectors.kafka.sink.commit.CommitLog;
+import dev.weir.connectors.kafka.sink.commit.RowPosition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/** Reads the {@link PublicationEvidence} of an output. It decides nothing. */
+final class EvidenceReader {
+  private final CommittedRecordReader reader;
+  private final PartitionLogReader logReader;
+  private final CommitLog commitLog;
+  private final List<TopicPartition> partitions;
+
+  EvidenceReader(RetryingClient client, CommitLog commitLog, List<TopicPartition> partitions) {
+    reader = new CommittedRecordReader(client);
+    logReader = new PartitionLogReader(reader);
+    this.commitLog = commitLog;
+    this.partitions = partitions;
+  }
+
+  /**
+   * Returns the evidence for the checkpoint of a visible commit record. A partition whose commit
+   * marker directly follows its rows is not in question, so this usually takes one request to each
+   * broker.
+   *
+   * @param isolation selects the end offset up to which the other partitions are read
+   */
+  PublicationEvidence readCommitEvidence(CommitEntry entry, IsolationLevel isolation)
+      throws IOException {
+    List<TopicPartition> unconfirmedPartitions = listPartitionsWithoutMarker(entry);
+    if (unconfirmedPartitions.isEmpty()) return PublicationEvidence.EMPTY;
+    Optional<CommitEntry> previous = commitLog.findLastCommit(entry.offset());
+    return readEvidence(
+        previous,
+        commitLog.listEntries(entry.commit().jobId(), getEndOffset(previous), entry.offset()),
+        Optional.of(entry),
+        reader.readEndOffsets(unconfirmedPartitions, isolation));
+  }
+
+  /**
+   * Returns the evidence for the checkpoint that follows {@code lastEntry}.
+   *
+   * @param endOffsets the partitions' ends, which were read after {@code commitEndOffset}
+   */
+  PublicationEvidence readNextEvidence(
+      String jobId,
+      Optional<CommitEntry> lastEntry,
+      long commitEndOffset,
+      Map<TopicPartition, Long> endOffsets)
+      throws IOException {
+    return readEvidence(
+        lastEntry,
+        commitLog.listEntries(jobId, getEndOffset(lastEntry), commitEndOffset),
+        Optional.empty(),
+        endOffsets);
+  }
+
+  private List<TopicPartition> listPartitionsWithoutMarker(CommitEntry entry) throws IOException {
+    List<TopicPartition> partitionsWithRows = new ArrayList<>();
+    Map<TopicPartition, Long> markerOffsets = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      RowPosition position = entry.findPosition(partition).orElse(null);
+      if (position == null) continue;
+      if (position.hasMarker()) markerOffsets.put(partition, position.rowEndOffset());
+      if (position.hasMarker() || position.rowCount() > 0) partitionsWithRows.add(partition);
+    }
+    Map<TopicPartition, RecordBatch> markers = reader.readMarkers(markerOffsets);
+    partitionsWithRows.removeIf(
+        partition -> {
+          RecordBatch marker = markers.get(partition);
+          return marker != null
+              && Objects.equals(markerOffsets.get(partition), marker.baseOffset())
+              && entry.producer().isEndedBy(ProducerIdentity.readIdentity(marker))
+              && CommittedRecordReader.isMarker(marker, ControlRecordType.COMMIT);
+        });
+    return partitionsWithRows;
+  }
+
+  private PublicationEvidence readEvidence(
+      Optional<CommitEntry> previous,
+      List<CommitEntry> abortedEntries,
+      Optional<CommitEntry> visibleEntry,
+      Map<TopicPartition, Long> endOffsets)
+      throws IOException {
+    List<CommitEntry> attempts = new ArrayList<>(abortedEntries);
+    visibleEntry.ifPresent(attempts::add);
+    Map<TopicPartition, PartitionLog> logs = new LinkedHashMap<>();
+    for (TopicPartition partition : partitions) {
+      if (!endOffsets.containsKey(partition)) continue;
+      long endOffset = Objects.requireNonNull(endOffsets.get(partition));
+      long startOffset = findStartOffset(partition, previous, endOffset);
+      // After an accepted truncation, rows precede the previous record's position.
+      for (CommitEntry attempt : attempts) {
+        startOffset =
+            Math.min(
+                startOffset,
+                attempt
+                    .findPosition(partition)
+                    .filter(RowPosition::hasMarker)
+                    .map(position -> position.rowEndOffset() - Math.max(1, position.rowCount()))
+                    .orElse(startOffset));
+      }
+      logs.put(partition, logReader.readLog(partition, startOffset, endOffset));
+    }
+    long previousCheckpoint = previous.map(entry -> entry.commit().checkpoint()).orElse(0L);
+    return new PublicationEvidence(previousCheckpoint, abortedEntries, visibleEntry, logs);
+  }
+
+  /** Returns an offset that precedes all rows of checkpoints after that of {@code previous}. */
+  private long findStartOffset(
+      TopicPartition partition, Optional<CommitEntry> previous, long endOffset) throws IOException {
+    if (previous.isEmpty()) return 0;
+    Optional<RowPosition> position = previous.get().findPosition(partition);
+    if (position.isPresent()) return position.get().endOffset();
+    // A partition's committed rows are in checkpoint order.
+    long checkpoint = previous.get().commit().checkpoint();
+    return reader
+        .findLastCommittedBatch(
+            partition,
+            endOffset,
+            batch -> RowBatchEncoder.readCheckpoint(batch).orElse(Long.MAX_VALUE) <= checkpoint)
+        .map(RecordBatch::nextOffset)
+        .orElse(0L);
+  }
+
+  private static long getEndOffset(Optional<CommitEntry> entry) {
+    return entry.map(value -> value.offset() + 1).orElse(0L);
+  }
+}

@@ -1,0 +1,111 @@
+package dev.weir.connectors.kafka.sink.inspection;
+
+import dev.weir.connectors.kafka.sink.chunk.RowBatchEncoder;
+import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
+import dev.weir.connectors.kafka.sink.client.RetryingClient;
+import dev.weir.connectors.kafka.sink.commit.CommitEntry;
+import dev.weir.connectors.kafka.sink.commit.CommitLog;
+import dev.weir.connectors.kafka.sink.commit.RowLossDetector;
+import dev.weir.connectors.kafka.sink.inspection.PublicationRule.Verdict;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+
+/** Reads the {@link OutputState} of an output whose earlier writers are fenced, and checks it. */
+public final class OutputInspector {
+  private final CommittedRecordReader reader;
+  private final CommitLog commitLog;
+  private final EvidenceReader evidenceReader;
+
+  public OutputInspector(
+      RetryingClient client, CommitLog commitLog, List<TopicPartition> rowPartitions) {
+    reader = new CommittedRecordReader(client);
+    this.commitLog = commitLog;
+    evidenceReader = new EvidenceReader(client, commitLog, rowPartitions);
+  }
+
+  /** Starts {@code lossDetector} at the offsets up to which it has read the partitions. */
+  public OutputState readState(
+      String jobId, long acceptedLossCheckpoint, RowLossDetector lossDetector) throws IOException {
+    // The last stable offset could precede the last commit, if another producer has a transaction.
+    long endOffset = commitLog.readEndOffset(IsolationLevel.READ_UNCOMMITTED);
+    Optional<CommitEntry> lastEntry = commitLog.findLastCommit(endOffset);
+    if (lastEntry.isPresent()) {
+      CommitEntry entry = lastEntry.get();
+      if (!entry.commit().jobId().equals(jobId)) {
+        lastEntry = Optional.of(entry.withPositions(Map.of()));
+      } else if (entry.commit().checkpoint() == acceptedLossCheckpoint) {
+        lastEntry = Optional.of(entry.withPositions(lossDetector.acceptLoss(entry.positions())));
+      }
+    }
+    // The positions precede the count, so that they show a later truncation of the counted rows.
+    Map<TopicPartition, Long> endOffsets =
+        lossDetector.checkCommit(
+            lastEntry.map(entry -> entry.commit().checkpoint()).orElse(0L),
+            lastEntry.map(CommitEntry::positions).orElse(Map.of()));
+    PublicationEvidence lastEvidence =
+        lastEntry.isEmpty()
+            ? PublicationEvidence.EMPTY
+            : evidenceReader.readCommitEvidence(lastEntry.get(), IsolationLevel.READ_UNCOMMITTED);
+    return new OutputState(
+        endOffset,
+        lastEntry,
+        lastEvidence,
+        evidenceReader.readNextEvidence(jobId, lastEntry, endOffset, endOffsets));
+  }
+
+  /** Throws {@link IOException} unless every partition has committed its rows of {@code entry}. */
+  public void confirmRows(CommitEntry entry) throws IOException {
+    checkVerdicts(entry, Set.of(Verdict.PRESENT));
+  }
+
+  /** Is like {@link #confirmRows}, for rows that were confirmed and may since have expired. */
+  public void checkPublishedRows(CommitEntry entry) throws IOException {
+    checkVerdicts(entry, OutputState.PUBLISHED_VERDICTS);
+  }
+
+  private void checkVerdicts(CommitEntry entry, Set<Verdict> acceptedVerdicts) throws IOException {
+    // The session's own open transaction may follow the rows.
+    PublicationEvidence evidence =
+        evidenceReader.readCommitEvidence(entry, IsolationLevel.READ_COMMITTED);
+    for (var decision : evidence.decideVisibleEntry().entrySet()) {
+      if (!acceptedVerdicts.contains(decision.getValue().verdict())) {
+        throw new IOException(
+            "Kafka has aborted the rows of checkpoint %d in partition %s, or has lost some"
+                .formatted(entry.commit().checkpoint(), decision.getKey()));
+      }
+    }
+  }
+
+  /**
+   * Checks that no other writer has published rows between the offsets of {@code state} and this
+   * transaction's {@code firstOffsets}, which replaces the compare-and-swap of a commit record. It
+   * waits for open transactions there.
+   */
+  public void checkNoRowsBetween(OutputState state, Map<TopicPartition, Long> firstOffsets)
+      throws IOException {
+    for (Map.Entry<TopicPartition, PartitionLog> log : state.lastEvidence().logs().entrySet()) {
+      Long firstOffset = firstOffsets.get(log.getKey());
+      long checkedOffset = log.getValue().endOffset();
+      if (firstOffset == null) continue;
+      if (firstOffset < checkedOffset
+          || reader
+              .findBatch(
+                  log.getKey(),
+                  checkedOffset,
+                  firstOffset,
+                  IsolationLevel.READ_COMMITTED,
+                  (batch, isVisible) ->
+                      isVisible && RowBatchEncoder.readCheckpoint(batch).isPresent())
+              .isPresent()) {
+        throw new IOException(
+            "Kafka partition %s was truncated, or has rows of another writer, between offsets %d and %d"
+                .formatted(log.getKey(), checkedOffset, firstOffset));
+      }
+    }
+  }
+}

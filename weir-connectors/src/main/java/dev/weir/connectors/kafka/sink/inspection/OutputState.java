@@ -1,0 +1,182 @@
+package dev.weir.connectors.kafka.sink.inspection;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.connectors.kafka.sink.client.SinkSettings;
+import dev.weir.connectors.kafka.sink.commit.CommitEntry;
+import dev.weir.connectors.kafka.sink.commit.RowLossDetector;
+import dev.weir.connectors.kafka.sink.inspection.PublicationRule.Decision;
+import dev.weir.connectors.kafka.sink.inspection.PublicationRule.Verdict;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * What a session knows of its output, with all earlier transactions settled, and what follows from
+ * {@link PublicationRule} for its next transaction. It sends no request.
+ *
+ * @param endOffset how far the commits topic is known
+ * @param lastEvidence for the checkpoint of {@code lastCommit}
+ * @param nextEvidence for the checkpoint that follows it
+ */
+public record OutputState(
+    long endOffset,
+    Optional<CommitEntry> lastCommit,
+    PublicationEvidence lastEvidence,
+    PublicationEvidence nextEvidence) {
+  /** Once a checkpoint is recorded as published, retention may delete its rows. */
+  static final Set<Verdict> PUBLISHED_VERDICTS = Set.of(Verdict.PRESENT, Verdict.UNKNOWN);
+
+  /**
+   * What one transaction writes.
+   *
+   * @param hasCommitRecord false if the checkpoint's commit record is visible already
+   * @param missingRowCounts the partitions to write
+   * @param rowCounts the checkpoint's rows in each partition afterwards
+   */
+  public record Plan(
+      boolean hasCommitRecord,
+      Map<TopicPartition, Long> missingRowCounts,
+      Map<TopicPartition, Long> rowCounts) {}
+
+  /** Returns the state after a commit that every partition has confirmed. */
+  public static OutputState createComplete(long endOffset, CommitEntry lastCommit) {
+    return new OutputState(
+        endOffset, Optional.of(lastCommit), PublicationEvidence.EMPTY, PublicationEvidence.EMPTY);
+  }
+
+  /** Returns whether an aborted commit record of the job follows {@code lastCommit}. */
+  public boolean hasAbortedCommit() {
+    return !nextEvidence.abortedEntries().isEmpty();
+  }
+
+  public boolean isLastCommitPartial() {
+    return lastEvidence.decideVisibleEntry().values().stream()
+        .anyMatch(decision -> decision.verdict() != Verdict.PRESENT);
+  }
+
+  /**
+   * Returns what is missing of {@code commit}, which is the last commit or follows it.
+   *
+   * @throws JobHaltedException if writing it could repeat or leave out rows
+   */
+  public Plan planTransaction(
+      CommitRecord commit,
+      Map<TopicPartition, Long> rowCounts,
+      boolean mayBeCommitted,
+      SinkSettings settings) {
+    boolean isRecorded = lastCommit.filter(entry -> entry.hasSameCheckpoint(commit)).isPresent();
+    Map<TopicPartition, Long> missingRowCounts = new HashMap<>();
+    Map<TopicPartition, Decision> decisions;
+    if (isRecorded) {
+      checkNoLaterRows(commit, Map.of());
+      decisions = lastEvidence.decidePartitions(commit, rowCounts, /* mayBeCommitted= */ true);
+    } else {
+      checkLastRows(PUBLISHED_VERDICTS);
+      decisions = nextEvidence.decidePartitions(commit, rowCounts, mayBeCommitted);
+      missingRowCounts.putAll(rowCounts);
+    }
+    Map<TopicPartition, Long> finalRowCounts = new HashMap<>(rowCounts);
+    decisions.forEach(
+        (partition, decision) -> {
+          Verdict verdict = decision.verdict();
+          missingRowCounts.remove(partition);
+          if (verdict == Verdict.ABSENT
+              || (isRepeatable(decision)
+                  && settings.acceptedRepeatCheckpoint() == commit.checkpoint())) {
+            Optional.ofNullable(rowCounts.get(partition))
+                .ifPresent(rowCount -> missingRowCounts.put(partition, rowCount));
+          } else if (verdict != Verdict.PRESENT) {
+            if (verdict == Verdict.UNRECORDED_ROWS
+                || settings.acceptedLossCheckpoint() != commit.checkpoint()) {
+              throw createHalt(partition, commit.checkpoint(), decision);
+            }
+            finalRowCounts.remove(partition);
+          }
+        });
+    return new Plan(!isRecorded, missingRowCounts, finalRowCounts);
+  }
+
+  /**
+   * Throws {@link JobHaltedException} unless the committed rows end with all of the last commit.
+   */
+  public void checkComplete() {
+    checkLastRows(Set.of(Verdict.PRESENT));
+    if (lastCommit.isEmpty()) return;
+    // The next checkpoint's row counts are unknown, and a single row is the easiest to overlook.
+    Map<TopicPartition, Long> rowCounts = new HashMap<>();
+    nextEvidence.logs().keySet().forEach(partition -> rowCounts.put(partition, 1L));
+    checkNoLaterRows(lastCommit.get().commit(), rowCounts);
+  }
+
+  private void checkLastRows(Set<Verdict> acceptedVerdicts) {
+    lastEvidence
+        .decideVisibleEntry()
+        .forEach(
+            (partition, decision) -> {
+              if (!acceptedVerdicts.contains(decision.verdict())) {
+                throw createHalt(partition, getLastCheckpoint(), decision);
+              }
+            });
+  }
+
+  private void checkNoLaterRows(CommitRecord last, Map<TopicPartition, Long> rowCounts) {
+    nextEvidence
+        .decidePartitions(last, rowCounts, /* mayBeCommitted= */ true)
+        .forEach(
+            (partition, decision) -> {
+              if (decision.verdict() != Verdict.ABSENT) {
+                throw new JobHaltedException(describeLaterRows(partition, decision.verdict()));
+              }
+            });
+  }
+
+  private static boolean isRepeatable(Decision decision) {
+    return decision.verdict() == Verdict.UNKNOWN && decision.committedRowCount() == 0;
+  }
+
+  private JobHaltedException createHalt(
+      TopicPartition partition, long checkpoint, Decision decision) {
+    String name = "topic %s partition=%d".formatted(partition.topic(), partition.partition());
+    return new JobHaltedException(
+        switch (decision.verdict()) {
+          case PRESENT -> throw new IllegalArgumentException(name + " has its rows");
+          case ABSENT ->
+              RowLossDetector.formatHaltMessage(
+                  "%s has aborted the rows of checkpoint %d".formatted(name, checkpoint),
+                  checkpoint);
+          case WRONG_ROW_COUNT ->
+              RowLossDetector.formatHaltMessage(
+                  "%s has committed rows, but their count of %d is not the checkpoint's, so it was truncated within the rows of checkpoint %d, or another producer writes there"
+                      .formatted(name, decision.committedRowCount(), checkpoint),
+                  checkpoint);
+          case UNKNOWN ->
+              "Retention or compaction has removed the records of %s that show whether checkpoint %d was committed there. Resume the job with --accept-lost-rows %d to skip its rows in such partitions%s."
+                  .formatted(
+                      name,
+                      checkpoint,
+                      checkpoint,
+                      isRepeatable(decision)
+                          ? ", or with --accept-repeated-rows %d to write them"
+                              .formatted(checkpoint)
+                          : "");
+          case UNRECORDED_ROWS ->
+              describeLaterRows(partition, decision.verdict())
+                  + " Restore the commit record, or continue on another --output.";
+        });
+  }
+
+  private String describeLaterRows(TopicPartition partition, Verdict verdict) {
+    return verdict == Verdict.UNKNOWN
+        ? "Retention or compaction has removed records of Kafka partition %s that may be committed rows after checkpoint %d."
+            .formatted(partition, getLastCheckpoint())
+        : "Kafka partition %s has committed rows after checkpoint %d, so a later commit record was lost or aborted, or another producer writes there."
+            .formatted(partition, getLastCheckpoint());
+  }
+
+  private long getLastCheckpoint() {
+    return lastCommit.map(entry -> entry.commit().checkpoint()).orElse(0L);
+  }
+}

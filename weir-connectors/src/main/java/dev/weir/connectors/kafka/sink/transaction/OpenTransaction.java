@@ -1,0 +1,129 @@
+package dev.weir.connectors.kafka.sink.transaction;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.connectors.kafka.sink.chunk.RowBatchEncoder;
+import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
+import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
+import dev.weir.connectors.kafka.sink.client.RetryingClient;
+import dev.weir.connectors.kafka.sink.commit.CommitEntry;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarker;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarkerTopic;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
+import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A transaction that lacks its marker in at least one partition. It is examined and ended through
+ * the partitions alone, without the transaction coordinator.
+ */
+final class OpenTransaction {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenTransaction.class);
+
+  private final RetryingClient client;
+  private final CommittedRecordReader reader;
+  private final ProducerIdentity producer;
+  private final List<PartitionProducer> openPartitions;
+
+  /** The partitions that may have this transaction's marker. */
+  private final List<TopicPartition> endedPartitions;
+
+  OpenTransaction(
+      RetryingClient client,
+      ProducerIdentity producer,
+      List<TopicPartition> partitions,
+      List<PartitionProducer> producers) {
+    this.client = client;
+    this.producer = producer;
+    reader = new CommittedRecordReader(client);
+    List<PartitionProducer> entries =
+        producers.stream().filter(entry -> entry.state().producerId() == producer.id()).toList();
+    openPartitions =
+        entries.stream()
+            .filter(entry -> entry.hasOpenTransaction() && entry.getIdentity().equals(producer))
+            .toList();
+    // Partitions expire an idle producer id, in the order of its last use.
+    boolean mayHaveExpired =
+        entries.stream().noneMatch(entry -> entry.state().producerEpoch() < producer.epoch());
+    Set<TopicPartition> candidates = new LinkedHashSet<>(mayHaveExpired ? partitions : List.of());
+    for (PartitionProducer entry : entries) {
+      if (entry.hasOpenTransaction()) candidates.remove(entry.partition());
+      else if (entry.state().producerEpoch() >= producer.epoch()) candidates.add(entry.partition());
+    }
+    endedPartitions = List.copyOf(candidates);
+  }
+
+  long getProducerId() {
+    return producer.id();
+  }
+
+  /** Returns whether its first record in a partition is one of Weir's rows or commit records. */
+  boolean isWrittenByWeir() throws IOException {
+    for (PartitionProducer entry : openPartitions) {
+      long offset = entry.state().currentTxnStartOffset();
+      if (offset >= reader.readStartOffset(entry.partition())) {
+        RecordBatch batch = reader.readUncommittedBatch(entry.partition(), offset);
+        return RowBatchEncoder.readCheckpoint(batch).isPresent()
+            || CommitEntry.tryDecodeBatch(batch).isPresent();
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether another partition has committed it, so that consumers may have read rows. */
+  boolean isPartlyCommitted() throws IOException {
+    for (var end : reader.readLogEnds(endedPartitions).entrySet()) {
+      if (reader
+          .findLastCommittedBatch(end.getKey(), end.getValue().offset(), _ -> true)
+          .filter(producer::hasWritten)
+          .isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Writes the missing markers. They cannot end another transaction, because they have this one's
+   * epoch or the next, which no transaction uses. An abort has the next, to fence the writer.
+   */
+  void writeMarkers(boolean isCommitted) throws IOException {
+    String action =
+        "%s the transaction of producer_id=%d epoch=%d, which Kafka's transaction log has lost"
+            .formatted(isCommitted ? "commit" : "abort", producer.id(), producer.epoch());
+    LOG.warn("Writing markers to {} partitions to {}", openPartitions.size(), action);
+    for (PartitionProducer entry : openPartitions) {
+      WritableTxnMarker marker =
+          new WritableTxnMarker()
+              .setProducerId(producer.id())
+              .setProducerEpoch((short) (producer.epoch() + (isCommitted ? 0 : 1)))
+              .setCoordinatorEpoch(Math.max(0, entry.state().coordinatorEpoch()))
+              .setTransactionResult(isCommitted)
+              .setTopics(
+                  List.of(
+                      new WritableTxnMarkerTopic()
+                          .setName(entry.partition().topic())
+                          .setPartitionIndexes(List.of(entry.partition().partition()))));
+      try {
+        client.executeWithRetries(
+            action,
+            () ->
+                client.executeRequest(
+                    client.findLeader(entry.partition()),
+                    new WriteTxnMarkersRequest.Builder(
+                        new WriteTxnMarkersRequestData().setMarkers(List.of(marker))),
+                    WriteTxnMarkersResponse.class));
+      } catch (JobHaltedException exception) {
+        // A missing permission must not halt a job whose transaction has ended meanwhile.
+        throw new IOException(exception.getMessage(), exception.getCause());
+      }
+    }
+  }
+}

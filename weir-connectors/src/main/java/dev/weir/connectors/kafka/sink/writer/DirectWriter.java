@@ -1,0 +1,70 @@
+package dev.weir.connectors.kafka.sink.writer;
+
+import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.Shard;
+import dev.weir.connectors.kafka.sink.client.OutputTopic;
+import dev.weir.connectors.kafka.sink.client.SinkSettings;
+import dev.weir.connectors.kafka.sink.transaction.TransactionCoordinatorClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Sends staged batches without decoding them. Other workers can write to its transactions. */
+public final class DirectWriter implements TransactionalWriter {
+  private final TransactionCoordinatorClient coordinator;
+  private final Map<String, OutputTopic> topicsByStream;
+  private final BatchSender sender;
+
+  /** {@code coordinator} has a producer epoch that no transaction has used. */
+  public DirectWriter(
+      SinkSettings settings,
+      TransactionCoordinatorClient coordinator,
+      Map<String, OutputTopic> topicsByStream) {
+    this.coordinator = coordinator;
+    this.topicsByStream = topicsByStream;
+    sender = new BatchSender(settings.location(), settings.clientConfig());
+  }
+
+  @Override
+  public void beginTransaction(List<Shard> shards) throws IOException {
+    TransactionHandle handle = getHandle();
+    coordinator.addPartitions(
+        shards.stream().map(shard -> handle.getTopic(shard).getPartition(shard.index())).toList());
+  }
+
+  @Override
+  public long writeChunks(Shard shard, ChunkIterator chunks) throws IOException {
+    return sender.writeChunks(getHandle(), shard, chunks);
+  }
+
+  @Override
+  public int getMaxConcurrency() {
+    return BatchSender.MAX_CONCURRENCY;
+  }
+
+  @Override
+  public Optional<byte[]> getSharedHandle() {
+    return Optional.of(getHandle().encodeHandle());
+  }
+
+  @Override
+  public void commitTransaction() throws IOException {
+    coordinator.commitTransaction();
+  }
+
+  @Override
+  public void advanceEpoch() throws IOException {
+    coordinator.advanceEpoch();
+  }
+
+  @Override
+  public void close() {
+    sender.close();
+  }
+
+  private TransactionHandle getHandle() {
+    return new TransactionHandle(
+        coordinator.getTransactionalId(), coordinator.getProducer(), topicsByStream);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.weir.connectors.kafka.sink.writer;
+
+import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.Shard;
+import dev.weir.api.sink.Sink;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Sends the transactions of one session, one at a time. Creating it has fenced all earlier writers.
+ * After any exception it is only closed.
+ *
+ * <p>Invariant: each transaction has its own producer epoch.
+ */
+public interface TransactionalWriter extends AutoCloseable {
+  /** Begins a transaction that writes to exactly {@code shards}. */
+  void beginTransaction(List<Shard> shards) throws IOException;
+
+  /**
+   * Writes all of the transaction's chunks of {@code shard}, and returns the offset of the first
+   * record, or -1 if there is none. Thread-safe for different shards.
+   */
+  long writeChunks(Shard shard, ChunkIterator chunks) throws IOException;
+
+  int getMaxConcurrency();
+
+  /**
+   * Returns the argument of {@link Sink#openWriter} for the open transaction, if it is supported.
+   */
+  Optional<byte[]> getSharedHandle();
+
+  /** Returns when the coordinator has decided to commit, which precedes the partitions' markers. */
+  void commitTransaction() throws IOException;
+
+  /** Obtains the producer epoch of the next transaction. It follows each commit. */
+  void advanceEpoch() throws IOException;
+
+  /** Returns at once. The next session, or the broker's timeout, aborts an open transaction. */
+  @Override
+  void close();
+}
