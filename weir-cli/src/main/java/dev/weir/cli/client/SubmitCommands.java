@@ -96,6 +96,13 @@ public final class SubmitCommands {
         description = "With --from-savepoint: read the input from its start.")
     private boolean isInputReplaced;
 
+    // Off by default, because the two outputs may then lack or repeat rows. Turn it on if the old
+    // output is lost or not needed. See journal/kafka-publication-rule.md.
+    @Option(
+        names = "--ignore-old-output",
+        description = "With --from-savepoint JOB_ID:N: do not check that the old output ends at N.")
+    private boolean isOldOutputIgnored;
+
     @Override
     JobSubmission createSubmission(ApiClient client, Optional<JobJar> jar) throws IOException {
       String jobName = Objects.requireNonNullElse(name, job);
@@ -114,8 +121,10 @@ public final class SubmitCommands {
 
     private @Nullable SavepointOrigin parseOrigin() {
       if (savepoint == null) {
-        if (!isInputReplaced) return null;
-        throw new ConfigurationException("--replace-input needs --from-savepoint");
+        if (!isInputReplaced && !isOldOutputIgnored) return null;
+        throw new ConfigurationException(
+            (isInputReplaced ? "--replace-input" : "--ignore-old-output")
+                + " needs --from-savepoint");
       }
       Matcher matcher = SAVEPOINT_PATTERN.matcher(savepoint);
       if (!matcher.matches()) {
@@ -123,7 +132,7 @@ public final class SubmitCommands {
             "Invalid --from-savepoint=%s: expected JOB:N, such as meter:7".formatted(savepoint));
       }
       return new SavepointOrigin(
-          matcher.group(1), Long.parseLong(matcher.group(2)), isInputReplaced);
+          matcher.group(1), Long.parseLong(matcher.group(2)), isInputReplaced, isOldOutputIgnored);
     }
   }
 

@@ -30,6 +30,9 @@ public record JobRecord(
       new DocumentFormat<>("definition", 1, JobDefinition.class);
   public static final String PARENT_KEY = "jobs";
 
+  /** The prefix of a job's definitions, below the job's own. */
+  public static final String DEFINITION_PREFIX = "definitions/";
+
   /**
    * What the job runs. {@code definitionObject} names a {@link JobDefinition} below the job's
    * prefix.

@@ -7,5 +7,8 @@ package dev.weir.runtime.control;
  *     stored checkpoint may be named
  * @param isInputReplaced whether to read the new job's input from its start instead of from the
  *     saved positions
+ * @param isOldOutputIgnored whether a job that is named by its id may be continued although its
+ *     output does not end exactly at {@code checkpoint}
  */
-public record SavepointOrigin(String jobName, long checkpoint, boolean isInputReplaced) {}
+public record SavepointOrigin(
+    String jobName, long checkpoint, boolean isInputReplaced, boolean isOldOutputIgnored) {}

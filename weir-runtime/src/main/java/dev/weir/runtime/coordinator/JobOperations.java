@@ -33,7 +33,8 @@ record JobOperations(JobController controller) {
     byte[] definition = JobRecord.DEFINITION_FORMAT.encodeDocument(submission.definition());
     JobRecord.Configuration configuration =
         new JobRecord.Configuration(
-            "definitions/" + ContentObjects.computeDigest(definition), submission.settings());
+            JobRecord.DEFINITION_PREFIX + ContentObjects.computeDigest(definition),
+            submission.settings());
     return runBlocking(() -> storeDefinition(configuration.definitionObject(), definition))
         .thenCompose(_ -> updateRecord(record -> record))
         .thenCompose(_ -> prepareJob(configuration, submission.isUpgrade(), origin));

@@ -229,7 +229,8 @@ final class Leader {
           new Command.Origin(
               job.controller().getContext().getRecord().id(),
               job.findSavepoint(requested.checkpoint()),
-              requested.isInputReplaced()));
+              requested.isInputReplaced(),
+              /* continuesOutput= */ false));
     }
     CompletableFuture<Command.Origin> storedOrigin = new CompletableFuture<>();
     long epochMillis = context.platform().scheduler().getEpochMillis();

@@ -49,7 +49,11 @@ final class StoredCheckpoints {
           "The snapshot store has no intact checkpoint %d of the job with id %s; it has %s"
               .formatted(requested.checkpoint(), jobId, refs.keySet()));
     }
-    return new Command.Origin(jobId, ref, requested.isInputReplaced());
+    return new Command.Origin(
+        jobId,
+        ref,
+        requested.isInputReplaced(),
+        !requested.isInputReplaced() && !requested.isOldOutputIgnored());
   }
 
   /** A resumed job stores a checkpoint again under a later number, so only the content tells. */

@@ -34,8 +34,13 @@ public sealed interface Command {
       @Nullable Origin origin)
       implements Command {}
 
-  /** A resolved {@link dev.weir.runtime.control.SavepointOrigin}. */
-  record Origin(String jobId, CheckpointRef savepoint, boolean isInputReplaced) {}
+  /**
+   * A resolved {@link dev.weir.runtime.control.SavepointOrigin}.
+   *
+   * @param continuesOutput whether the other job's output must end exactly at {@code savepoint}
+   */
+  record Origin(
+      String jobId, CheckpointRef savepoint, boolean isInputReplaced, boolean continuesOutput) {}
 
   /**
    * Restores the worker's tasks. {@code sources} and {@code operators} hold only what those tasks

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -45,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JobPreparer {
   private final Platform platform;
+  private final JobCatalog catalog;
   private final Command.Prepare command;
   private final ObjectStore objects;
   private final ObjectStore savedObjects;
@@ -54,6 +56,7 @@ final class JobPreparer {
 
   JobPreparer(Platform platform, JobCatalog catalog, Command.Prepare command) throws IOException {
     this.platform = platform;
+    this.catalog = catalog;
     this.command = command;
     objects = platform.objects().withPrefix(JobRecord.getPrefix(command.job().id()));
     Command.Origin origin = command.origin();
@@ -111,11 +114,11 @@ final class JobPreparer {
 
     OutputCheck.checkLastCommit(sink, sink.readLastCommit(), command.job().id(), log);
 
-    Map<String, Integer> shardCounts =
-        new TreeMap<>(
-            sink.prepareStreams(
-                job.plan().getGraph().getOutputSchemas(),
-                command.configuration().settings().parallelism()));
+    if (origin != null && origin.continuesOutput()) {
+      new OldOutputCheck(catalog, savedObjects, Objects.requireNonNull(saved)).checkOutput();
+    }
+
+    Map<String, Integer> shardCounts = prepareStreams(sink);
     long checkpoint = savedRef == null ? 0 : savedRef.checkpoint();
     if (origin != null) operators = copyState(operators, origin);
     CheckpointManifest manifest =
@@ -140,6 +143,21 @@ final class JobPreparer {
     return manifest.createRef(
         name,
         savedRef == null ? platform.scheduler().getEpochMillis() : savedRef.triggerEpochMillis());
+  }
+
+  /** Returns the shard counts. Those of removed streams are kept, in case a stream returns. */
+  private Map<String, Integer> prepareStreams(Sink sink) throws IOException {
+    List<OutputSchema<?>> streams = job.plan().getGraph().getOutputSchemas();
+    Map<String, Integer> shardCounts =
+        new TreeMap<>(
+            sink.prepareStreams(streams, command.configuration().settings().parallelism()));
+    if (saved == null || command.origin() != null || !sink.isOrderedPerShard()) return shardCounts;
+    Map<String, Integer> keptCounts = new TreeMap<>(saved.shape().shardCounts());
+    streams.stream()
+        .filter(stream -> stream.keyColumns().isEmpty())
+        .forEach(stream -> keptCounts.remove(stream.name()));
+    keptCounts.forEach((stream, count) -> shardCounts.merge(stream, count, Math::min));
+    return shardCounts;
   }
 
   private void checkCompatibility(

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -12,6 +13,8 @@ import java.util.function.Supplier;
  * {@code NAME-copies/}, and a reader takes any intact one.
  */
 public final class ContentObjects {
+  private static final String COPY_SUFFIX = "-copies/";
+
   private ContentObjects() {}
 
   /** Returns the SHA-256 of {@code content} in hex. */
@@ -24,7 +27,7 @@ public final class ContentObjects {
   }
 
   public static String getCopyPrefix(String name) {
-    return name + "-copies/";
+    return name + COPY_SUFFIX;
   }
 
   /** Stores a copy, unless an intact one exists. {@code uniqueIds} never repeats in any process. */
@@ -36,6 +39,14 @@ public final class ContentObjects {
     } catch (ObjectNotFoundException | CorruptObjectException _) {
       objects.uploadObject(() -> getCopyPrefix(name) + uniqueIds.get(), content);
     }
+  }
+
+  /** Returns the logical names that start with {@code prefix}. */
+  public static List<String> listNames(ObjectStore objects, String prefix) throws IOException {
+    return objects.listObjects(prefix).stream()
+        .map(object -> object.name().replaceFirst(COPY_SUFFIX + ".*", ""))
+        .distinct()
+        .toList();
   }
 
   /** Returns content that matches {@code name}. */

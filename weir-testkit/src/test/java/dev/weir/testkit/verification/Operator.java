@@ -71,7 +71,7 @@ final class Operator {
     if (job.getParent() == null) return null;
     String parentName = job.getParent().getName();
     return sendRequest("savepoint to fork", control -> control.createSavepoint(parentName))
-        .map(checkpoint -> new SavepointOrigin(parentName, checkpoint, false))
+        .map(checkpoint -> new SavepointOrigin(parentName, checkpoint, false, false))
         .orElse(null);
   }
 

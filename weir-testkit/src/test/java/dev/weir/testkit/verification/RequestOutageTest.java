@@ -58,11 +58,12 @@ final class RequestOutageTest {
           outageStarter.run();
           long savepoint = sendRequest(control -> control.stopJob("original"));
           outageStarter.run();
-          submitJob("by-name", new SavepointOrigin("original", savepoint, false));
+          submitJob("by-name", new SavepointOrigin("original", savepoint, false, false));
           String jobPrefix =
               sendRequest(control -> control.locateLatestCheckpoint("original")).jobPrefix();
           outageStarter.run();
-          submitJob("by-id", new SavepointOrigin(jobPrefix.split("/", -1)[1], savepoint, false));
+          submitJob(
+              "by-id", new SavepointOrigin(jobPrefix.split("/", -1)[1], savepoint, false, false));
           outageStarter.run();
           assertThat(sendRequest(control -> control.getSubmission("original")).name())
               .isEqualTo("original");
