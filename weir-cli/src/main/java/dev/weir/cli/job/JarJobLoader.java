@@ -12,20 +12,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Loads built-in jobs and jobs in jars. Thread-safe.
  *
- * <p>Invariant: each jar has one class loader for the life of the process, and its content was
- * checked against its name before the first class was loaded.
+ * <p>Invariant: each jar has one class loader until one of its classes fails to link or initialize,
+ * and its content was checked against its name before the first class was loaded.
  */
 public final class JarJobLoader implements JobLoader {
   /** Returns the content of a jar in the snapshot store. */
@@ -36,7 +36,7 @@ public final class JarJobLoader implements JobLoader {
 
   private final JarFetcher fetcher;
   private final Path cacheDirectory;
-  private final Map<String, ClassLoader> loadersByObjectName = new HashMap<>();
+  private final Map<String, ClassLoader> loadersByObjectName = new ConcurrentHashMap<>();
 
   public JarJobLoader(JarFetcher fetcher, Path cacheDirectory) {
     this.fetcher = fetcher;
@@ -48,6 +48,11 @@ public final class JarJobLoader implements JobLoader {
       throws IOException {
     return applyToJob(
         definition.jobType(), definition.jarObject(), job -> job.buildPipeline(arguments));
+  }
+
+  @Override
+  public void forgetClasses(JobDefinition definition) {
+    forgetLoader(definition.jarObject());
   }
 
   /**
@@ -63,11 +68,17 @@ public final class JarJobLoader implements JobLoader {
     try {
       return function.apply(findJob(jobType, loader));
     } catch (ServiceConfigurationError | LinkageError error) {
+      forgetLoader(jarObject);
       throw new ConfigurationException(
           "Cannot load the job %s: %s".formatted(jobType, error), error);
     } finally {
       thread.setContextClassLoader(previousLoader);
     }
+  }
+
+  /** The loader stays open, because another job may still use it. */
+  private void forgetLoader(@Nullable String jarObject) {
+    if (jarObject != null) loadersByObjectName.remove(jarObject);
   }
 
   private static Job findJob(String jobType, ClassLoader loader) {

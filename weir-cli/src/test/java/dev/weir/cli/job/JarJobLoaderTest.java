@@ -48,6 +48,22 @@ class JarJobLoaderTest {
         .isInstanceOf(CorruptObjectException.class);
   }
 
+  @Test
+  void loadsNewClassesAfterAStaticInitializerHasFailed() throws IOException {
+    JarJobLoader loader = createLoader(jar.getContent());
+    Class<?> failedClass = loadClass(loader);
+    assertThatThrownBy(
+            () ->
+                loader.applyToJob(
+                    "counting",
+                    jar.getObjectName(),
+                    _ -> {
+                      throw new ExceptionInInitializerError("The server is down");
+                    }))
+        .hasMessageContaining("The server is down");
+    assertThat(loadClass(loader)).isNotEqualTo(failedClass);
+  }
+
   private JarJobLoader createLoader(byte[] storedContent) {
     return new JarJobLoader(
         _ -> {

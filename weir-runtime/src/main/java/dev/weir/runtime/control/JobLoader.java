@@ -12,4 +12,10 @@ public interface JobLoader {
    * The same jar should give the same classes each time, so that compiled code survives a recovery.
    */
   Pipeline loadPipeline(JobDefinition definition, JobArguments arguments) throws IOException;
+
+  /**
+   * Makes the next load of {@code definition} use new classes. The JVM never repeats a static
+   * initializer that has failed. Does not block.
+   */
+  default void forgetClasses(JobDefinition definition) {}
 }

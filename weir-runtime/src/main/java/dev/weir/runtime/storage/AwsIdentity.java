@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -19,10 +20,13 @@ import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.profiles.ProfileFileLocation;
 import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.sts.StsClient;
 import software.amazon.awssdk.utils.SdkAutoCloseable;
 
 /**
@@ -68,9 +72,7 @@ record AwsIdentity(String description, Supplier<AwsCredentialsProvider> provider
           "the system property aws.accessKeyId", SystemPropertyCredentialsProvider::create);
     }
     if (hasVariablePair(environment, "AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_ROLE_ARN")) {
-      environment
-          .parseEndpoints("AWS_ENDPOINT_URL_STS", "AWS_ENDPOINT_URL")
-          .forEach(environment::checkEncryption);
+      checkStsEndpoint(environment);
       return new AwsIdentity(
           "AWS_WEB_IDENTITY_TOKEN_FILE", WebIdentityTokenFileCredentialsProvider::create);
     }
@@ -78,6 +80,7 @@ record AwsIdentity(String description, Supplier<AwsCredentialsProvider> provider
     if (!profileName.equals("default")
         || environment.findVariable("AWS_PROFILE", "AWS_SHARED_CREDENTIALS_FILE").isPresent()
         || hasDefaultProfileIdentity()) {
+      checkStsEndpoint(environment);
       return new AwsIdentity(
           "the profile %s (AWS_PROFILE, AWS_SHARED_CREDENTIALS_FILE)".formatted(profileName),
           ProfileCredentialsProvider::create);
@@ -91,6 +94,25 @@ record AwsIdentity(String description, Supplier<AwsCredentialsProvider> provider
     return new AwsIdentity(
         "the EC2 instance, which is the default without AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
         InstanceProfileCredentialsProvider::create);
+  }
+
+  /** The SDK also takes the endpoint from the profile or a system property. Sends no request. */
+  private static void checkStsEndpoint(AwsEnvironment environment) throws IOException {
+    environment
+        .parseEndpoints("AWS_ENDPOINT_URL_STS", "AWS_ENDPOINT_URL")
+        .forEach(environment::checkEncryption);
+    try (StsClient client =
+        StsClient.builder()
+            .region(Region.US_EAST_1)
+            .credentialsProvider(AnonymousCredentialsProvider.create())
+            .build()) {
+      client
+          .serviceClientConfiguration()
+          .endpointOverride()
+          .ifPresent(environment::checkEncryption);
+    } catch (SdkException | IllegalArgumentException _) {
+      // The profile is unreadable, which its credentials provider reports.
+    }
   }
 
   /** Returns whether both variables are set, and throws if only one is. */

@@ -139,6 +139,27 @@ class AwsEnvironmentTest {
     assertOpenFails("WEIR_S3_ALLOW_HTTP=true");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"variable", "profile", "services"})
+  void acceptsRemoteHttpStsOfRoleProfileOnlyByChoice(String setting) throws Exception {
+    Path tokenFile = Files.writeString(homeDirectory.resolve("token"), "valid-token");
+    environment.put("WEIR_S3_ENDPOINTS", environment.remove("AWS_ENDPOINT_URL"));
+    environment.remove("AWS_ENDPOINT_URL_STS");
+    if (setting.equals("variable")) environment.put("AWS_ENDPOINT_URL_STS", getNonLoopbackUrl());
+    String endpoint = "endpoint_url = " + getNonLoopbackUrl();
+    writeDefaultProfile(
+        "role_arn = " + ROLE,
+        "web_identity_token_file = " + tokenFile,
+        switch (setting) {
+          case "profile" -> endpoint;
+          case "services" -> "services = custom\n[services custom]\nsts =\n  " + endpoint;
+          default -> "";
+        });
+    assertOpenFails("WEIR_S3_ALLOW_HTTP=true");
+    environment.put("WEIR_S3_ALLOW_HTTP", "true");
+    assertOpensWithKey("web-identity");
+  }
+
   /** The name looks remote; the child resolves it to the mock. */
   private String getNonLoopbackUrl() {
     return "http://store.test:" + server.getAddress().getPort();
