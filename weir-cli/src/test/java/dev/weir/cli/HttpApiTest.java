@@ -82,6 +82,15 @@ class HttpApiTest extends ProcessTest {
         BodyPublishers.ofString("{\"parallelism\": 5000}"),
         400,
         "4096");
+    String submission =
+        sendRequest("GET /api/v1/jobs/counting/submission", operatorToken, BodyPublishers.noBody())
+            .body();
+    assertRefused(
+        "POST /api/v1/jobs",
+        BodyPublishers.ofString(
+            submission.replace("_decisions\":{}", "_decisions\":{\"0-1200\":false}")),
+        400,
+        "0-1200: expected PARTITION:OFFSET");
     assertRefused("POST /api/v1/jobs/absent/stop", BodyPublishers.noBody(), 404, "absent");
     assertRefused("PUT " + JAR_PATH, BodyPublishers.ofString("content"), 400, "SHA-256");
     assertRefused("GET /api/v1/jars/other.jar", BodyPublishers.noBody(), 400, "Invalid jar name");
@@ -96,6 +105,7 @@ class HttpApiTest extends ProcessTest {
     assertThat(metrics)
         .contains("weir_job_state{job_name=\"counting\",state=\"running\"} 1.0")
         .containsPattern("weir_stage_watermark_seconds\\{.*partition=\"\\d+\",source=\"numbers\"")
+        .containsPattern("weir_stage_events_total\\{event=\"first_number\",.*counter\"} [1-9]")
         .contains("weir_stale_writes_total{boundary=\"sink\"} 0.0");
     String rules = Files.readString(Path.of("../deploy/prometheus/alerts.yaml"));
     assertThat(Pattern.compile("weir_\\w+").matcher(rules).results())

@@ -13,6 +13,7 @@ import dev.weir.cli.http.ApiMessages.Rescale;
 import dev.weir.cli.http.ApiMessages.Savepoint;
 import dev.weir.cli.job.JobJar;
 import dev.weir.cli.job.JobWatcher;
+import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.ClusterStatus.CoordinatorStatus;
@@ -181,6 +182,7 @@ public final class ApiRoutes {
           "Invalid request body: only jar_object and origin may be null or absent");
     }
     if (definition.jarObject() != null) JobJar.checkObjectName(definition.jarObject());
+    submission.settings().clockJumpDecisions().keySet().forEach(ClockJumpDecisions::checkKey);
     return submission;
   }
 

@@ -61,6 +61,7 @@ public final class CountingJob implements Job {
                     if (context.getKey() == 0) LockSupport.parkNanos(slowKeyDelayNanos);
                     long count = countState.getValueOrDefault(0L) + 1;
                     countState.setValue(count);
+                    if (count == 1) context.countEvent("first_number");
                     if (count <= 3)
                       firstNumbers.putValue(Duration.ofMinutes(count).toMillis(), number);
                     context.emitRecord(new Row(number, count));
