@@ -26,6 +26,18 @@ upserts, shuffles and combiners. At 4bcc293 all eight of these cases ended with 
 | Timer lists | Evict later timers above a heap limit, and ask for a checkpoint when the changed ones take half of it | Built, and it still ran out of memory: after the trigger, 1,000 queued records registered 600,000 timers that could not be evicted |
 | | Leave later timers out of the lists, and scan the native rows when the lists are empty | Chosen. It needs no checkpoint. Each refill scans all timers in memory, so firing far more timers than the lists hold is quadratic |
 
+## Measurements
+
+All ran on a machine that other builds overloaded, so the times are upper bounds.
+
+- With `-Dweir.burstScale=10`, the eight cases publish 1.3 GB each through the same heap, in 27 to 144 s with the check of every row.
+- `holdsManyPendingTimers` has 600,000 timers, and ran out of memory at 4bcc293. With 6 million, two of four runs in 64 MB still did, one finished in 53 s,
+  and one was stopped after 40 s. The one failure that was traced was in `RowSorter`, which sorts a snapshot's changed rows on the heap. A run in 128 MB finished.
+- The meter job on 6 million readings of 1 million meters, with a close and a 500 ms interval, alternately: 38.5, 36.8 and 35.9 CPU-seconds before, and
+  38.4, 30.3 and 35.8 after. The runs wrote 4.0 to 5.4 million billing rows, so this shows only that there is no large cost.
+- The simulator did not detect `spilled-upsert-stale` in 600 seeds, because its job hardly ever had one key in two runs. The job now emits a row for each
+  payment that the callback replaces, and the mutation fails within 15 seeds.
+
 ## A mistake
 
 The upsert table first compacted when its replaced rows exceeded half of its pages. Rows of 11 KB leave much of a page empty, so the table grew
@@ -39,6 +51,6 @@ after a million successors beyond the latest input time. With many endless keys,
 
 ## Still unbounded
 
-- Changed state, in native memory, between a trigger and its barrier.
+- Changed state, in native memory, between a trigger and its barrier, and the 8 to 16 bytes of heap with which a snapshot sorts each changed row.
 - The manifest, by one entry for each shard of each output object.
 - A combiner that no shuffle follows directly holds up to 65,536 records of any size.

@@ -241,6 +241,7 @@ final class LedgerJob {
         history.putValue(historyTime, historySum);
       }
       long account = context.getKey();
+      context.emitRecord(TOTALS, new long[] {account, 0, 0, 0}); // The callback replaces this row.
       context.emitRecord(
           UPDATES,
           new long[] {
