@@ -32,8 +32,8 @@ public record RetryingObjectStore(ObjectStore store, Scheduler scheduler) implem
   private static final int COPIES_PER_CALL = 256;
 
   /**
-   * Repeats a call that uses the snapshot store. A refusal, and a missing or damaged object, are
-   * answers and are thrown at once.
+   * Repeats a call that uses the snapshot store or another server. A refusal, and a missing or
+   * damaged object, are answers and are thrown at once.
    */
   public static <T> T callThroughOutage(Scheduler scheduler, IoCall<T> call) throws IOException {
     long deadlineNanos = 0;

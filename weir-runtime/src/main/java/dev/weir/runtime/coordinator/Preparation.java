@@ -86,7 +86,7 @@ final class Preparation {
     requestId = job.leader().platform().scheduler().createUniqueId();
     worker.sendCommand(
         new Command.Prepare(
-            requestId, job.getRecord(), configuration, allowsNewParameters, origin));
+            requestId, job.getRecord(), configuration, isSubmission, allowsNewParameters, origin));
   }
 
   boolean hasRequestId(String id) {

@@ -30,6 +30,7 @@ public sealed interface Command {
       String requestId,
       JobRecord job,
       JobRecord.Configuration configuration,
+      boolean isSubmission,
       boolean allowsNewParameters,
       @Nullable Origin origin)
       implements Command {}

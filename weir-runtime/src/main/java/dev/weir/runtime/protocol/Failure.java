@@ -62,6 +62,12 @@ public record Failure(String message, int haltCount) {
     return haltCount == 1;
   }
 
+  /** Returns whether the message names an error that the JVM repeats at each use of a class. */
+  public boolean isClassUnusable() {
+    return Stream.of(ExceptionInInitializerError.class, NoClassDefFoundError.class)
+        .anyMatch(type -> message.contains(type.getName()));
+  }
+
   private static Optional<Failure> findFatalFailure(Throwable thrown) {
     return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
         .limit(10)

@@ -67,6 +67,12 @@ final class JobCatalog {
         cached.definition().jobType(), new ExecutionPlan(graph), arguments.getParameters());
   }
 
+  /** Makes the job's next attempt load its classes again. */
+  void forgetClasses(String jobId) {
+    CachedDefinition cached = definitionsByJobId.get(jobId);
+    if (cached != null) loader.forgetClasses(cached.definition());
+  }
+
   void forgetJob(String jobId) {
     definitionsByJobId.remove(jobId);
   }

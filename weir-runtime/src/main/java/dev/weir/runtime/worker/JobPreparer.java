@@ -16,6 +16,8 @@ import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.Command;
@@ -86,7 +88,8 @@ final class JobPreparer {
     }
     if (saved != null) checkCompatibility(saved, functions);
     List<SourceSnapshot> sources = new ArrayList<>();
-    for (SourceNode<?> node : job.plan().listSources()) sources.add(discoverPartitions(node));
+    for (SourceNode<?> node : job.plan().listSources())
+      sources.add(callServer(() -> discoverPartitions(node)));
     checkNewRejections(sources);
     EventTimeUpgrade upgrade = new EventTimeUpgrade(job.plan(), sources);
     List<OperatorSnapshot> operators = new ArrayList<>();
@@ -112,13 +115,13 @@ final class JobPreparer {
     }
     Sink sink = job.plan().getGraph().sink();
 
-    OutputCheck.checkLastCommit(sink, sink.readLastCommit(), command.job().id(), log);
+    OutputCheck.checkLastCommit(sink, callServer(sink::readLastCommit), command.job().id(), log);
 
     if (origin != null && origin.continuesOutput()) {
       new OldOutputCheck(catalog, savedObjects, Objects.requireNonNull(saved)).checkOutput();
     }
 
-    Map<String, Integer> shardCounts = prepareStreams(sink);
+    Map<String, Integer> shardCounts = callServer(() -> prepareStreams(sink));
     long checkpoint = savedRef == null ? 0 : savedRef.checkpoint();
     if (origin != null) operators = copyState(operators, origin);
     CheckpointManifest manifest =
@@ -158,6 +161,16 @@ final class JobPreparer {
         .forEach(stream -> keptCounts.remove(stream.name()));
     keptCounts.forEach((stream, count) -> shardCounts.merge(stream, count, Math::min));
     return shardCounts;
+  }
+
+  /**
+   * Repeats a call to the input or output through an outage, if an operator resumes a job. The
+   * address in a first submission may be wrong, and a running job repeats its own preparation.
+   */
+  private <T> T callServer(Retrier.IoCall<T> call) throws IOException {
+    return command.isSubmission() && command.job().configuration() != null
+        ? RetryingObjectStore.callThroughOutage(platform.scheduler(), call)
+        : call.call();
   }
 
   private void checkCompatibility(

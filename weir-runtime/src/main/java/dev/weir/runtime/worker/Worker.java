@@ -63,7 +63,13 @@ public final class Worker implements AutoCloseable {
             new JobCatalog(platform.objects(), jobLoader),
             new PeerLinks(platform.transport(), address.instanceId(), new LinkListener()),
             new StaleWriteCounter(),
-            leader::sendReport);
+            this::sendReport);
+  }
+
+  private void sendReport(Report report) {
+    if (report instanceof Report.Failed failed && failed.failure().isClassUnusable())
+      context.catalog().forgetClasses(failed.attempt().jobId());
+    leader.sendReport(report);
   }
 
   public void start() {

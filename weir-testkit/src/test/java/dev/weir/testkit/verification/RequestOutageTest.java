@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.weir.api.JobArguments;
 import dev.weir.api.Pipeline;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.runtime.checkpoint.JobRecord;
@@ -12,6 +13,7 @@ import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus.WorkerStatus;
 import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobLoader;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
@@ -45,6 +47,7 @@ final class RequestOutageTest {
   private final EventLoop loop = new EventLoop(1, false);
   private SimulatedCluster cluster;
   private ClusterClient client;
+  private boolean hasFailedInitializer;
 
   @ParameterizedTest
   @CsvSource({"objects,worker0", "objects,coordinator0", "metadata,worker0"})
@@ -70,6 +73,41 @@ final class RequestOutageTest {
           outageStarter.run();
           submitJob("original", null);
           JOB_NAMES.forEach(this::waitUntilRunning);
+        });
+  }
+
+  /** The address in a first submission may be wrong, so that one is refused at once. */
+  @ParameterizedTest
+  @CsvSource({"source", "sink"})
+  void resumesThroughAnOutageOfInputOrOutput(String service) {
+    runScript(
+        () -> {
+          cluster.getService(service).startOutage("worker0", OUTAGE.toNanos());
+          assertThatThrownBy(() -> submitJob("original", null))
+              .hasMessageContaining("Simulated timeout");
+          loop.sleepFor(OUTAGE.toNanos());
+          submitJob("original", null);
+          waitUntilRunning("original");
+          sendRequest(control -> control.stopJob("original"));
+
+          cluster.getService(service).startOutage("worker0", OUTAGE.toNanos());
+          submitJob("original", null);
+
+          waitUntilRunning("original");
+        });
+  }
+
+  @Test
+  void recoversWithNewClassesAfterAStaticInitializerHasFailed() {
+    hasFailedInitializer = true;
+    runScript(
+        () -> {
+          submitJob("original", null);
+          loop.sleepFor(OUTAGE.toNanos());
+          sendRequest(control -> control.createSavepoint("original"));
+
+          assertThat(client.findJobStatus("original").orElseThrow().consumedOffsetCount())
+              .isEqualTo(100);
         });
   }
 
@@ -179,12 +217,25 @@ final class RequestOutageTest {
         sinksByJob.put(name, cluster.addSink(new SimulatedSink.Settings(1, false, 1)));
       }
       cluster.startNodes(
-          (definition, _) -> {
-            Pipeline pipeline = new Pipeline(sinksByJob.get(definition.jobType()));
-            pipeline
-                .readSource("input", source)
-                .writeAppends("numbers", new RowFormat<Long>().withLong("value", value -> value));
-            return pipeline;
+          new JobLoader() {
+            @Override
+            public Pipeline loadPipeline(JobDefinition definition, JobArguments arguments) {
+              Pipeline pipeline = new Pipeline(sinksByJob.get(definition.jobType()));
+              pipeline
+                  .readSource("input", source)
+                  .mapRecords(
+                      value -> {
+                        if (hasFailedInitializer) throw new NoClassDefFoundError("Lookup");
+                        return value;
+                      })
+                  .writeAppends("numbers", new RowFormat<Long>().withLong("value", value -> value));
+              return pipeline;
+            }
+
+            @Override
+            public void forgetClasses(JobDefinition definition) {
+              hasFailedInitializer = false;
+            }
           });
       loop.runScenario(
           () -> {
