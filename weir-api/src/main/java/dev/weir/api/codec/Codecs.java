@@ -1,5 +1,8 @@
 package dev.weir.api.codec;
 
+import dev.weir.api.codec.DerivedEncoding.IntegerWidth;
+import dev.weir.api.internal.ClassCopies;
+import java.lang.invoke.MethodHandles;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -28,6 +31,27 @@ public final class Codecs {
       createCodec(
           "bytes", (value, output) -> output.writeByteArray(value), BinaryInput::readByteArray);
 
+  private static final CodecCache FIXED_WIDTH_CODECS = new CodecCache(IntegerWidth.FIXED);
+  private static final CodecCache VARIABLE_WIDTH_CODECS = new CodecCache(IntegerWidth.VARIABLE);
+
+  /** All tasks and attempts share a class's codec, and with it the compiled code. */
+  private static final class CodecCache extends ClassValue<Codec<?>> {
+    private final IntegerWidth width;
+
+    CodecCache(IntegerWidth width) {
+      this.width = width;
+    }
+
+    @Override
+    protected Codec<?> computeValue(Class<?> type) {
+      DerivedEncoding encoding = DerivedEncoding.deriveEncoding(type, width).castTo(Object.class);
+      return ClassCopies.createInstance(
+          ClassCopies.defineCopy(MethodHandles.lookup(), DerivedCodec.class, encoding),
+          type,
+          width);
+    }
+  }
+
   private Codecs() {}
 
   /**
@@ -50,7 +74,17 @@ public final class Codecs {
   public static <T> Codec<T> forClass(Class<T> type) {
     if (type == Long.class || type == long.class) return (Codec<T>) LONG;
     if (type == String.class) return (Codec<T>) STRING;
-    return new DerivedCodec<>(type);
+    return (Codec<T>) FIXED_WIDTH_CODECS.get(type);
+  }
+
+  /**
+   * Derives a codec like that of {@link #forRecord} in which an {@code int} or {@code long} takes 1
+   * to 10 bytes, the fewer the smaller its magnitude. It suits history that is written once. It is
+   * slower, and cannot read what {@link #forRecord} wrote.
+   */
+  @SuppressWarnings("unchecked") // The codec was derived from Class<T>.
+  public static <T extends Record> Codec<T> forCompactRecord(Class<T> type) {
+    return (Codec<T>) VARIABLE_WIDTH_CODECS.get(type);
   }
 
   /** Returns a codec made of two functions; see {@link Codec#getSchema} for {@code schema}. */

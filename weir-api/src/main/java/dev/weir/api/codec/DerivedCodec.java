@@ -1,25 +1,36 @@
 package dev.weir.api.codec;
 
+import dev.weir.api.internal.ClassCopies;
+import dev.weir.api.internal.FixedLayout;
 import dev.weir.api.internal.RecordReflection;
-import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import org.jspecify.annotations.Nullable;
 
-/** The codec of {@link Codecs#forClass}. */
-final class DerivedCodec<T> implements Codec<T> {
-  private final String schema;
-  private final MethodHandle writer;
-  private final MethodHandle reader;
+/**
+ * The codec of {@link Codecs#forClass}. It is a template of {@link ClassCopies}, with one copy for
+ * each encoding, so that the JIT inlines the encoding into the codec's caller.
+ */
+final class DerivedCodec<T> implements FixedLayout.DerivedType<T> {
+  /** The components of a constant record are constants too. */
+  private static final DerivedEncoding ENCODING =
+      ClassCopies.getConstant(MethodHandles.lookup(), 0, DerivedEncoding.class);
 
-  DerivedCodec(Class<T> type) {
-    DerivedEncoding encoding = DerivedEncoding.deriveEncoding(type).castTo(Object.class);
-    schema = encoding.schema();
-    writer = encoding.writer();
-    reader = encoding.reader();
+  private final String schema = ENCODING.schema();
+  private final @Nullable Class<?> layoutClass;
+
+  DerivedCodec(Class<?> type, DerivedEncoding.IntegerWidth width) {
+    layoutClass = width == DerivedEncoding.IntegerWidth.FIXED ? type : null;
+  }
+
+  @Override
+  public @Nullable Class<?> getLayoutClass() {
+    return layoutClass;
   }
 
   @Override
   public void writeValue(T value, BinaryOutput output) {
     try {
-      writer.invokeExact((Object) value, output);
+      ENCODING.writer().invokeExact((Object) value, output);
     } catch (Throwable thrown) {
       throw RecordReflection.propagateThrowable(thrown);
     }
@@ -29,7 +40,7 @@ final class DerivedCodec<T> implements Codec<T> {
   @SuppressWarnings("unchecked") // The reader was derived from Class<T>.
   public T readValue(BinaryInput input) {
     try {
-      return (T) reader.invokeExact(input);
+      return (T) ENCODING.reader().invokeExact(input);
     } catch (Throwable thrown) {
       throw RecordReflection.propagateThrowable(thrown);
     }

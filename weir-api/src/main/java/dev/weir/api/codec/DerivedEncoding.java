@@ -51,19 +51,31 @@ record DerivedEncoding(String schema, MethodHandle writer, MethodHandle reader) 
           Map.entry(byte[].class, "Bytes"),
           Map.entry(Instant.class, "Instant"));
 
+  private static final Map<Class<?>, String> VARIABLE_WIDTH_NAMES =
+      Map.of(int.class, "VarInt", long.class, "VarLong");
+
+  /** How an {@code int} or {@code long} is encoded. */
+  enum IntegerWidth {
+    FIXED,
+    VARIABLE
+  }
+
   /** Derives the encoding of non-null values, or throws {@link ConfigurationException}. */
-  static DerivedEncoding deriveEncoding(Class<?> type) {
-    return deriveEncoding(type, "the value", List.of());
+  static DerivedEncoding deriveEncoding(Class<?> type, IntegerWidth width) {
+    return deriveEncoding(type, width, "the value", List.of());
   }
 
   private static DerivedEncoding deriveEncoding(
-      Type type, String location, List<Class<?>> enclosingRecords) {
+      Type type, IntegerWidth width, String location, List<Class<?>> enclosingRecords) {
     if (type instanceof ParameterizedType generic && generic.getRawType() == List.class) {
       return deriveList(
-          deriveEncoding(generic.getActualTypeArguments()[0], location, enclosingRecords));
+          deriveEncoding(generic.getActualTypeArguments()[0], width, location, enclosingRecords));
     }
     if (type instanceof Class<?> rawType) {
-      String name = SCALAR_NAMES.get(methodType(rawType).unwrap().returnType());
+      Class<?> scalarType = methodType(rawType).unwrap().returnType();
+      String name = SCALAR_NAMES.get(scalarType);
+      if (width == IntegerWidth.VARIABLE)
+        name = VARIABLE_WIDTH_NAMES.getOrDefault(scalarType, name);
       if (name != null) {
         return new DerivedEncoding(
                 name.toLowerCase(Locale.ROOT),
@@ -77,7 +89,7 @@ record DerivedEncoding(String schema, MethodHandle writer, MethodHandle reader) 
             "Cannot derive a codec: %s makes the record %s recursive. Implement Codec instead."
                 .formatted(location, rawType.getSimpleName()));
       }
-      if (rawType.isRecord()) return deriveRecord(rawType, enclosingRecords);
+      if (rawType.isRecord()) return deriveRecord(rawType, width, enclosingRecords);
     }
     throw new ConfigurationException(
         ("Cannot derive a codec: %s has the type %s; expected a primitive, its box, String, byte[],"
@@ -105,7 +117,8 @@ record DerivedEncoding(String schema, MethodHandle writer, MethodHandle reader) 
         findHandle("readList").bindTo(element.reader));
   }
 
-  private static DerivedEncoding deriveRecord(Class<?> type, List<Class<?>> enclosingRecords) {
+  private static DerivedEncoding deriveRecord(
+      Class<?> type, IntegerWidth width, List<Class<?>> enclosingRecords) {
     List<Class<?>> records = Stream.concat(enclosingRecords.stream(), Stream.of(type)).toList();
     List<RecordComponent> components = RecordReflection.listComponents(type);
     List<String> fieldSchemas = new ArrayList<>();
@@ -124,6 +137,7 @@ record DerivedEncoding(String schema, MethodHandle writer, MethodHandle reader) 
       DerivedEncoding field =
           deriveEncoding(
                   component.getGenericType(),
+                  width,
                   RecordReflection.describeComponent(component),
                   records)
               .allowNull();

@@ -61,6 +61,22 @@ final class ValueEncodings {
     return input.readLong();
   }
 
+  static void writeVarInt(int value, BinaryOutput output) {
+    output.writeSignedVarLong(value);
+  }
+
+  static int readVarInt(BinaryInput input) {
+    return (int) input.readSignedVarLong();
+  }
+
+  static void writeVarLong(long value, BinaryOutput output) {
+    output.writeSignedVarLong(value);
+  }
+
+  static long readVarLong(BinaryInput input) {
+    return input.readSignedVarLong();
+  }
+
   static void writeFloat(float value, BinaryOutput output) {
     output.writeInt(Float.floatToIntBits(value));
   }
@@ -113,11 +129,13 @@ final class ValueEncodings {
   }
 
   static void writeCount(int count, BinaryOutput output) {
-    output.writeVarLong(count);
+    if (count <= Byte.MAX_VALUE) output.writeByte(count); // Folds for a record's constant count.
+    else output.writeVarLong(count);
   }
 
   static int readCount(BinaryInput input) {
-    return (int) input.readVarLong();
+    byte first = input.readByte();
+    return first >= 0 ? first : (first & 0x7F) | (int) input.readVarLong() << 7;
   }
 
   static boolean hasField(int fieldIndex, int storedFieldCount) {

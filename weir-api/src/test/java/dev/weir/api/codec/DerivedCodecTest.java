@@ -7,6 +7,7 @@ import dev.weir.api.ConfigurationException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,33 @@ class DerivedCodecTest {
     Order decoded = decodeValue(codec, bytes);
     assertThat(decoded).isEqualTo(order);
     assertThat(encodeValue(codec, decoded)).isEqualTo(bytes);
+  }
+
+  @Property(tries = 500, seed = "4")
+  void roundTripsCompactRecords(@ForAll long seed) {
+    Codec<Order> codec = Codecs.forCompactRecord(Order.class);
+    Order order = createOrder(new SplittableRandom(seed));
+    assertThat(decodeValue(codec, encodeValue(codec, order))).isEqualTo(order);
+  }
+
+  @Test
+  void keepsTheCompactFormat() {
+    record Totals(int count, long sum) {}
+    Codec<Totals> codec = Codecs.forCompactRecord(Totals.class);
+    assertThat(codec.getSchema()).isEqualTo("record(count:varint,sum:varlong)");
+    assertThat(HexFormat.of().formatHex(encodeValue(codec, new Totals(-1, 64))))
+        .isEqualTo("02" + "01" + "8001");
+    assertThat(codec.canReadSchema(Codecs.forRecord(Totals.class).getSchema())).isFalse();
+  }
+
+  @Test
+  void roundTripsListsWhoseSizeTakesSeveralBytes() {
+    record Flags(List<Boolean> flags) {}
+    Codec<Flags> codec = Codecs.forRecord(Flags.class);
+    for (int size : new int[] {127, 128, 20_000}) {
+      Flags flags = new Flags(Collections.nCopies(size, true));
+      assertThat(decodeValue(codec, encodeValue(codec, flags))).isEqualTo(flags);
+    }
   }
 
   @Property(tries = 200, seed = "2")

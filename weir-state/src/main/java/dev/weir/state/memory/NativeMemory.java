@@ -7,11 +7,13 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
+import dev.weir.api.internal.FixedLayout;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Allocates and accesses native memory by address. It uses the C allocator because closing a shared
@@ -90,6 +92,11 @@ public final class NativeMemory {
               + ALL.get(JAVA_LONG_UNALIGNED, address + byteCount - Long.BYTES);
     }
     if (sink == Long.MIN_VALUE) Thread.onSpinWait(); // The compiler would remove unused loads.
+  }
+
+  /** Returns the layout of {@code type} with addresses as its offsets, or null if it has none. */
+  public static @Nullable FixedLayout deriveLayout(Class<?> type) {
+    return FixedLayout.deriveLayout(type, ALL);
   }
 
   static byte getByte(long address) {

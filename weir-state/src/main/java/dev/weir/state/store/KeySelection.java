@@ -197,6 +197,36 @@ final class KeySelection {
     return 0;
   }
 
+  /** Returns the address of a slot's content if that has {@code length} bytes, and otherwise 0. */
+  long findContent(int slotId, int length) {
+    long slot = findSlot(slotId);
+    return slot != 0 && foundLength == length ? slot + SLOT_HEADER_BYTES : 0;
+  }
+
+  /**
+   * Marks the row as changed, and returns the address of a slot's content. Unless that has the
+   * length of {@code template}, it is first replaced by {@code template}.
+   */
+  long editContent(int slotId, byte[] template) {
+    boolean isReady =
+        slotId == foundSlotId
+            && foundLength == template.length
+            && !isReadOnly
+            && Rows.hasAnyFlag(rowAddress, Rows.DIRTY);
+    if (!isReady) prepareContent(slotId, template);
+    return foundSlot + SLOT_HEADER_BYTES;
+  }
+
+  private void prepareContent(int slotId, byte[] template) {
+    checkWritable();
+    if (findContent(slotId, template.length) == 0) {
+      writeSlot(slotId, template, template.length);
+      findSlot(slotId);
+    } else if (!Rows.hasAnyFlag(rowAddress, Rows.DIRTY)) {
+      table.setDirty(getRow());
+    }
+  }
+
   /** Returns an input over a slot's content, valid until the next call, or null. */
   @Nullable BinaryInput readSlot(int slotId) {
     long slot = findSlot(slotId);

@@ -116,7 +116,7 @@ public final class TieredStore implements KeyedStore {
   @Override
   public <V> ValueState<V> declareValueState(String name, Codec<V> codec) {
     int stateId = catalog.declareState(name, Kind.VALUE, "", codec, 0).getId();
-    return new StoredValueState<>(selection, stateId, codec);
+    return ValueStates.createState(selection, stateId, codec);
   }
 
   @Override
