@@ -1,6 +1,7 @@
 package dev.weir.api.source;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -22,6 +23,14 @@ public interface SourceReader<T> extends AutoCloseable {
   /** Returns why the reader cannot reach its input at present, if it cannot. */
   default Optional<String> findOutage() {
     return Optional.empty();
+  }
+
+  /**
+   * Returns the end offsets that the reader knows already. With them, the job's lag includes the
+   * backlog. It may be called from any thread, during other calls.
+   */
+  default List<EndOffset> listEndOffsets() {
+    return List.of();
   }
 
   @Override

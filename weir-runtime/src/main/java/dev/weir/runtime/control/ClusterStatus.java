@@ -6,13 +6,17 @@ import java.util.Map;
 /**
  * A cluster as one coordinator sees it.
  *
+ * @param epochMillis the coordinator's clock
+ * @param lostProcesses the latest losses, oldest first, including those of earlier leaders
  * @param staleWriteCounts the refused writes of old epochs, by boundary, summed over this
  *     coordinator and the workers that it has seen
  */
 public record ClusterStatus(
     boolean isLeader,
+    long epochMillis,
     List<CoordinatorStatus> coordinators,
     List<WorkerStatus> workers,
+    List<LostProcess> lostProcesses,
     List<JobStatus> jobs,
     Map<String, Long> staleWriteCounts) {
   /**
@@ -28,4 +32,7 @@ public record ClusterStatus(
    */
   public record WorkerStatus(
       String name, long pid, String address, int coreCount, int taskCount, boolean isDraining) {}
+
+  /** A process that the leader lost. {@code role} is "leader", "standby" or "worker". */
+  public record LostProcess(long epochMillis, String role, String name, long pid) {}
 }

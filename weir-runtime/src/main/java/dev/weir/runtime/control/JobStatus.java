@@ -5,12 +5,14 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * One job. Histories are those of the current leader, oldest first.
+ * One job. Histories are oldest first. Recoveries and halts include those of earlier leaders.
  *
  * @param message one sentence on what holds the job up, or why it ended
+ * @param isDegraded whether a running job is unhealthy, for the reason in {@code message}
  * @param latestCheckpoint the latest saved checkpoint, or 0
- * @param lagMillis the time since the trigger of the latest published checkpoint; for a job that
- *     keeps up, the age of the oldest unpublished input
+ * @param lagMillis the age of the oldest unpublished input, and at least the time since the trigger
+ *     of the latest published checkpoint
+ * @param lags the lag after each recent publication
  * @param watermark the job watermark at the latest saved checkpoint
  * @param consumedOffsetCount the sum of all partitions' offsets at the latest saved checkpoint
  * @param savedRowCounts the rows of each output stream in the checkpoints that this leader has
@@ -22,6 +24,7 @@ public record JobStatus(
     String id,
     JobState state,
     String message,
+    boolean isDegraded,
     long epoch,
     JobSettings settings,
     long latestCheckpoint,
@@ -34,7 +37,9 @@ public record JobStatus(
     List<StageStatus> stages,
     List<WatermarkStatus> watermarks,
     List<CheckpointStatus> checkpoints,
+    List<LagStatus> lags,
     List<RecoveryStatus> recoveries,
+    List<HaltStatus> halts,
     String garbageCollectionFailure) {
   /**
    * All tasks of one source or keyed function. Rates and fractions cover the last second or so.
@@ -136,4 +141,10 @@ public record JobStatus(
    */
   public record RecoveryStatus(
       long epochMillis, String cause, boolean isPlanned, long durationMillis) {}
+
+  /** One halt of the job. */
+  public record HaltStatus(long epochMillis, String cause) {}
+
+  /** The lag at one time. It rises with time until the next publication. */
+  public record LagStatus(long epochMillis, long lagMillis) {}
 }

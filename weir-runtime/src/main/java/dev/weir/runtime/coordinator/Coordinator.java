@@ -125,7 +125,13 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                     true));
           }
           return new ClusterStatus(
-              false, coordinators, List.of(), List.of(), staleWrites.getCounts());
+              false,
+              platform.scheduler().getEpochMillis(),
+              coordinators,
+              List.of(),
+              List.of(),
+              List.of(),
+              staleWrites.getCounts());
         },
         loop);
   }
@@ -245,9 +251,10 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
 
     @Override
     public void handleClose(Connection connection, String cause) {
+      LOG.debug("The {} closed: {}", connection, cause);
       loop.execute(
           () -> {
-            if (leader != null) leader.handleClose(connection, cause);
+            if (leader != null) leader.handleClose(connection, "its connection closed");
           });
     }
   }

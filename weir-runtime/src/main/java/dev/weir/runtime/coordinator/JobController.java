@@ -50,6 +50,7 @@ final class JobController implements AttemptListener {
   private final CheckpointRequests requests = new CheckpointRequests();
   private final GarbageCollector collector;
   private final CutOffDetector cutOffDetector;
+  private final JobMonitor monitor;
   private @Nullable Preparation preparation;
   private @Nullable AttemptController attempt;
   private @Nullable Placement lastPlacement;
@@ -74,6 +75,7 @@ final class JobController implements AttemptListener {
     this.taskCounter = taskCounter;
     collector = new GarbageCollector(job);
     cutOffDetector = new CutOffDetector(job);
+    monitor = new JobMonitor(job);
     isSuspended = !leader.settings().resumesJobs();
     if (isActive())
       job.history()
@@ -122,6 +124,7 @@ final class JobController implements AttemptListener {
   void handleTick() {
     reconcileJob();
     collector.collectIfDue();
+    monitor.handleTick(attempt);
     if (attempt == null) return;
     List<WorkerSession> usableWorkers = listUsableWorkers();
     if (attempt.isRunning() && !requests.hasRequest(Kind.RESTART)) {
@@ -269,13 +272,9 @@ final class JobController implements AttemptListener {
   void handleWorkerLoss(WorkerSession worker, String cause) {
     restarts.forgetWorker(worker);
     if (preparation != null) preparation.handleWorkerLoss(worker);
-    if (attempt != null && attempt.getWorkers().contains(worker)) {
-      restartJob(cause, false);
-    } else if (job.history().findOpenRecovery().isPresent()
-        && lastPlacement != null
-        && lastPlacement.workers().contains(worker.getAddress())) {
-      job.history().recordRestart(cause, false);
-    }
+    if (attempt != null && attempt.getWorkers().contains(worker)) restartJob(cause, false);
+    if (lastPlacement != null && lastPlacement.workers().contains(worker.getAddress()))
+      job.history().recordWorkerLoss(worker.getName(), cause);
   }
 
   @Override
@@ -380,13 +379,13 @@ final class JobController implements AttemptListener {
     Goal goal = job.getRecord().goal();
     String state = goal.state().name().toLowerCase(Locale.ROOT);
     LOG.info("Job {} is {}: {}", job.getRecord().name(), state, goal.message());
-    job.history().closeRecovery();
+    job.history().recordEnd(goal);
     requests.failRequests("The job is %s: %s".formatted(state, goal.message()));
   }
 
   /** Returns the status of a job that has a configuration. */
   JobStatus buildStatus(Optional<String> metadataOutage) {
-    JobStatusBuilder builder = new JobStatusBuilder(job, attempt, collector);
+    JobStatusBuilder builder = new JobStatusBuilder(job, attempt, collector, monitor);
     if (preparation != null)
       return builder.buildStatus(
           JobState.WAITING, Optional.of("A worker is checking the job's state, input and output."));

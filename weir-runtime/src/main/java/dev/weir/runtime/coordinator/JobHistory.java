@@ -1,7 +1,11 @@
 package dev.weir.runtime.coordinator;
 
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord.Goal;
 import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus.CheckpointStatus;
+import dev.weir.runtime.control.JobStatus.HaltStatus;
 import dev.weir.runtime.control.JobStatus.RecoveryStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,14 +14,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A job's recent checkpoints and recoveries, for the status and the log. */
+/** A job's recent checkpoints, recoveries and halts, for the status and the log. */
 final class JobHistory {
   private static final Logger LOG = LoggerFactory.getLogger(JobHistory.class);
   private static final int MAX_ENTRY_COUNT = 200;
   private static final int LATENCY_SAMPLE_COUNT = 5;
+
+  /** With causes of 2,000 characters, the stored history stays below a ZooKeeper entry's 1 MB. */
+  private static final int MAX_STORED_COUNT = 50;
+
+  private static final int MAX_CAUSE_LENGTH = 2000;
+
+  /** What the next leader shows. {@code checkpoints} holds at most the latest one. */
+  record State(
+      List<CheckpointStatus> checkpoints,
+      List<RecoveryStatus> recoveries,
+      List<HaltStatus> halts) {}
 
   private final String jobName;
   private final LeaderContext leader;
@@ -25,7 +43,13 @@ final class JobHistory {
   private final List<RecoveryStatus> recoveries = new ArrayList<>();
   private final Map<Long, Long> saveNanosByCheckpoint = new HashMap<>();
   private final Map<String, Long> savedRowCounts = new HashMap<>();
+  private final List<HaltStatus> halts = new ArrayList<>();
+
+  /** The causes of the open recovery that are lost workers, by worker name. */
+  private final Map<String, String> lossCauses = new TreeMap<>();
+
   private long recoveryStartNanos;
+  private boolean isChanged;
 
   JobHistory(String jobName, LeaderContext leader) {
     this.jobName = jobName;
@@ -38,6 +62,44 @@ final class JobHistory {
 
   List<RecoveryStatus> listRecoveries() {
     return List.copyOf(recoveries);
+  }
+
+  List<HaltStatus> listHalts() {
+    return List.copyOf(halts);
+  }
+
+  /** Returns whether a recovery or the job's end has changed the history since the last call. */
+  boolean takeChange() {
+    boolean wasChanged = isChanged;
+    isChanged = false;
+    return wasChanged;
+  }
+
+  State captureState() {
+    return new State(
+        copyLast(checkpoints, 1),
+        copyLast(recoveries, MAX_STORED_COUNT),
+        copyLast(halts, MAX_STORED_COUNT));
+  }
+
+  /** Puts an earlier leader's entries before this one's. A recovery that it left open ends now. */
+  void restoreState(State stored, @Nullable CheckpointRef saved) {
+    long nowMillis = leader.platform().scheduler().getEpochMillis();
+    recoveries.addAll(
+        0,
+        stored.recoveries().stream()
+            .map(
+                recovery ->
+                    recovery.durationMillis() >= 0
+                        ? recovery
+                        : closeRecovery(recovery, Math.max(0, nowMillis - recovery.epochMillis())))
+            .toList());
+    halts.addAll(0, stored.halts());
+    if (checkpoints.isEmpty() && saved != null)
+      stored.checkpoints().stream()
+          .filter(
+              status -> status.checkpoint() == saved.checkpoint() && status.publishMillis() >= 0)
+          .forEach(checkpoints::add);
   }
 
   /** Returns the recovery that is in progress. */
@@ -57,6 +119,11 @@ final class JobHistory {
             .sorted()
             .toArray();
     return Duration.ofMillis(millis.length == 0 ? 0 : millis[(millis.length - 1) / 2]);
+  }
+
+  /** Returns how long an unpublished checkpoint has waited, or 0 if another leader saved it. */
+  long getMillisSinceSave(long checkpoint) {
+    return leader.getMillisSince(saveNanosByCheckpoint.getOrDefault(checkpoint, leader.getNanos()));
   }
 
   Map<String, Long> getSavedRowCounts() {
@@ -88,43 +155,70 @@ final class JobHistory {
   }
 
   /**
-   * Opens a recovery. A further failure before tasks run again, such as the worker loss behind a
-   * broken link, replaces its cause.
+   * Opens a recovery. A further failure before tasks run again replaces its cause, except for the
+   * workers that were lost.
    */
   void recordRestart(String cause, boolean isPlanned) {
     LOG.info("Job {} restarts from its latest saved checkpoint: {}", jobName, cause);
-    long epochMillis =
-        findOpenRecovery()
-            .map(RecoveryStatus::epochMillis)
-            .orElseGet(leader.platform().scheduler()::getEpochMillis);
-    if (findOpenRecovery().isPresent()) {
-      recoveries.removeLast();
-    } else {
+    if (findOpenRecovery().isEmpty()) {
       recoveryStartNanos = leader.getNanos();
+      lossCauses.clear();
+      appendEntry(
+          recoveries,
+          new RecoveryStatus(leader.platform().scheduler().getEpochMillis(), cause, isPlanned, -1));
     }
-    appendEntry(recoveries, new RecoveryStatus(epochMillis, cause, isPlanned, -1));
+    replaceCause(
+        Stream.concat(lossCauses.values().stream(), Stream.of(cause)),
+        isPlanned && lossCauses.isEmpty());
+  }
+
+  /** Adds a worker to the cause of the open recovery. The loss explains an earlier broken link. */
+  void recordWorkerLoss(String workerName, String cause) {
+    if (findOpenRecovery().isEmpty()) return;
+    lossCauses.put(workerName, cause);
+    replaceCause(lossCauses.values().stream(), false);
+  }
+
+  private void replaceCause(Stream<String> causes, boolean isPlanned) {
+    String cause = causes.collect(Collectors.joining(". "));
+    recoveries.add(
+        new RecoveryStatus(
+            recoveries.removeLast().epochMillis(),
+            cause.substring(0, Math.min(cause.length(), MAX_CAUSE_LENGTH)),
+            isPlanned,
+            -1));
+    isChanged = true;
   }
 
   void recordRunning() {
     LOG.info("Job {} is running", jobName);
-    closeRecovery();
+    closeOpenRecovery();
   }
 
-  void closeRecovery() {
-    findOpenRecovery()
-        .ifPresent(
-            open ->
-                recoveries.set(
-                    recoveries.size() - 1,
-                    new RecoveryStatus(
-                        open.epochMillis(),
-                        open.cause(),
-                        open.isPlanned(),
-                        leader.getMillisSince(recoveryStartNanos))));
+  void recordEnd(Goal goal) {
+    closeOpenRecovery();
+    if (goal.state() == JobState.HALTED)
+      appendEntry(
+          halts, new HaltStatus(leader.platform().scheduler().getEpochMillis(), goal.message()));
   }
 
-  private static <T> void appendEntry(List<T> entries, T entry) {
-    if (entries.size() == MAX_ENTRY_COUNT) entries.removeFirst();
+  private void closeOpenRecovery() {
+    isChanged = true;
+    if (findOpenRecovery().isPresent())
+      recoveries.add(
+          closeRecovery(recoveries.removeLast(), leader.getMillisSince(recoveryStartNanos)));
+  }
+
+  private static RecoveryStatus closeRecovery(RecoveryStatus open, long durationMillis) {
+    return new RecoveryStatus(open.epochMillis(), open.cause(), open.isPlanned(), durationMillis);
+  }
+
+  private static <T> List<T> copyLast(List<T> entries, int maxCount) {
+    return List.copyOf(entries.subList(Math.max(0, entries.size() - maxCount), entries.size()));
+  }
+
+  static <T> void appendEntry(List<T> entries, T entry) {
+    while (entries.size() >= MAX_ENTRY_COUNT) entries.removeFirst();
     entries.add(entry);
   }
 }

@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a job's status, with one sentence on what holds the job up. */
 record JobStatusBuilder(
-    JobContext job, @Nullable AttemptController attempt, GarbageCollector collector) {
+    JobContext job,
+    @Nullable AttemptController attempt,
+    GarbageCollector collector,
+    JobMonitor monitor) {
   private static final long SLOW_PHASE_MILLIS = 5000;
   private static final double SATURATED_FRACTION = 0.8;
 
@@ -30,31 +33,30 @@ record JobStatusBuilder(
     JobRecord record = job.getRecord();
     CheckpointLog log = record.checkpoints();
     Optional<CheckpointManifest> manifest = job.manifests().findManifest(log.saved());
-    List<StageStatus> stages = mergeStages();
+    List<StageStatus> stages = attempt == null ? List.of() : mergeStages(attempt);
     List<WatermarkStatus> watermarks =
         StageWatermarks.listWatermarks(
             stages, manifest.map(CheckpointManifest::sources).orElse(List.of()));
+    long lagMillis = state.isActive() ? monitor.computeLagMillis() : 0;
+    Optional<String> warning =
+        waitingReason.or(
+            () ->
+                Optional.ofNullable(attempt)
+                    .flatMap(current -> findWarning(current, lagMillis, watermarks)));
     String message =
-        waitingReason
-            .or(
-                () ->
-                    Optional.ofNullable(attempt)
-                        .map(current -> describeAttempt(current, stages, watermarks)))
+        warning
+            .or(() -> Optional.ofNullable(attempt).map(_ -> describeHealthyJob(stages, watermarks)))
             .orElse(record.goal().message());
     long latestCheckpoint =
         log.unpublished().isEmpty()
             ? log.getPublishedNumber()
             : log.unpublished().getLast().checkpoint();
-    CheckpointRef lagOrigin = log.published() == null ? log.saved() : log.published();
-    long lagMillis =
-        lagOrigin == null || !state.isActive()
-            ? 0
-            : Math.max(0, getEpochMillis() - lagOrigin.triggerEpochMillis());
     return new JobStatus(
         record.name(),
         record.id(),
         state,
         message,
+        state == JobState.RUNNING && warning.isPresent(),
         record.epoch(),
         job.getConfiguration().settings(),
         latestCheckpoint,
@@ -70,81 +72,103 @@ record JobStatusBuilder(
         stages,
         watermarks,
         job.history().listCheckpoints(),
+        monitor.listLags(),
         job.history().listRecoveries(),
+        job.history().listHalts(),
         collector.findFailure().orElse(""));
   }
 
-  private List<StageStatus> mergeStages() {
+  private static List<StageStatus> mergeStages(AttemptController attempt) {
     Map<String, StageStatus> stagesByName = new LinkedHashMap<>();
-    if (attempt != null)
-      attempt
-          .listMetrics()
-          .forEach(
-              metrics ->
-                  metrics
-                      .stages()
-                      .forEach(
-                          stage ->
-                              stagesByName.merge(stage.name(), stage, StageStatus::mergeWith)));
+    attempt
+        .listMetrics()
+        .forEach(
+            metrics ->
+                metrics
+                    .stages()
+                    .forEach(
+                        stage -> stagesByName.merge(stage.name(), stage, StageStatus::mergeWith)));
     return List.copyOf(stagesByName.values());
   }
 
-  private String describeAttempt(
-      AttemptController current, List<StageStatus> stages, List<WatermarkStatus> watermarks) {
+  /** Returns why the job is not healthy, with the most specific cause first. */
+  private Optional<String> findWarning(
+      AttemptController current, long lagMillis, List<WatermarkStatus> watermarks) {
     if (!current.isRunning())
-      return current.findOutage().orElse("Tasks are restoring their state.");
+      return current.findOutage().or(() -> Optional.of("Tasks are restoring their state."));
     return current
         .findOutage()
+        .or(this::findSlowMetadataStore)
         .or(this::findSlowSink)
         .or(() -> current.findSlowCheckpoint(SLOW_PHASE_MILLIS))
-        .or(() -> findBusyTask(current, stages))
+        .or(() -> findHighLag(lagMillis))
+        // Partitions drift apart while the job reads a backlog as fast as it can.
         .or(
             () ->
-                current.listMetrics().stream()
-                    .map(AttemptMetrics::blockedChannel)
-                    .filter(channel -> !channel.isEmpty())
-                    .findFirst()
-                    .map(channel -> "The channel from " + channel + " is out of credit."))
-        .or(() -> StageWatermarks.findLaggingPartition(watermarks))
+                StageWatermarks.findLaggingPartition(watermarks)
+                    .filter(_ -> monitor.findBottleneck().isEmpty()))
+        .or(() -> collector.findFailure().map("The snapshot store is growing. "::concat));
+  }
+
+  private String describeHealthyJob(List<StageStatus> stages, List<WatermarkStatus> watermarks) {
+    return monitor
+        .findBottleneck()
         .or(() -> StageWatermarks.findFunctionWithoutWatermark(stages, watermarks))
-        .or(() -> collector.findFailure().map("The snapshot store is growing. "::concat))
         .orElse("Nothing holds the job up.");
   }
 
+  private Optional<String> findSlowMetadataStore() {
+    return monitor.getPendingWriteDuration().toMillis() > SLOW_PHASE_MILLIS
+        ? Optional.of("The metadata store does not confirm a write, so no checkpoint is saved.")
+        : Optional.empty();
+  }
+
   private Optional<String> findSlowSink() {
-    List<CheckpointRef> unpublished = job.getRecord().checkpoints().unpublished();
-    return unpublished.stream()
+    return job.getRecord().checkpoints().unpublished().stream()
         .findFirst()
-        .filter(
-            oldest ->
-                unpublished.size() > 1
-                    || getEpochMillis() - oldest.triggerEpochMillis() > 2 * SLOW_PHASE_MILLIS)
+        .filter(oldest -> job.history().getMillisSinceSave(oldest.checkpoint()) > SLOW_PHASE_MILLIS)
         .map(
             oldest ->
                 "The sink is still writing checkpoint %d, which slows intake."
                     .formatted(oldest.checkpoint()));
   }
 
-  /** The last saturated stage is the cause; stages before it are only back-pressured by it. */
-  private static Optional<String> findBusyTask(
-      AttemptController current, List<StageStatus> stages) {
-    return stages.reversed().stream()
+  /** A job that keeps up lags by at most about two intervals. */
+  private Optional<String> findHighLag(long lagMillis) {
+    if (lagMillis
+        <= 2 * job.getConfiguration().settings().checkpointIntervalMillis() + SLOW_PHASE_MILLIS)
+      return Optional.empty();
+    return Optional.of(
+        (monitor.hasBacklog()
+                ? "Output lags, because the input has a backlog."
+                : "Output lags, because no recent checkpoint is published.")
+            + monitor.findBottleneck().map(" "::concat).orElse(""));
+  }
+
+  /**
+   * Returns what limits the rate at this moment. The last saturated stage is the cause; stages
+   * before it are only back-pressured by it.
+   */
+  static Optional<String> findBottleneck(AttemptController current) {
+    return mergeStages(current).reversed().stream()
         .filter(stage -> stage.busyFraction() > SATURATED_FRACTION)
         .findFirst()
         .map(
             stage ->
-                "Task %d of %s, on worker %s, is busy %d%% of the time and limits the rate."
+                "Task %d of %s, on worker %s, is saturated and limits the rate."
                     .formatted(
                         stage.busiestTask(),
                         stage.name(),
                         current
                             .getWorkers()
                             .get(current.getPlacement().taskOwners().get(stage.busiestTask()))
-                            .getName(),
-                        Math.round(100 * stage.busyFraction())));
-  }
-
-  private long getEpochMillis() {
-    return job.leader().platform().scheduler().getEpochMillis();
+                            .getName()))
+        .or(
+            () ->
+                current.listMetrics().stream()
+                    .map(AttemptMetrics::blockedChannel)
+                    .filter(channel -> !channel.isEmpty())
+                    .findFirst()
+                    .map(channel -> "The channel from " + channel + " is out of credit."));
   }
 }

@@ -44,6 +44,7 @@ final class Leader {
   private final LeaderContext context;
   private final Retrier retrier;
   private final LeaderStoreCheck storeCheck;
+  private final ProcessHistory processHistory;
   private final SortedMap<String, JobController> jobsByName = new TreeMap<>();
   private final Map<String, CompletableFuture<JobController>> claimsByName = new HashMap<>();
   private final Map<String, String> claimFailuresByName = new HashMap<>();
@@ -68,6 +69,7 @@ final class Leader {
             platform, settings, term, loop.createScope(), workers, staleWrites, fenceHandler);
     retrier = new Retrier(platform.scheduler());
     storeCheck = new LeaderStoreCheck(context);
+    processHistory = new ProcessHistory(context);
   }
 
   long getTerm() {
@@ -89,6 +91,7 @@ final class Leader {
               context.workers().handleTick();
               jobsByName.values().forEach(JobController::handleTick);
               storeCheck.handleTick();
+              processHistory.handleTick();
               countShortageTick();
             });
   }
@@ -324,10 +327,12 @@ final class Leader {
     Optional<String> metadataOutage = retrier.findOutage().or(() -> electionOutage);
     return new ClusterStatus(
         true,
+        context.platform().scheduler().getEpochMillis(),
         Stream.concat(Stream.of(self), context.workers().getStandbys().stream()).toList(),
         context.workers().listResponsive().stream()
             .map(worker -> worker.describeStatus(countTasks(worker)))
             .toList(),
+        processHistory.listLosses(),
         jobsByName.values().stream()
             .filter(job -> job.getContext().getRecord().configuration() != null)
             .map(job -> job.buildStatus(metadataOutage))

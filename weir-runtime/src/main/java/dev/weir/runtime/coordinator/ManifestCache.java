@@ -9,6 +9,7 @@ import dev.weir.runtime.protocol.Failure;
 import dev.weir.state.storage.ObjectStore;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -64,7 +65,9 @@ final class ManifestCache {
     manifestsByName
         .keySet()
         .retainAll(
-            Stream.concat(Stream.ofNullable(log.saved()), log.unpublished().stream())
+            Stream.concat(
+                    Stream.of(log.saved(), log.published()).filter(Objects::nonNull),
+                    log.unpublished().stream())
                 .map(CheckpointRef::manifestObject)
                 .toList());
   }

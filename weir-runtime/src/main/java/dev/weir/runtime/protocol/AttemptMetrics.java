@@ -1,7 +1,9 @@
 package dev.weir.runtime.protocol;
 
+import dev.weir.api.source.EndOffset;
 import dev.weir.runtime.control.JobStatus;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,10 +12,20 @@ import org.jspecify.annotations.Nullable;
  * @param outage why the worker waits for a store or an input, or null
  * @param blockedChannel the channel that was last out of credit in the most back-pressured task, or
  *     empty
+ * @param input null until the worker has created its tasks
  */
 public record AttemptMetrics(
     AttemptId attempt,
     List<JobStatus.StageStatus> stages,
     @Nullable String outage,
     String blockedChannel,
-    boolean awaitsCheckpoint) {}
+    boolean awaitsCheckpoint,
+    @Nullable InputSample input) {
+  /**
+   * The end offsets that a worker's readers know.
+   *
+   * @param clockMillis the monotonic clock of the worker process {@code instanceId}
+   */
+  public record InputSample(
+      String instanceId, long clockMillis, Map<String, List<EndOffset>> endOffsetsBySource) {}
+}

@@ -2,6 +2,7 @@ package dev.weir.runtime.task;
 
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
@@ -97,6 +98,14 @@ public final class SourceTask<T> extends Task {
 
   public Optional<String> findOutage() {
     return Optional.ofNullable(reader).flatMap(SourceReader::findOutage);
+  }
+
+  public String getSourceName() {
+    return environment.plan().getStageName(stage);
+  }
+
+  public List<EndOffset> listEndOffsets() {
+    return Optional.ofNullable(reader).map(SourceReader::listEndOffsets).orElse(List.of());
   }
 
   @Override

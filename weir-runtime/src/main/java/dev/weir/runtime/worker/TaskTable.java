@@ -1,5 +1,6 @@
 package dev.weir.runtime.worker;
 
+import dev.weir.api.source.EndOffset;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.exchange.Channel;
 import dev.weir.runtime.protocol.AttemptId;
@@ -14,7 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ final class TaskTable {
   private final List<Integer> localTasks;
   private final AtomicReferenceArray<@Nullable Task> tasks;
   private final int parallelism;
+  private final String instanceId;
   private final Map<Integer, TaskMeter.Sample> previousSamples = new HashMap<>();
   private final List<Task> restoredTasks = new CopyOnWriteArrayList<>();
   private final List<SourceTask<?>> sourceTasks = new CopyOnWriteArrayList<>();
@@ -32,6 +36,7 @@ final class TaskTable {
     this.plan = plan;
     localTasks = placement.listTasks(workerIndex);
     parallelism = placement.getParallelism();
+    instanceId = placement.workers().get(workerIndex).instanceId();
     tasks = new AtomicReferenceArray<>(plan.getStageCount() * parallelism);
   }
 
@@ -103,7 +108,18 @@ final class TaskTable {
       }
       stages.add(merged);
     }
-    return new AttemptMetrics(attempt, stages, outage, blockedChannel, awaitsCheckpoint);
+    return new AttemptMetrics(
+        attempt, stages, outage, blockedChannel, awaitsCheckpoint, sampleInput(nowNanos));
+  }
+
+  private AttemptMetrics.InputSample sampleInput(long nowNanos) {
+    Map<String, List<EndOffset>> endOffsets = new TreeMap<>();
+    for (SourceTask<?> task : sourceTasks)
+      endOffsets
+          .computeIfAbsent(task.getSourceName(), _ -> new ArrayList<>())
+          .addAll(task.listEndOffsets());
+    return new AttemptMetrics.InputSample(
+        instanceId, TimeUnit.NANOSECONDS.toMillis(nowNanos), endOffsets);
   }
 
   private String describeChannel(Channel channel) {

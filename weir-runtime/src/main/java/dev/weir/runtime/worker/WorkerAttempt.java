@@ -316,7 +316,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             .or(() -> Optional.ofNullable(inputCheckOutage))
             .or(context.platform().objects()::findOutage);
     if (current == null)
-      return new AttemptMetrics(getId(), List.of(), outage.orElse(null), "", false);
+      return new AttemptMetrics(getId(), List.of(), outage.orElse(null), "", false, null);
     outage =
         outage.or(
             () ->

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -263,7 +264,9 @@ final class ConsumerFetcher extends Fetcher {
         }
       }
       if ((next != null || queue.hasBacklog()) && !queue.hasFailure()) {
-        isChanged |= queue.updateBacklog(consumer.currentLag(partition).orElse(1) > 0);
+        OptionalLong lag = consumer.currentLag(partition);
+        isChanged |= queue.updateBacklog(lag.orElse(1) > 0);
+        if (next != null && lag.isPresent()) queue.recordEndOffset(next.offset() + lag.getAsLong());
       }
     }
     heldRecords = ConsumerRecords.empty();

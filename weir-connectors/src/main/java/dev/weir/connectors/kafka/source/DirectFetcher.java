@@ -251,6 +251,7 @@ final class DirectFetcher extends Fetcher {
           }
           partition.isSuspended = false;
           partition.queue.clearFailure();
+          partition.queue.recordEndOffset(result.lastStableOffset());
           isBacklogChanged |=
               partition.queue.updateBacklog(
                   partition.position.getOffset() < result.lastStableOffset());

@@ -1,11 +1,13 @@
 package dev.weir.connectors.kafka.source;
 
+import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.SourceReader;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -100,6 +102,11 @@ final class KafkaReader<T> implements SourceReader<T> {
       }
     }
     return Optional.empty();
+  }
+
+  @Override
+  public List<EndOffset> listEndOffsets() {
+    return fetcher.queues.stream().flatMap(queue -> queue.findEndOffset().stream()).toList();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.source;
 
+import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.connectors.kafka.MonotonicTime;
 import java.util.ArrayDeque;
@@ -25,6 +26,8 @@ final class PartitionQueue {
 
   private record Failure(String cause, long startMillis) {}
 
+  private record LogEnd(long offset, long observedMillis) {}
+
   final DecompressionBuffer decompressionBuffer;
 
   private final int limitBytes;
@@ -34,6 +37,7 @@ final class PartitionQueue {
   private final MemoryBudget.Lease lease;
   private volatile boolean hasBacklog = true;
   private volatile @Nullable Failure failure;
+  private volatile @Nullable LogEnd logEnd;
 
   // Guarded by this.
   private final Queue<RecordChunk> chunks = new ArrayDeque<>();
@@ -141,6 +145,11 @@ final class PartitionQueue {
     return isChanged;
   }
 
+  /** Records the last stable offset of a fetch response. */
+  void recordEndOffset(long offset) {
+    logEnd = new LogEnd(offset, MonotonicTime.INSTANCE.milliseconds());
+  }
+
   synchronized void recordFailure(String cause) {
     Failure previous = failure;
     failure =
@@ -229,6 +238,19 @@ final class PartitionQueue {
     return Optional.of(
         "Cannot read Kafka topic %s partition=%d: %s"
             .formatted(readPosition.getTopicName(), readPosition.getPartition(), current.cause()));
+  }
+
+  /** The end of a drained partition is current, since a broker answers a fetch when data comes. */
+  Optional<EndOffset> findEndOffset() {
+    boolean isCurrent = !hasBacklog && failure == null && isEmpty();
+    long nowMillis = MonotonicTime.INSTANCE.milliseconds();
+    return Optional.ofNullable(logEnd)
+        .map(
+            end ->
+                new EndOffset(
+                    readPosition.getPartition(),
+                    end.offset(),
+                    isCurrent ? 0 : nowMillis - end.observedMillis()));
   }
 
   synchronized void close() {
