@@ -40,6 +40,7 @@ final class JobMonitor {
   private final LagTracker lag;
   private final List<LagStatus> lags = new ArrayList<>();
   private SteadyMessage bottleneck = new SteadyMessage();
+  private @Nullable CheckpointRef initialRef;
   private @Nullable CheckpointRef trackedRef;
   private @Nullable CheckpointLog previousLog;
   private boolean isReadingManifest;
@@ -119,13 +120,25 @@ final class JobMonitor {
     return Timeouts.TICK.multipliedBy(pendingWriteTickCount);
   }
 
-  /** Until the first publication, the lag counts from the oldest saved checkpoint. */
+  /**
+   * Until the first publication, the lag counts from the oldest saved checkpoint. The time of a
+   * submission's restore point is from a worker's clock, so the present replaces it.
+   */
   private Optional<CheckpointRef> findLagOrigin() {
     CheckpointLog log = job.getRecord().checkpoints();
-    return Optional.ofNullable(log.published())
-        .or(() -> Optional.ofNullable(trackedRef))
-        .or(() -> log.unpublished().stream().findFirst())
-        .or(() -> Optional.ofNullable(log.saved()));
+    if (log.published() != null) return Optional.of(log.published());
+    if (initialRef == null && log.saved() != null) {
+      CheckpointRef saved = log.saved();
+      initialRef =
+          log.unpublished().isEmpty()
+              ? new CheckpointRef(
+                  saved.checkpoint(),
+                  saved.checkpointId(),
+                  saved.manifestObject(),
+                  job.leader().platform().scheduler().getEpochMillis())
+              : log.unpublished().getFirst();
+    }
+    return Optional.ofNullable(initialRef);
   }
 
   private void trackPublication() {

@@ -128,6 +128,8 @@ final class RequestOutageTest {
           submitJob("original", null);
           waitUntilRunning("original");
           cluster.crashNode("coordinator0", Duration.ofSeconds(1).toNanos());
+          // A write that is in flight at the crash would replace the damaged entry.
+          loop.sleepFor(Duration.ofMillis(500).toNanos());
           String key = JobRecord.getKey("original");
           MetadataStore.Entry intactEntry = cluster.getMetadata().createBackup().get(key);
           replaceEntry(key, new MetadataStore.Entry(new byte[] {1}, intactEntry.version()));
