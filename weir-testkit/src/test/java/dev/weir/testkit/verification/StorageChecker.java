@@ -53,10 +53,13 @@ final class StorageChecker {
     return readManifest(latestRecord, latestRecord.checkpoints().saved()).streamHandles().toList();
   }
 
-  /** Returns the objects that are no longer needed, and that the next collection may delete. */
+  /**
+   * Returns the objects that are no longer needed, and that a collection may delete once the saved
+   * checkpoint is published.
+   */
   List<String> listGarbage() {
     String prefix = getJobPrefix();
-    long publishedCheckpoint = latestRecord.checkpoints().getPublishedNumber();
+    long savedCheckpoint = latestRecord.checkpoints().saved().checkpoint();
     return objects.listObjects(prefix).stream()
         .map(ObjectInfo::name)
         .filter(
@@ -64,7 +67,7 @@ final class StorageChecker {
         .filter(
             name ->
                 ObjectNames.parseCheckpoint(name.substring(prefix.length())).orElse(Long.MAX_VALUE)
-                    <= publishedCheckpoint)
+                    <= savedCheckpoint)
         .collect(Collectors.toCollection(ArrayList::new));
   }
 

@@ -56,6 +56,26 @@ class PublicationEvidenceTest extends TransactionLogFixture {
     assertThat(output.readTopic("rows")).extracting(VisibleRecord::checkpoint).containsOnly("2");
   }
 
+  /** The two markers leave room for committed rows, their marker and an expired tombstone. */
+  @Test
+  void haltsAfterCompactionHasRemovedRowsThatAnAdministratorAborted() throws Exception {
+    TestOutput output = createSettledOutput("compacted-aborted", 0);
+    Path segment = listSegments(output).getFirst();
+    int removedSize = Math.toIntExact(Files.size(segment));
+    try (KafkaProducer<String, String> producer = output.beginFallbackTransaction()) {
+      writeFirstShard(output, producer, 1);
+      producer.flush();
+      producer.abortTransaction();
+    }
+    logs.restartWithoutPrefix(segment, removedSize);
+    assertThatThrownBy(() -> publishNextCheckpoint(output))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContainingAll(UNKNOWN_MESSAGE, "--accept-repeated-rows 1");
+    output.flags.put("accept-repeated-rows", "1");
+    publishNextCheckpoint(output);
+    assertThat(countFirstShardRows(output)).isEqualTo(SHARD_ROW_COUNT);
+  }
+
   @Test
   void haltsAfterRetentionHasDeletedRowsOfLostCommitRecord() throws Exception {
     TestOutput output = createOutput("deleted-lost", "direct");

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import net.jqwik.api.Assume;
 import net.jqwik.api.Example;
@@ -327,6 +328,22 @@ final class BatchChunkTest {
           .hasMessageContaining("is corrupt");
     }
     assertThat(position.getOffset()).isEqualTo(2);
+  }
+
+  @Example
+  void readsOffsetDeltasOfThreeBytes() {
+    List<String> values = IntStream.range(0, 20_000).mapToObj(Integer::toString).toList();
+    SimpleRecord[] records =
+        values.stream()
+            .map(value -> new SimpleRecord(value.getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new);
+    RecordCollector collector = new RecordCollector();
+    readChunk(
+        createChunk(MemoryRecords.withRecords(Compression.NONE, records).buffer()),
+        createPosition(0, records.length),
+        collector);
+    assertThat(collector.records)
+        .isEqualTo(values.stream().map(value -> value + "=" + value).toList());
   }
 
   @Example
