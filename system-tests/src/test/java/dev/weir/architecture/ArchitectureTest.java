@@ -32,7 +32,7 @@ class ArchitectureTest {
   private static final String[] PROTOCOL_PACKAGES =
       expandPackages(
           "runtime.coordinator runtime.worker runtime.task runtime.exchange runtime.publish"
-              + " runtime.checkpoint runtime.protocol runtime.spill");
+              + " runtime.checkpoint runtime.protocol runtime.spill runtime.collection");
 
   private static final Set<String> NONDETERMINISTIC_METHODS =
       Set.of(

@@ -1,9 +1,10 @@
 package dev.weir.state;
 
 import java.io.IOException;
+import java.util.Set;
 
 /**
- * The state at a barrier, frozen but not yet stored. The caller uses one of the two methods. Each
+ * The state at a barrier, frozen but not yet stored. The caller uses one of the two uploads. Each
  * blocks, runs beside the task, and may be called again after an exception.
  */
 @FunctionalInterface
@@ -15,5 +16,10 @@ public interface PendingSnapshot {
   default SnapshotPart uploadLargeTables() throws IOException {
     StateHandle handle = uploadSnapshot();
     return new SnapshotPart(new byte[0], (_, _) -> handle);
+  }
+
+  /** Returns {@link Snapshots#listReferencedObjects} of the completed snapshot, without I/O. */
+  default Set<String> listReferencedObjects() {
+    throw new UnsupportedOperationException("This store does not list its objects");
   }
 }

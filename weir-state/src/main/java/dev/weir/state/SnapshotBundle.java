@@ -13,7 +13,7 @@ import java.util.List;
  */
 public record SnapshotBundle(List<SnapshotPart> parts) {
   /** A bundle is kept while any of its tables is used, so this also bounds the unused bytes. */
-  private static final int MAX_BYTES = 8 << 20;
+  public static final int MAX_BYTES = 8 << 20;
 
   /** Divides {@code parts} into bundles, in their order. */
   public static List<SnapshotBundle> groupParts(List<SnapshotPart> parts) {
@@ -35,12 +35,28 @@ public record SnapshotBundle(List<SnapshotPart> parts) {
    * and may be called again after an exception.
    */
   public List<StateHandle> uploadBundle(ObjectStore objects, UploadNames names) throws IOException {
-    ByteBuffer content =
-        ByteBuffer.allocate(parts.stream().mapToInt(part -> part.bytes().length).sum());
+    byte[] content = encodeBundle(new byte[0]);
+    return completeSnapshots(content.length == 0 ? "" : objects.uploadObject(names, content), 0);
+  }
+
+  public int countBytes() {
+    return parts.stream().mapToInt(part -> part.bytes().length).sum();
+  }
+
+  /** Returns {@code prefix}, followed by the parts. */
+  public byte[] encodeBundle(byte[] prefix) {
+    if (countBytes() == 0) return prefix;
+    ByteBuffer content = ByteBuffer.allocate(prefix.length + countBytes()).put(prefix);
     parts.forEach(part -> content.put(part.bytes()));
-    String name = content.capacity() == 0 ? "" : objects.uploadObject(names, content.array());
+    return content.array();
+  }
+
+  /**
+   * Returns the handles of the parts, which are durable in {@code name} from {@code startOffset}.
+   */
+  public List<StateHandle> completeSnapshots(String name, int startOffset) throws IOException {
     List<StateHandle> handles = new ArrayList<>();
-    int offset = 0;
+    int offset = startOffset;
     for (SnapshotPart part : parts) {
       handles.add(part.completion().completeSnapshot(name, offset));
       offset += part.bytes().length;

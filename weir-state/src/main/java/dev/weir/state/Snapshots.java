@@ -24,15 +24,10 @@ public final class Snapshots {
    */
   public static SortedSet<String> listReferencedObjects(ObjectStore objects, StateHandle handle)
       throws IOException {
-    SortedSet<String> names = new TreeSet<>();
     String rootName = handle.rootObject();
-    if (rootName == null) return names;
-    SnapshotRoot root = SnapshotRoot.loadRoot(objects, handle);
-    names.add(rootName);
-    names.addAll(root.nestedRoots());
-    names.addAll(root.reservedNames());
-    RunSet.listTables(root.runs()).forEach(table -> names.add(table.getObjectName()));
-    return names;
+    return rootName == null
+        ? new TreeSet<>()
+        : new TreeSet<>(SnapshotRoot.loadRoot(objects, handle).listReferencedObjects(rootName));
   }
 
   /**

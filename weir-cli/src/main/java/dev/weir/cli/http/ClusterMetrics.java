@@ -202,6 +202,15 @@ final class ClusterMetrics {
         tags,
         (double) checkpoint.rowCount(),
         "Output rows of the latest checkpoint");
+    checkpoint
+        .storeRequestCounts()
+        .forEach(
+            (method, count) ->
+                addGauge(
+                    "checkpoint_store_requests",
+                    tags.and("method", method),
+                    (double) count,
+                    "Calls to the snapshot store between the latest two checkpoints"));
   }
 
   /** Leaves out a negative duration, which stands for one that has not ended. */

@@ -37,14 +37,6 @@ public record CheckpointLog(
         .findFirst();
   }
 
-  /**
-   * Returns the checkpoints that the collector keeps, besides all that follow the published one. So
-   * another cluster can continue the output without a gap.
-   */
-  public List<CheckpointRef> listRetained() {
-    return Stream.concat(Stream.ofNullable(published), savepoints.stream()).distinct().toList();
-  }
-
   public Optional<CheckpointRef> findSavepoint(long checkpoint) {
     return savepoints.stream()
         .filter(savepoint -> savepoint.checkpoint() == checkpoint)

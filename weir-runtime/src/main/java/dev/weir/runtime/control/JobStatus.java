@@ -97,6 +97,8 @@ public record JobStatus(
    * @param publishMillis from the save to the sink's commit, or -1 while unpublished
    * @param slowestChannel the channel whose barrier was processed last
    * @param changedByteCount the uncompressed keys and values of state that the job changed
+   * @param storeRequestCounts the job's calls to the snapshot store since the previous checkpoint,
+   *     by method; {@code delete} counts objects, of which one request takes up to 1,000
    */
   public record CheckpointStatus(
       long checkpoint,
@@ -112,7 +114,8 @@ public record JobStatus(
       long stateByteCount,
       long uploadedByteCount,
       long changedByteCount,
-      long rowCount) {
+      long rowCount,
+      Map<String, Long> storeRequestCounts) {
     public CheckpointStatus withPublishMillis(long newPublishMillis) {
       return new CheckpointStatus(
           checkpoint,
@@ -128,7 +131,8 @@ public record JobStatus(
           stateByteCount,
           uploadedByteCount,
           changedByteCount,
-          rowCount);
+          rowCount,
+          storeRequestCounts);
     }
   }
 

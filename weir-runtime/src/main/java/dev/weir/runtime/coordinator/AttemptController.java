@@ -5,6 +5,7 @@ import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.collection.SavedChanges;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.platform.ProtocolStep;
@@ -21,6 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -220,9 +222,14 @@ final class AttemptController {
               job.manifests().addManifest(ref, manifest);
               job.history()
                   .recordSave(
-                      checkpoint.describeSaved(manifest, job.leader().getNanos()),
+                      checkpoint.describeSaved(
+                          manifest, job.objects().takeRequestCounts(), job.leader().getNanos()),
                       manifest.output());
-              listener.handleSaved(ref.checkpoint());
+              listener.handleSaved(
+                  new SavedChanges(
+                      id.epoch(),
+                      ref,
+                      checkpoint.listObjectChanges(job.objects().takeChanges(Set.of()))));
             });
   }
 

@@ -2,6 +2,7 @@ package dev.weir.runtime.coordinator;
 
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.collection.SavedChanges;
 import dev.weir.runtime.protocol.Failure;
 import java.util.Optional;
 
@@ -15,7 +16,7 @@ interface AttemptListener {
       JobRecord saved, CheckpointManifest manifest, Optional<String> haltMessage);
 
   /** The checkpoint is durably saved. The attempt may have ended meanwhile. */
-  void handleSaved(long checkpoint);
+  void handleSaved(SavedChanges saved);
 
   /** The checkpoint is durably recorded as published. The attempt may have ended meanwhile. */
   void handlePublished(long checkpoint);

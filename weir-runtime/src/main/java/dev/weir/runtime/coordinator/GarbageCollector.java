@@ -1,75 +1,92 @@
 package dev.weir.runtime.coordinator;
 
 import dev.weir.runtime.checkpoint.CheckpointLog;
-import dev.weir.runtime.checkpoint.CheckpointManifest;
-import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.collection.GarbageFinder;
+import dev.weir.runtime.collection.SavedChanges;
+import dev.weir.runtime.collection.SweepSchedule;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.Failure;
-import dev.weir.state.Snapshots;
-import dev.weir.state.StateHandle;
-import dev.weir.state.storage.ObjectInfo;
-import dev.weir.state.storage.ObjectNames;
-import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
-import java.util.HashSet;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes a job's objects that no checkpoint can reference any more.
- *
- * <p>Invariant: it deletes only objects that are named for a checkpoint up to the published one of
- * some durable record, and that neither it nor a savepoint references. By {@link ObjectNames} that
- * holds however old the record is. It also holds for a copy of the record, which may save other
- * checkpoints, but cannot publish them in the same output.
+ * Deletes a job's garbage in the background, one collection at a time. Runs in the leader's event
+ * loop. A collection follows each publication, and usually sends only deletions. A <em>sweep</em>
+ * also lists the job's objects.
  */
 final class GarbageCollector {
   private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final JobContext job;
-  private final CollectionSchedule schedule;
+  private final GarbageFinder finder;
+  private final SweepSchedule sweeps = new SweepSchedule();
+  private final List<SavedChanges> unappliedChanges = new ArrayList<>();
   private CheckpointLog collectedLog = CheckpointLog.EMPTY;
+  private boolean wasActive;
+  private boolean needsSweep;
   private boolean isRunning;
   private @Nullable String failureMessage;
 
   GarbageCollector(JobContext job) {
     this.job = job;
-    schedule = new CollectionSchedule(job.leader().getNanos());
+    finder = new GarbageFinder(job.objects());
+  }
+
+  void recordSave(SavedChanges saved) {
+    unappliedChanges.add(saved);
   }
 
   /**
-   * Starts a collection if a checkpoint was published or a savepoint deleted since the last one.
+   * Starts a collection if a checkpoint was published or a savepoint deleted since the last one, or
+   * if a sweep is due. A job that ends is swept once.
    */
   void collectIfDue() {
-    CheckpointLog log = job.getRecord().checkpoints();
+    JobRecord record = job.getRecord();
+    CheckpointLog log = record.checkpoints();
+    if (isRunning || log.published() == null) return;
     boolean hasChanged =
         log.getPublishedNumber() != collectedLog.getPublishedNumber()
             || !log.savepoints().equals(collectedLog.savepoints());
-    long nowNanos = job.leader().getNanos();
-    if (isRunning
-        || !hasChanged
-        || log.published() == null
-        || !schedule.isDue(log.getPublishedNumber(), nowNanos)) return;
-    schedule.recordStart(log.getPublishedNumber(), nowNanos);
+    needsSweep |=
+        record.needsAttempt()
+            ? hasChanged && sweeps.takeDueSweep(record.epoch(), job.leader().getNanos())
+            : hasChanged || wasActive;
+    wasActive = record.needsAttempt();
+    if (hasChanged || needsSweep) startCollection(log);
+  }
+
+  private void startCollection(CheckpointLog log) {
+    List<SavedChanges> publishedChanges =
+        unappliedChanges.stream()
+            .takeWhile(saved -> saved.ref().checkpoint() <= log.getPublishedNumber())
+            .toList();
+    unappliedChanges.subList(0, publishedChanges.size()).clear();
+    boolean isSweep = needsSweep;
     isRunning = true;
     job.leader()
         .loop()
         .runBlocking(
-            () -> deleteGarbage(log),
+            () -> deleteGarbage(log, publishedChanges, isSweep),
             _ -> {
               collectedLog = log;
               failureMessage = null;
-              finishCollection();
+              needsSweep = false;
+              isRunning = false;
             },
             failure -> {
               String message = Failure.classifyFailure("collect garbage", failure).message();
               if (failureMessage == null) LOG.warn("Job {}: {}", job.getRecord().name(), message);
               failureMessage = message;
-              finishCollection();
+              needsSweep = true; // The finder has forgotten the names that were not deleted.
+              job.leader().loop().scheduleEvent(RETRY_DELAY, () -> isRunning = false);
             });
   }
 
@@ -78,34 +95,13 @@ final class GarbageCollector {
     return Optional.ofNullable(failureMessage);
   }
 
-  private void finishCollection() {
-    isRunning = false;
-    schedule.recordEnd(job.leader().getNanos());
-  }
-
-  private int deleteGarbage(CheckpointLog log) throws IOException {
-    Set<String> referencedNames = new HashSet<>();
-    for (CheckpointRef ref : log.listRetained()) {
-      referencedNames.add(ref.manifestObject());
-      for (StateHandle handle : readManifest(ref).streamHandles().toList())
-        referencedNames.addAll(Snapshots.listReferencedObjects(job.objects(), handle));
-    }
-
-    List<String> garbage =
-        job.objects().listObjects(ObjectNames.DATA_PREFIX).stream()
-            .map(ObjectInfo::name)
-            .filter(
-                name ->
-                    ObjectNames.parseCheckpoint(name).orElse(Long.MAX_VALUE)
-                            <= log.getPublishedNumber()
-                        && !UploadNames.containsAnyTry(referencedNames, name))
-            .toList();
+  private int deleteGarbage(CheckpointLog log, List<SavedChanges> publishedChanges, boolean isSweep)
+      throws IOException {
+    publishedChanges.forEach(finder::applyChanges);
+    if (isSweep) finder.listCandidates();
+    List<String> garbage = finder.takeGarbage(log);
     job.leader().observeStep(ProtocolStep.GARBAGE_LISTED);
     if (!garbage.isEmpty()) job.objects().deleteObjects(garbage);
     return garbage.size();
-  }
-
-  private CheckpointManifest readManifest(CheckpointRef ref) throws IOException {
-    return CheckpointManifest.FORMAT.readDocument(job.objects(), ref.manifestObject());
   }
 }

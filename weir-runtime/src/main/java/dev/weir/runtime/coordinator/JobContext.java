@@ -1,14 +1,14 @@
 package dev.weir.runtime.coordinator;
 
 import dev.weir.runtime.checkpoint.JobRecord;
-import dev.weir.state.storage.ObjectStore;
+import dev.weir.runtime.collection.ObjectTracker;
 import java.util.Objects;
 
 /** What the parts that run one job share during one term. */
 record JobContext(
     LeaderContext leader,
     JobRecordStore store,
-    ObjectStore objects,
+    ObjectTracker objects,
     ManifestCache manifests,
     JobHistory history) {
   JobRecord getRecord() {

@@ -3,6 +3,8 @@ package dev.weir.runtime.coordinator;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobRecord.Goal;
+import dev.weir.runtime.collection.ObjectTracker;
+import dev.weir.runtime.collection.SavedChanges;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.RequestException;
@@ -14,7 +16,6 @@ import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
-import dev.weir.state.storage.ObjectStore;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -63,8 +64,9 @@ final class JobController implements AttemptListener {
   /** Creates a controller. {@code taskCounter} gives a worker's task count over all jobs. */
   JobController(
       LeaderContext leader, JobRecordStore store, ToIntFunction<WorkerSession> taskCounter) {
-    ObjectStore objects =
-        leader.platform().objects().withPrefix(JobRecord.getPrefix(store.getRecord().id()));
+    ObjectTracker objects =
+        new ObjectTracker(
+            leader.platform().objects().withPrefix(JobRecord.getPrefix(store.getRecord().id())));
     job =
         new JobContext(
             leader,
@@ -348,10 +350,11 @@ final class JobController implements AttemptListener {
   }
 
   @Override
-  public void handleSaved(long checkpoint) {
+  public void handleSaved(SavedChanges saved) {
+    collector.recordSave(saved);
     isOutputChecked = true;
     restarts.recordProgress();
-    requests.completeRequests(Kind.SAVEPOINT, checkpoint);
+    requests.completeRequests(Kind.SAVEPOINT, saved.ref().checkpoint());
     if (attempt != null && requests.awaitsCheckpoint()) attempt.requestCheckpoint();
     reconcileJob();
   }

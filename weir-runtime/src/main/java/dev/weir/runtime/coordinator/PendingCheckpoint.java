@@ -6,6 +6,7 @@ import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.runtime.collection.ObjectChanges;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.protocol.CheckpointTimings;
@@ -14,6 +15,7 @@ import dev.weir.state.StateHandle;
 import dev.weir.state.storage.ObjectNames;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
@@ -95,7 +97,20 @@ final class PendingCheckpoint {
             .toList());
   }
 
-  JobStatus.CheckpointStatus describeSaved(CheckpointManifest manifest, long nowNanos) {
+  List<ObjectChanges> listObjectChanges(ObjectChanges leaderChanges) {
+    return Stream.concat(
+            acknowledgements.values().stream().map(Report.Acknowledged::objects),
+            Stream.of(leaderChanges))
+        .toList();
+  }
+
+  JobStatus.CheckpointStatus describeSaved(
+      CheckpointManifest manifest, Map<String, Long> leaderRequestCounts, long nowNanos) {
+    Map<String, Long> requestCounts = new TreeMap<>(leaderRequestCounts);
+    for (Report.Acknowledged acknowledgement : acknowledgements.values())
+      acknowledgement
+          .storeRequestCounts()
+          .forEach((method, count) -> requestCounts.merge(method, count, Long::sum));
     CheckpointTimings timings =
         acknowledgements.values().stream()
             .map(Report.Acknowledged::timings)
@@ -114,7 +129,8 @@ final class PendingCheckpoint {
         manifest.streamHandles().mapToLong(StateHandle::stateByteCount).sum(),
         manifest.streamHandles().mapToLong(StateHandle::uploadedByteCount).sum(),
         manifest.streamHandles().mapToLong(StateHandle::changedByteCount).sum(),
-        manifest.output().stream().mapToLong(StagedPart::rowCount).sum());
+        manifest.output().stream().mapToLong(StagedPart::rowCount).sum(),
+        requestCounts);
   }
 
   private SourceSnapshot mergeSource(SourceSnapshot previous) {

@@ -4,6 +4,7 @@ import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.runtime.collection.ObjectChanges;
 import dev.weir.runtime.control.ClusterStatus;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,7 @@ public sealed interface Report {
   /**
    * The snapshots and staged output of all of the worker's tasks are durable.
    *
+   * @param storeRequestCounts by method, since the previous acknowledgement
    * @param haltMessage why a partition cannot be read further, or null
    */
   record Acknowledged(
@@ -72,6 +74,8 @@ public sealed interface Report {
       List<SourceSnapshot> sources,
       List<OperatorSnapshot> operators,
       List<StagedPart> output,
+      ObjectChanges objects,
+      Map<String, Long> storeRequestCounts,
       CheckpointTimings timings,
       @Nullable String haltMessage)
       implements AttemptReport {}

@@ -40,7 +40,17 @@ public final class StagedOutput {
 
   /** The content of an object, and its parts, which name no object yet. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record PackedObject(byte[] bytes, List<StagedPart> parts) {}
+  private record PackedObject(byte[] bytes, List<StagedPart> parts) {
+    List<StagedPart> listParts(String objectName) {
+      return parts.stream().map(part -> part.withObject(objectName)).toList();
+    }
+  }
+
+  /** Stores an object that starts with {@code bytes}, and returns its name. */
+  @FunctionalInterface
+  public interface ObjectWriter {
+    String writeObject(byte[] bytes) throws IOException;
+  }
 
   private final ObjectStore objects;
   private final Retrier retrier;
@@ -96,14 +106,11 @@ public final class StagedOutput {
     return groups;
   }
 
-  /**
-   * Stores and empties one group of chunks, under {@code firstName} or the name of a later try, and
-   * subtracts them from the held bytes. Blocks.
-   */
-  public List<StagedPart> uploadObject(String firstName, List<Chunk> group) throws IOException {
+  /** Stores and empties one group of chunks, and subtracts them from the held bytes. Blocks. */
+  public List<StagedPart> uploadObject(ObjectWriter writer, List<Chunk> group) throws IOException {
     long chunkBytes = Chunk.countBytes(group);
     PackedObject packed = packChunks(group);
-    List<StagedPart> parts = storeObject(firstName, packed);
+    List<StagedPart> parts = packed.listParts(writer.writeObject(packed.bytes()));
     synchronized (this) {
       copiesByName.put(parts.getFirst().object(), packed.bytes());
       copyBytes += packed.bytes().length;
@@ -151,8 +158,7 @@ public final class StagedOutput {
   }
 
   private List<StagedPart> storeObject(String firstName, PackedObject packed) throws IOException {
-    String name = retrier.uploadObject(objects, firstName, packed.bytes());
-    return packed.parts().stream().map(part -> part.withObject(name)).toList();
+    return packed.listParts(retrier.uploadObject(objects, firstName, packed.bytes()));
   }
 
   /** Returns the chunks of {@code parts}, which are loaded one part at a time. */

@@ -3,6 +3,7 @@ package dev.weir.runtime.worker;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.runtime.collection.ObjectTracker;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.platform.ProtocolStep;
@@ -16,15 +17,13 @@ import dev.weir.runtime.task.TaskOutput;
 import dev.weir.runtime.task.TaskSnapshot;
 import dev.weir.state.SnapshotBundle;
 import dev.weir.state.SnapshotPart;
+import dev.weir.state.StateHandle;
 import dev.weir.state.storage.ObjectNames;
-import dev.weir.state.storage.ObjectStore;
-import dev.weir.state.storage.UploadNames;
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.OptionalInt;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -35,17 +34,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores one worker's part of one checkpoint in the background. Runs in the attempt's event loop.
+ * The small tables and roots of all tasks share one object with the staged output, because a
+ * checkpoint's time is mostly that of its requests. Only what exceeds a bundle takes more objects.
  *
  * <p>Invariant: the acknowledgement is sent only when the snapshot and output of every local task
  * are durable.
  */
 final class CheckpointUploader {
-  private record TaskPart(long taskKey, long watermark, SnapshotPart part) {}
+  private record TaskPart(
+      long taskKey, String stageName, TaskSnapshot.KeyedState state, SnapshotPart part) {}
+
+  private record StoredBundle(List<StagedPart> output, List<StateHandle> handles) {}
 
   private final TaskEnvironment environment;
   private final EventLoop loop;
   private final Retrier retrier;
-  private final ObjectStore objects;
+  private final ObjectTracker objects;
   private final long checkpoint;
   private final int taskCount;
   private final Consumer<Report> resultHandler;
@@ -55,10 +59,16 @@ final class CheckpointUploader {
   private final SortedMap<Long, SourceSnapshot> sourcesByTask = new TreeMap<>();
   private final SortedMap<Long, OperatorSnapshot> operatorsByTask = new TreeMap<>();
   private final SortedMap<Integer, List<StagedPart>> partsByObject = new TreeMap<>();
-  private final Map<Integer, List<TaskPart>> statePartsByStage = new HashMap<>();
+  private final Set<String> referencedNames = new HashSet<>();
+  private final List<TaskPart> unsentParts = new ArrayList<>();
   private List<StagedPart> spilledParts = List.of();
-  private int encodedTaskCount;
-  private OptionalInt outputObjectCount = OptionalInt.empty();
+
+  /** The chunks for the last bundle, or null until all output is encoded. */
+  private @Nullable List<Chunk> lastChunks;
+
+  private int builtTaskCount;
+  private int objectCount;
+  private boolean hasSentLastBundle;
   private CheckpointTimings timings = CheckpointTimings.ZERO;
   private long lastSnapshotNanos = Long.MIN_VALUE;
   private @Nullable String haltMessage;
@@ -68,7 +78,7 @@ final class CheckpointUploader {
       TaskEnvironment environment,
       EventLoop loop,
       Retrier retrier,
-      ObjectStore objects,
+      ObjectTracker objects,
       long checkpoint,
       int taskCount,
       Consumer<Report> resultHandler) {
@@ -100,86 +110,105 @@ final class CheckpointUploader {
       case TaskSnapshot.SourceState source -> {
         sourcesByTask.put(taskKey, new SourceSnapshot(stageName, source.partitions()));
         if (haltMessage == null) haltMessage = source.haltMessage();
+        builtTaskCount++;
       }
       case TaskSnapshot.KeyedState keyed ->
-          runStateUpload(
-              stageName,
-              keyed.snapshot()::uploadLargeTables,
-              part ->
-                  addStatePart(snapshot.stage(), new TaskPart(taskKey, keyed.watermark(), part)));
+          runUpload(
+              "store the state of " + stageName,
+              () ->
+                  retrier.callUntilSuccess(
+                      "write to the snapshot store", keyed.snapshot()::uploadLargeTables),
+              part -> addStatePart(new TaskPart(taskKey, stageName, keyed, part)));
     }
     runUpload(
         "encode the output of " + stageName,
         snapshot.output()::get,
         output -> {
           outputsByTask.put(taskKey, output);
-          if (++encodedTaskCount == taskCount) uploadOutput();
+          if (outputsByTask.size() == taskCount) handleOutputEncoded();
         });
   }
 
-  /** Each stage has its own bundles, so that they are stored while later stages still align. */
-  private void addStatePart(int stage, TaskPart part) {
-    List<TaskPart> parts = statePartsByStage.computeIfAbsent(stage, _ -> new ArrayList<>());
-    parts.add(part);
-    if (parts.size() < taskCount / environment.plan().getStageCount()) return;
-    statePartsByStage.remove(stage);
-    parts.sort(Comparator.comparingLong(TaskPart::taskKey));
-    int start = 0;
-    for (SnapshotBundle bundle :
-        SnapshotBundle.groupParts(parts.stream().map(TaskPart::part).toList())) {
-      uploadBundle(stage, bundle, List.copyOf(parts.subList(start, start + bundle.parts().size())));
-      start += bundle.parts().size();
-    }
+  private void addStatePart(TaskPart part) {
+    makeRoom(part.part().bytes().length);
+    unsentParts.add(part);
+    builtTaskCount++;
   }
 
-  private void uploadBundle(int stage, SnapshotBundle bundle, List<TaskPart> parts) {
-    String stageName = environment.plan().getStageName(stage);
-
-    UploadNames names =
-        new UploadNames(createName(stageName + "." + (int) parts.getFirst().taskKey() + "-bundle"));
-    runStateUpload(
-        stageName,
-        () -> bundle.uploadBundle(objects, names),
-        handles -> {
-          for (int index = 0; index < parts.size(); index++) {
-            TaskPart part = parts.get(index);
-            operatorsByTask.put(
-                part.taskKey(),
-                new OperatorSnapshot(stageName, part.watermark(), List.of(handles.get(index))));
-          }
-        });
-  }
-
-  private <T> void runStateUpload(
-      String stageName, Retrier.IoCall<T> upload, Consumer<T> recorder) {
-    runUpload(
-        "store the state of " + stageName,
-        () -> retrier.callUntilSuccess("write to the snapshot store", upload),
-        recorder);
-  }
-
-  private String createName(String suffix) {
-    return ObjectNames.createName(
-        checkpoint,
-        environment.deployment().attempt().epoch(),
-        suffix + "-" + environment.platform().scheduler().createNonce());
-  }
-
-  private void uploadOutput() {
-    StagedOutput stagedOutput = environment.stagedOutput();
+  /** Output of several objects is stored at once, and keeps no table's bundle large. */
+  private void handleOutputEncoded() {
     TaskOutput output = TaskOutput.concatenateOutputs(List.copyOf(outputsByTask.values()));
     outputsByTask.clear();
     spilledParts = output.spilledParts();
-    List<List<Chunk>> groups = stagedOutput.groupChunks(output.chunks());
-    outputObjectCount = OptionalInt.of(groups.size());
-    for (int index = 0; index < groups.size(); index++) {
-      int objectIndex = index;
-      String name = createName("output-" + environment.deployment().workerIndex() + "-" + index);
-      runUpload(
-          "store staged output",
-          () -> stagedOutput.uploadObject(name, groups.get(objectIndex)),
-          parts -> partsByObject.put(objectIndex, parts));
+    List<List<Chunk>> groups = environment.stagedOutput().groupChunks(output.chunks());
+    if (groups.size() == 1) {
+      lastChunks = groups.getFirst();
+    } else {
+      lastChunks = List.of();
+      groups.forEach(group -> uploadBundle(group, List.of()));
     }
+  }
+
+  /** Stores the unsent parts if {@code byteCount} more would not fit into their bundle. */
+  private void makeRoom(long byteCount) {
+    int unsentBytes = createBundle(unsentParts).countBytes();
+    if (unsentBytes > 0 && unsentBytes + byteCount > SnapshotBundle.MAX_BYTES)
+      uploadUnsentParts(List.of());
+  }
+
+  private void uploadUnsentParts(List<Chunk> chunks) {
+    uploadBundle(chunks, List.copyOf(unsentParts));
+    unsentParts.clear();
+  }
+
+  private static SnapshotBundle createBundle(List<TaskPart> parts) {
+    return new SnapshotBundle(parts.stream().map(TaskPart::part).toList());
+  }
+
+  private void uploadBundle(List<Chunk> chunks, List<TaskPart> parts) {
+    int objectIndex = objectCount++;
+    String suffix =
+        "bundle-"
+            + environment.deployment().workerIndex()
+            + "-"
+            + objectIndex
+            + "-"
+            + environment.platform().scheduler().createNonce();
+    String name =
+        ObjectNames.createName(checkpoint, environment.deployment().attempt().epoch(), suffix);
+    runUpload(
+        "store state and staged output",
+        () -> storeBundle(name, chunks, createBundle(parts)),
+        stored -> {
+          partsByObject.put(objectIndex, stored.output());
+          for (int index = 0; index < parts.size(); index++)
+            recordHandle(parts.get(index), stored.handles().get(index));
+        });
+  }
+
+  /** Stores {@code chunks} and then {@code bundle} as one object, unless both are empty. Blocks. */
+  private StoredBundle storeBundle(String firstName, List<Chunk> chunks, SnapshotBundle bundle)
+      throws IOException {
+    List<StateHandle> handles = new ArrayList<>();
+    StagedOutput.ObjectWriter writer =
+        outputBytes -> {
+          byte[] content = bundle.encodeBundle(outputBytes);
+          String name =
+              content.length == 0 ? "" : retrier.uploadObject(objects, firstName, content);
+          handles.addAll(bundle.completeSnapshots(name, outputBytes.length));
+          return name;
+        };
+    if (!chunks.isEmpty())
+      return new StoredBundle(environment.stagedOutput().uploadObject(writer, chunks), handles);
+    writer.writeObject(new byte[0]);
+    return new StoredBundle(List.of(), handles);
+  }
+
+  private void recordHandle(TaskPart part, StateHandle handle) {
+    operatorsByTask.put(
+        part.taskKey(),
+        new OperatorSnapshot(part.stageName(), part.state().watermark(), List.of(handle)));
+    referencedNames.addAll(part.state().snapshot().listReferencedObjects());
   }
 
   private <T> void runUpload(String action, Callable<T> upload, Consumer<T> recorder) {
@@ -187,7 +216,7 @@ final class CheckpointUploader {
         upload,
         result -> {
           recorder.accept(result);
-          acknowledgeIfComplete();
+          advanceUpload();
         },
         thrown ->
             resultHandler.accept(
@@ -195,9 +224,18 @@ final class CheckpointUploader {
                     environment.deployment().attempt(), Failure.classifyFailure(action, thrown))));
   }
 
-  private void acknowledgeIfComplete() {
-    if (!outputObjectCount.equals(OptionalInt.of(partsByObject.size()))
-        || sourcesByTask.size() + operatorsByTask.size() < taskCount) return;
+  private void advanceUpload() {
+    if (lastChunks == null || builtTaskCount < taskCount) return;
+    if (!hasSentLastBundle) {
+      hasSentLastBundle = true;
+      makeRoom(Chunk.countBytes(lastChunks));
+      uploadUnsentParts(lastChunks);
+    } else if (partsByObject.size() == objectCount) {
+      sendAcknowledgement();
+    }
+  }
+
+  private void sendAcknowledgement() {
     environment.platform().observer().observeStep(ProtocolStep.SNAPSHOTS_UPLOADED);
     long uploadMillis =
         TimeUnit.NANOSECONDS.toMillis(
@@ -211,6 +249,8 @@ final class CheckpointUploader {
             Stream.concat(
                     spilledParts.stream(), partsByObject.values().stream().flatMap(List::stream))
                 .toList(),
+            objects.takeChanges(referencedNames),
+            objects.takeRequestCounts(),
             timings.mergeWith(new CheckpointTimings(0, 0, 0, uploadMillis, "")),
             haltMessage));
   }

@@ -7,6 +7,7 @@ import dev.weir.api.source.Source;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.collection.ObjectTracker;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.exchange.Exchange;
@@ -31,7 +32,6 @@ import dev.weir.runtime.task.Task;
 import dev.weir.runtime.task.TaskEnvironment;
 import dev.weir.runtime.task.TaskListener;
 import dev.weir.runtime.task.TaskSnapshot;
-import dev.weir.state.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -69,7 +69,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private final Command.Deploy deployment;
   private final EventLoop loop;
   private final Retrier retrier;
-  private final ObjectStore objects;
+  private final ObjectTracker objects;
   private final BufferBudget budget;
   private final StagedOutput stagedOutput;
   private final IntakeGate gate;
@@ -93,7 +93,9 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     this.deployment = deployment;
     loop = context.loop().createScope();
     retrier = new Retrier(context.platform().scheduler());
-    objects = context.platform().objects().withPrefix(JobRecord.getPrefix(getId().jobId()));
+    objects =
+        new ObjectTracker(
+            context.platform().objects().withPrefix(JobRecord.getPrefix(getId().jobId())));
     budget = new BufferBudget(context.settings().stagedOutputLimitBytes());
     stagedOutput = new StagedOutput(objects, retrier, budget);
     gate = new IntakeGate(context.settings().stagedOutputLimitBytes(), this::handleIntakeChange);

@@ -29,7 +29,7 @@ class StagedOutputTest {
       output.addHeldBytes(rows.length);
       List<StagedPart> parts =
           output.uploadObject(
-              ObjectNames.createName(1, 1, "rows"),
+              bytes -> objects.uploadObject(() -> ObjectNames.createName(1, 1, "rows"), bytes),
               new ArrayList<>(List.of(new Chunk(new Shard("rows", 0), rows, 1))));
       StagedPart part = parts.getFirst();
       // A corrupt object shows which copy is read.

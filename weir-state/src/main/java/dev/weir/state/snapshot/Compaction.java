@@ -11,6 +11,7 @@ import dev.weir.state.table.TableLocation;
 import dev.weir.state.table.TableSizes;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: it writes only reserved names, which every snapshot lists from the one that planned
  * the step to the one that adopts or abandons the compaction. So the collector cannot delete an
- * output that a later snapshot references.
+ * output that a later snapshot references. An <em>inline</em> step writes nothing: the snapshot
+ * that adopts its result stores it among its own small tables.
  */
 final class Compaction {
   private static final Logger LOG = LoggerFactory.getLogger(Compaction.class);
@@ -43,6 +45,10 @@ final class Compaction {
   private final boolean dropsTombstones;
   private final long expiredTime;
   private final List<Run> outputs = new ArrayList<>();
+
+  /** The tables of an inline step. The offset of each one's location is its index here. */
+  private List<byte[]> inlineTables = List.of();
+
   private @Nullable EntryKey nextKey;
   private @Nullable Step step;
   private boolean isFinished;
@@ -92,6 +98,7 @@ final class Compaction {
     if (step == null || !step.hasEnded) return;
     if (step.hasSucceeded) {
       if (step.output != null) outputs.add(step.output);
+      inlineTables = step.inlineTables;
       nextKey = step.endKey;
       isFinished = nextKey == null;
     }
@@ -99,8 +106,31 @@ final class Compaction {
   }
 
   /** Returns the result of a finished compaction: one run, or none if no entry is left. */
-  List<Run> getResult() {
-    return outputs.isEmpty() ? List.of() : List.of(Run.concatenateRuns(outputs));
+  List<Run> takeResult(SnapshotObjects objects) {
+    if (outputs.isEmpty()) return List.of();
+    Run run = Run.concatenateRuns(outputs);
+    return List.of(
+        inlineTables.isEmpty()
+            ? run
+            : run.mapLocations(
+                location -> objects.addInlineTable(inlineTables.get(location.offset()))));
+  }
+
+  /**
+   * Returns whether an inline step may do all of this compaction. A packed run stays for the whole
+   * retention, and would keep its bundle for as long.
+   */
+  boolean canBeInline() {
+    return nextKey == null && !inputs.getFirst().isDense();
+  }
+
+  Runnable planInlineStep() {
+    step = new Step(List.of(), null, Long.MAX_VALUE, estimateRemainingBytes());
+    return step;
+  }
+
+  boolean hasInlineStep() {
+    return step != null && step.isInline();
   }
 
   /**
@@ -130,6 +160,7 @@ final class Compaction {
     private final @Nullable EntryKey startKey;
     private final long maxBytes;
     private final long expectedBytes;
+    private final List<byte[]> inlineTables = new ArrayList<>();
     private @Nullable Run output;
 
     /** The first key that is left for the next step, or null if there is none. */
@@ -147,6 +178,10 @@ final class Compaction {
       this.startKey = startKey;
       this.maxBytes = maxBytes;
       this.expectedBytes = expectedBytes;
+    }
+
+    boolean isInline() {
+      return reservedNames.isEmpty();
     }
 
     @Override
@@ -173,8 +208,9 @@ final class Compaction {
               inputs.getFirst().isDense(),
               context.sizes(),
               expectedBytes,
-              reservedNames::get,
-              (name, bytes, length, _) -> storeTable(name, bytes, length));
+              isInline() ? _ -> "" : reservedNames::get,
+              (name, bytes, length, _) ->
+                  isInline() ? retainTable(bytes, length) : storeTable(name, bytes, length));
       MergeCursor cursor = new MergeCursor(context.localCopies().getReader(), inputs, startKey);
       BlockCursor entry = cursor.readNextEntry();
       while (entry != null && startKey != null && entry.getKey().compareKey(startKey) < 0) {
@@ -203,6 +239,11 @@ final class Compaction {
         System.arraycopy(
             entry.getBytes(), entry.getValueOffset(), writer.getBlockBytes(), offset, length);
       }
+    }
+
+    private TableLocation retainTable(byte[] bytes, int length) {
+      inlineTables.add(Arrays.copyOf(bytes, length));
+      return TableLocation.createInline(inlineTables.size() - 1);
     }
 
     private TableLocation storeTable(String name, byte[] bytes, int length) throws IOException {

@@ -26,7 +26,7 @@ final class CompactionScheduler {
   /**
    * Replaces the inputs of finished compactions in {@code runs}, and drops those without inputs.
    */
-  void adoptResults(List<Run> runs) {
+  void adoptResults(List<Run> runs, SnapshotObjects objects) {
     for (Compaction compaction : List.copyOf(compactions)) {
       compaction.collectStep();
       if (!runs.containsAll(compaction.getInputs())) {
@@ -34,15 +34,16 @@ final class CompactionScheduler {
         compactions.remove(compaction);
       } else if (compaction.isFinished()) {
         runs.removeAll(compaction.getInputs());
-        runs.addAll(compaction.getResult());
+        runs.addAll(compaction.takeResult(objects));
         compactions.remove(compaction);
       }
     }
   }
 
-  /** Adds the compactions that {@code runs} need. */
+  /** Adds the compactions that {@code runs} need. An inline run is not readable yet. */
   void planCompactions(RunSet runs, FrozenState state) {
     Set<Run> busyRuns = new HashSet<>();
+    runs.getAllRuns().stream().filter(Run::isInline).forEach(busyRuns::add);
     compactions.forEach(compaction -> busyRuns.addAll(compaction.getInputs()));
     for (int treeId : runs.getTreeIds()) {
       List<Run> treeRuns = runs.getRuns(treeId);
@@ -60,10 +61,17 @@ final class CompactionScheduler {
 
   /**
    * Returns the steps that {@code budget} permits. A key tree that is not all in memory has no
-   * budget, because each of its runs slows down the task's reads.
+   * budget, because each of its runs slows down the task's reads. Compactions of up to {@code
+   * maxInlineBytes} in all stay on the heap until a snapshot adopts them, and so cost no request.
    */
-  List<Runnable> planSteps(FrozenState state, CompactionBudget budget, String namePrefix) {
+  List<Runnable> planSteps(
+      FrozenState state, CompactionBudget budget, String namePrefix, long maxInlineBytes) {
     List<Runnable> steps = new ArrayList<>();
+    long inlineBytes =
+        compactions.stream()
+            .filter(Compaction::hasInlineStep)
+            .mapToLong(Compaction::estimateRemainingBytes)
+            .sum();
     for (Compaction compaction :
         compactions.stream()
             .sorted(Comparator.comparingLong(Compaction::estimateRemainingBytes))
@@ -71,10 +79,15 @@ final class CompactionScheduler {
       boolean isUrgent =
           compactions.size() > MAX_BUDGETED_COUNT
               || (compaction.getTreeId() == Run.KEY_TREE && !state.isResident());
+      long remainingBytes = compaction.estimateRemainingBytes();
       // A step that is still running uses up its share too.
-      long maxBytes =
-          isUrgent ? Long.MAX_VALUE : budget.takeBytes(compaction.estimateRemainingBytes());
-      if (maxBytes > 0 && !compaction.hasStep()) {
+      long maxBytes = isUrgent ? Long.MAX_VALUE : budget.takeBytes(remainingBytes);
+      if (maxBytes == 0 || compaction.hasStep()) continue;
+      if (compaction.canBeInline()
+          && remainingBytes <= Math.min(maxBytes, maxInlineBytes - inlineBytes)) {
+        inlineBytes += remainingBytes;
+        steps.add(compaction.planInlineStep());
+      } else {
         steps.add(compaction.planStep(namePrefix + steps.size() + "-", maxBytes));
       }
     }

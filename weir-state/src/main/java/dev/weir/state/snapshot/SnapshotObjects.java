@@ -37,15 +37,25 @@ final class SnapshotObjects {
     TableLocation location = locationsByFirstName.get(name);
     if (location != null) return location;
     if (isWholeRun && length <= maxInlineBytes - inlineBytes) {
-      location = TableLocation.createInline(inlineBytes);
-      inlineTables.put(location, Arrays.copyOf(bytes, length));
-      inlineBytes += length;
+      location = addInlineTable(Arrays.copyOf(bytes, length));
       locationsByFirstName.put(name, location);
       return location;
     }
     location = storeObject(name, bytes, length);
     localCopies.writeCopy(location, bytes, length);
     return location;
+  }
+
+  /** Adds a table to the snapshot's part. Unlike the other calls, it must not be repeated. */
+  TableLocation addInlineTable(byte[] table) {
+    TableLocation location = TableLocation.createInline(inlineBytes);
+    inlineTables.put(location, table);
+    inlineBytes += table.length;
+    return location;
+  }
+
+  int getMaxInlineBytes() {
+    return maxInlineBytes;
   }
 
   TableLocation storeObject(String name, byte[] bytes, int length) throws IOException {

@@ -11,8 +11,10 @@ import dev.weir.state.table.Run;
 import dev.weir.state.table.TableLocation;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Describes one task's snapshot. It follows the snapshot's inline tables, in an object that other
@@ -54,8 +56,20 @@ public record SnapshotRoot(
   }
 
   SnapshotRoot resolveLocations(TableLocation inlineStart) {
-    List<Run> resolvedRuns = runs.stream().map(run -> run.resolveLocations(inlineStart)).toList();
-    return new SnapshotRoot(states, resolvedRuns, nestedRoots, reservedNames, rowCount, rowBytes);
+    return withRuns(runs.stream().map(run -> run.resolveLocations(inlineStart)).toList());
+  }
+
+  SnapshotRoot withRuns(List<Run> newRuns) {
+    return new SnapshotRoot(states, newRuns, nestedRoots, reservedNames, rowCount, rowBytes);
+  }
+
+  /** Returns the names that a root references or has reserved, given that it has all its runs. */
+  public Set<String> listReferencedObjects(String rootName) {
+    Set<String> names = new HashSet<>(nestedRoots);
+    names.add(rootName);
+    names.addAll(reservedNames);
+    RunSet.listTables(runs).forEach(table -> names.add(table.getObjectName()));
+    return names;
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -128,6 +129,7 @@ public final class SnapshotWriter {
     private @Nullable List<Run> nextRuns;
     private List<Runnable> compactionSteps = List.of();
     private @Nullable StateHandle handle;
+    private Set<String> referencedNames = Set.of();
 
     Upload(FrozenState state, TableSizes sizes, boolean followsSavedSnapshot) {
       this.sizes = sizes;
@@ -171,6 +173,12 @@ public final class SnapshotWriter {
           partBytes,
           (name, offset) ->
               completeSnapshot(runs, root, new TableLocation(name, offset), partLength));
+    }
+
+    @Override
+    public Set<String> listReferencedObjects() {
+      Objects.requireNonNull(handle, "The snapshot is not complete");
+      return referencedNames;
     }
 
     void releaseRows() {
@@ -218,11 +226,12 @@ public final class SnapshotWriter {
     private List<Run> planRuns() {
       List<Run> runs = new ArrayList<>(runSet.getAllRuns());
       runs.removeIf(state::isObsolete);
-      compactions.adoptResults(runs);
+      compactions.adoptResults(runs, objects);
       compactions.planCompactions(new RunSet(state.sequence(), runs), state);
       budget.startCheckpoint(
           state.checkpoint(), changedBytes, RunSet.estimateOwnBytes(writtenRuns));
-      compactionSteps = compactions.planSteps(state, budget, createName("merge"));
+      compactionSteps =
+          compactions.planSteps(state, budget, createName("merge"), objects.getMaxInlineBytes());
       runs.addAll(writtenRuns);
       return new RunSet(state.sequence(), runs).getAllRuns();
     }
@@ -280,7 +289,11 @@ public final class SnapshotWriter {
               RunSet.estimateOwnBytes(runs),
               compactedBytes.getAndSet(0) + objects.getUploadedBytes() + partLength,
               changedBytes);
-      publishRuns(runs.stream().map(run -> run.resolveLocations(partStart)).toList());
+      List<Run> storedRuns = runs.stream().map(run -> run.resolveLocations(partStart)).toList();
+      if (stored != null)
+        referencedNames =
+            root.withRuns(storedRuns).listReferencedObjects(stored.location().objectName());
+      publishRuns(storedRuns);
       return handle;
     }
 

@@ -99,9 +99,14 @@ public final class Run {
     return new Run(treeId, tables, range, writtenGroupCount, minSequence, maxSequence, denseTimes);
   }
 
+  /** Returns whether the run is in the same object as its root, whose name is not known yet. */
+  public boolean isInline() {
+    return tables.getFirst().location.isInline();
+  }
+
   /** Returns this run, or a copy with absolute locations if it is inline. */
   public Run resolveLocations(TableLocation inlineStart) {
-    if (!tables.getFirst().location.isInline()) return this;
+    if (!isInline()) return this;
     return mapLocations(location -> location.resolveLocation(inlineStart));
   }
 

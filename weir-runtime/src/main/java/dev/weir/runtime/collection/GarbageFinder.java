@@ -1,0 +1,125 @@
+package dev.weir.runtime.collection;
+
+import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.state.Snapshots;
+import dev.weir.state.StateHandle;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNames;
+import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.storage.UploadNames;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the objects that no checkpoint can reference any more. It examines only
+ * <em>candidates</em>: names that were written, released or listed. One thread uses it at a time.
+ *
+ * <p>Invariant: garbage is named for a checkpoint up to the published one of some durable record,
+ * and neither that checkpoint nor a savepoint references it. By {@link ObjectNames} that holds
+ * however old the record is. It also holds for a copy of the record, which may save other
+ * checkpoints, but cannot publish them in the same output.
+ */
+public final class GarbageFinder {
+  private final ObjectStore objects;
+  private final NavigableSet<String> candidates = new TreeSet<>();
+
+  /** The workers that reference each name in {@link #applied}. A restore shares objects. */
+  private final Map<String, Integer> referenceCounts = new HashMap<>();
+
+  private final Set<CheckpointRef> savepoints = new HashSet<>();
+  private final Set<String> savepointNames = new HashSet<>();
+  private @Nullable SavedChanges applied;
+
+  public GarbageFinder(ObjectStore objects) {
+    this.objects = objects;
+  }
+
+  /**
+   * Applies a published checkpoint. The caller passes all of an attempt's checkpoints, in order.
+   */
+  public void applyChanges(SavedChanges saved) {
+    if (applied != null) {
+      candidates.add(applied.ref().manifestObject());
+      if (applied.epoch() != saved.epoch()) {
+        candidates.addAll(referenceCounts.keySet());
+        referenceCounts.clear();
+      }
+    }
+    applied = saved;
+    for (ObjectChanges changes : saved.changes()) {
+      candidates.addAll(changes.writtenNames());
+      candidates.addAll(changes.releasedNames());
+      changes.addedNames().forEach(name -> referenceCounts.merge(name, 1, Integer::sum));
+      for (String name : changes.releasedNames())
+        referenceCounts.computeIfPresent(name, (_, count) -> count == 1 ? null : count - 1);
+    }
+  }
+
+  /**
+   * Makes every stored object a candidate, to find what no acknowledgement has reported. Blocks.
+   */
+  public void listCandidates() throws IOException {
+    objects.listObjects(ObjectNames.DATA_PREFIX).stream()
+        .map(ObjectInfo::name)
+        .filter(name -> ObjectNames.parseCheckpoint(name).isPresent())
+        .forEach(candidates::add);
+  }
+
+  /**
+   * Returns and forgets the garbage among the candidates. It reads each savepoint once, and the
+   * published checkpoint only if its changes were not applied. Blocks.
+   */
+  public List<String> takeGarbage(CheckpointLog log) throws IOException {
+    CheckpointRef published = Objects.requireNonNull(log.published());
+    updateSavepoints(log.savepoints());
+    Set<String> publishedNames =
+        applied != null && applied.ref().equals(published)
+            ? referenceCounts.keySet()
+            : readReferences(published);
+    List<String> dueNames =
+        candidates.stream()
+            .filter(
+                name ->
+                    ObjectNames.parseCheckpoint(name).orElse(Long.MAX_VALUE)
+                        <= log.getPublishedNumber())
+            .toList();
+    dueNames.forEach(candidates::remove);
+    return dueNames.stream()
+        .filter(name -> !name.equals(published.manifestObject()))
+        .filter(name -> !UploadNames.containsAnyTry(publishedNames, name))
+        .filter(name -> !UploadNames.containsAnyTry(savepointNames, name))
+        .toList();
+  }
+
+  private void updateSavepoints(List<CheckpointRef> current) throws IOException {
+    if (!current.containsAll(savepoints)) {
+      candidates.addAll(savepointNames);
+      savepointNames.clear();
+      savepoints.clear();
+    }
+    for (CheckpointRef savepoint : current) {
+      if (savepoints.contains(savepoint)) continue;
+      savepointNames.addAll(readReferences(savepoint));
+      savepoints.add(savepoint);
+    }
+  }
+
+  private Set<String> readReferences(CheckpointRef ref) throws IOException {
+    Set<String> names = new HashSet<>(List.of(ref.manifestObject()));
+    CheckpointManifest manifest =
+        CheckpointManifest.FORMAT.readDocument(objects, ref.manifestObject());
+    for (StateHandle handle : manifest.streamHandles().toList())
+      names.addAll(Snapshots.listReferencedObjects(objects, handle));
+    return names;
+  }
+}

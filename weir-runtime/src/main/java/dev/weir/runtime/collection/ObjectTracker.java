@@ -1,0 +1,126 @@
+package dev.weir.runtime.collection;
+
+import dev.weir.state.storage.ObjectCopy;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNames;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** A job's objects as one process uses them. It records the writes and counts the requests. */
+public final class ObjectTracker implements ObjectStore {
+  private final ObjectStore store;
+  private final List<String> writtenNames = new ArrayList<>();
+  private final Map<String, Long> requestCounts = new TreeMap<>();
+  private Set<String> previousReferences = Set.of();
+
+  public ObjectTracker(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** Returns the changes since the previous call, given all names that are now referenced. */
+  public synchronized ObjectChanges takeChanges(Set<String> referencedNames) {
+    ObjectChanges changes =
+        new ObjectChanges(
+            List.copyOf(writtenNames),
+            subtractNames(referencedNames, previousReferences),
+            subtractNames(previousReferences, referencedNames));
+    writtenNames.clear();
+    previousReferences = referencedNames;
+    return changes;
+  }
+
+  /**
+   * Returns the calls since the previous call, by method. Each try of a write counts, and so does
+   * each name of a deletion.
+   */
+  public synchronized Map<String, Long> takeRequestCounts() {
+    Map<String, Long> counts = new TreeMap<>(requestCounts);
+    requestCounts.replaceAll((_, _) -> 0L);
+    return counts;
+  }
+
+  private static List<String> subtractNames(Set<String> names, Set<String> excludedNames) {
+    return names.stream().filter(name -> !excludedNames.contains(name)).sorted().toList();
+  }
+
+  @Override
+  public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
+    try {
+      store.putObject(name, bytes, offset, length);
+    } finally {
+      recordWrites(List.of(name));
+    }
+  }
+
+  /** Records the names when their tries have ended, so that no deletion precedes its write. */
+  @Override
+  public String uploadObject(Supplier<String> names, byte[] bytes, int length) throws IOException {
+    List<String> triedNames = new ArrayList<>();
+    try {
+      return store.uploadObject(
+          () -> {
+            triedNames.add(names.get());
+            return triedNames.getLast();
+          },
+          bytes,
+          length);
+    } finally {
+      recordWrites(triedNames);
+    }
+  }
+
+  @Override
+  public byte[] getObject(String name) throws IOException {
+    countRequests("get", 1);
+    return store.getObject(name);
+  }
+
+  @Override
+  public byte[] getRange(String name, long offset, int length) throws IOException {
+    countRequests("get", 1);
+    return store.getRange(name, offset, length);
+  }
+
+  @Override
+  public List<ObjectInfo> listObjects(String prefix) throws IOException {
+    countRequests("list", 1);
+    return store.listObjects(prefix);
+  }
+
+  @Override
+  public List<String> copyObjects(List<ObjectCopy> copies) throws IOException {
+    List<String> names = store.copyObjects(copies);
+    recordWrites(names);
+    return names;
+  }
+
+  @Override
+  public Optional<String> findOutage() {
+    return store.findOutage();
+  }
+
+  @Override
+  public void deleteObjects(Collection<String> names) throws IOException {
+    countRequests("delete", names.size());
+    store.deleteObjects(names);
+  }
+
+  private synchronized void recordWrites(List<String> names) {
+    names.stream()
+        .filter(name -> name.startsWith(ObjectNames.DATA_PREFIX))
+        .forEach(writtenNames::add);
+    countRequests("put", names.size());
+  }
+
+  private synchronized void countRequests(String method, long count) {
+    requestCounts.merge(method, count, Long::sum);
+  }
+}
