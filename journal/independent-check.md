@@ -7,6 +7,38 @@ and no fault halted a job. Each part ran once at that commit: 453 broker kills a
 
 P5's two intervals hold without faults at a 10 s interval, but not always at shorter ones. The check confirmed a silent loss of rows at `cf33f06`, finding 14, which is fixed.
 
+## The check of the fixes after `4bcc293`
+
+This check is later than the fourth, and narrower: it repeats the reported faults on one machine, and varies each. It ran at `907e6ac` and `09c8e8d`,
+by somebody who had written none of the fixes. **It found no wrong, lost or repeated row.** The independent checker, a program that shares no code with Weir,
+compared Kafka and directory output at every commit record; `weir verify` alone checked PostgreSQL.
+
+| Experiment | Result |
+| --- | --- |
+| The reported faults: raised retention, compaction while stopped, a full disk, large Kafka batches, long field names, a growing file, a quoted line break, surrogate keys, time order, a timer burst | Each gave the right rows or a halt with its cause. The growing file's truncated value was published before the halt, whose message says so |
+| Copies of a state, for each sink: two after a stop; then three after a kill, three times over, at a 100 ms interval | Exactly one copy continued each time, and the output was exact |
+| 24 random histories of 7 upgrades each, against a separate model. They changed all parameters but `--feeder-limits` and `--bounded` in both directions, with rescales, added partitions, kills and upgrades without input. Half began at `4bcc293` | All four streams matched after every step |
+| 20 random inputs with gaps and runs of stray clocks, at confirmations from `0s` to `10m`, resumed through their halts with record and range decisions | Both checkers accepted all |
+| The three clock faults, at `4bcc293` and now | The alarm was lost and is now raised. A bad first record of an added partition halted the job for good, and now does no harm. An outage of 61 minutes halted it, and no longer does |
+| A job of `4bcc293`, killed with two unpublished checkpoints, resumed at another parallelism, for each sink | Exact |
+| 1.8 million windows that close at one watermark in a 96 MiB heap, interrupted three times while spilling, for each sink | Exact; but see the heap below |
+| The timer burst at ten times its size: 36 million rows in a 256 MiB heap | Finished, with the right row count |
+| `weir run` with state and output on a disk that was full three times, for up to 30 s | It continued each time, and the output was exact |
+
+Reading the Kafka publication rule, its proof and the spilling code found no hole. These faults were found or left over, and are fixed:
+
+| Fault | Fix |
+| --- | --- |
+| A resumption failed at the first I/O error of Kafka or PostgreSQL | It repeats those calls for a minute. A first submission still fails at once, since its address may be wrong. The preparation for an added partition does too, so that a worker that is cut off cannot hold it |
+| A static initializer that failed once made the job's classes unusable until the worker restarted | The worker loads the jar again after that error. Doing so after every failure would discard compiled code, and break jobs with native libraries |
+| A role profile could send its token to STS over plain HTTP | The endpoint that the SDK resolves gets the check of an S3 endpoint |
+| The HTTP API ignored a malformed clock decision | It is refused |
+| The run with Kafka input and PostgreSQL output exhausted a 96 MiB heap at parallelism 3, in both tries. At 128 MiB it finished at parallelism 3 and 8 | `cluster start` gave its smallest workers 85 MiB, and now gives at least 128. The budgets add up to about three quarters of the heap, which probably leaves too little for the fixed part |
+
+Three replaced tests had lost strictness, and have it again. The simulator expected only garbage up to the published checkpoint to be collected, although the earlier bound
+passes 800 seeds. `BatchChunkTest` no longer had an offset delta of three bytes. And the original case of compaction after an administrator's abort was gone:
+`4bcc293` repaired it, and it now halts, which is right because the same log can result from committed rows. The other changes follow from changed contracts.
+
 ## The fourth check
 
 The recorder, model and verdict limits are the third check's. The broker kills and the four machines' meter job now also check the partition and order of every key.

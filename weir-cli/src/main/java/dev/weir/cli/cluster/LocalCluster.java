@@ -30,6 +30,9 @@ public final class LocalCluster {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final long PREFERRED_HEAP_BYTES = 6L << 30;
 
+  /** In a smaller heap, the buffer budgets leave too little for the classes and clients. */
+  private static final long MIN_HEAP_BYTES = 128L << 20;
+
   private final ClusterDirectory directory;
   private final Map<String, Process> startedProcesses = new LinkedHashMap<>();
 
@@ -131,9 +134,13 @@ public final class LocalCluster {
     arguments.add("--cores=" + coreCount);
     arguments.add("--state-memory=" + formatMebibytes(memoryBytes / 2));
     arguments.add("--disk-cache=" + formatMebibytes(diskBytes));
-    String heap =
-        formatMebibytes(Math.clamp(PREFERRED_HEAP_BYTES, memoryBytes / 6, memoryBytes / 3));
+    String heap = formatMebibytes(computeHeapBytes(memoryBytes));
     startProcess(name, arguments, "-Xmx%s -XX:ActiveProcessorCount=%d".formatted(heap, coreCount));
+  }
+
+  static long computeHeapBytes(long memoryBytes) {
+    return Math.max(
+        MIN_HEAP_BYTES, Math.clamp(PREFERRED_HEAP_BYTES, memoryBytes / 6, memoryBytes / 3));
   }
 
   private static String formatMebibytes(long byteCount) {
