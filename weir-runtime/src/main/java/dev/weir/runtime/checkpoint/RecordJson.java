@@ -32,6 +32,12 @@ public final class RecordJson {
         .split("\n", 2)[0];
   }
 
+  /** Builds and caches the serializer and the deserializer of {@code type}. */
+  public static void loadCodec(Class<?> type) {
+    var _ = MAPPER.readerFor(type);
+    var _ = MAPPER.writerFor(type);
+  }
+
   public static byte[] encodeRecord(Object record) {
     try {
       return MAPPER.writeValueAsBytes(record);

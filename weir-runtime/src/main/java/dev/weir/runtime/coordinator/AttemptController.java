@@ -112,7 +112,6 @@ final class AttemptController {
             retrier,
             manifest -> {
               savedManifest = manifest;
-              workers.forEach(worker -> worker.recordDeployment(workers.size()));
               for (int index = 0; index < workers.size(); index++)
                 workers
                     .get(index)

@@ -46,6 +46,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   @SuppressWarnings("UndefinedEquals") // Identity is the intended equality.
   private final Set<CompletableFuture<?>> pendingRequests = new LinkedHashSet<>();
 
+  /** The spare connections of workers, which await this coordinator's next term. */
+  private final Set<Connection> spareConnections = new LinkedHashSet<>();
+
   private @Nullable Leader leader;
   private @Nullable LeaderRecord leaderRecord;
   private long lastLedTerm;
@@ -54,16 +57,22 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     this.platform = platform;
     this.settings = settings;
     loop = new EventLoop(platform.scheduler(), platform.scheduler().getControlExecutor());
+    standbyConnection = new LeaderConnection(platform, loop, new StandbyListener());
     election =
         new LeaderElection(
-            platform, settings, loop, this::handleLeaderRecord, this::getConnectivity);
-    standbyConnection = new LeaderConnection(platform, loop, new StandbyListener());
+            platform,
+            settings,
+            loop,
+            standbyConnection::getUnreachableTickCount,
+            this::handleLeaderRecord,
+            this::getConnectivity);
   }
 
   public void start() {
     platform.transport().acceptConnections(new ReportListener());
     loop.execute(election::pollLeader);
     loop.execute(standbyConnection::start);
+    platform.scheduler().getBlockingExecutor().execute(MessageCodec::loadCodecs);
   }
 
   /** Stops the coordinator in the background. */
@@ -72,7 +81,8 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     loop.execute(
         () -> {
           endTerm();
-          standbyConnection.disconnect("the coordinator is stopping");
+          election.close();
+          standbyConnection.close("the coordinator is stopping");
           loop.close();
         });
   }
@@ -85,6 +95,13 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     lastLedTerm = record.term();
     leader = new Leader(platform, settings, record.term(), loop, staleWrites, this::handleFenced);
     leader.start();
+    announceTerm(record);
+  }
+
+  private void announceTerm(LeaderRecord record) {
+    byte[] frame = MessageCodec.COMMANDS.encodeMessage(new Command.AnnounceTerm(record));
+    spareConnections.forEach(connection -> connection.sendFrame(frame));
+    spareConnections.clear();
   }
 
   private LeaderElection.Connectivity getConnectivity() {
@@ -241,7 +258,10 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
       Report report = MessageCodec.REPORTS.decodeMessage(frame);
       loop.execute(
           () -> {
-            if (leader == null) {
+            if (report instanceof Report.AwaitTerm) {
+              spareConnections.add(connection);
+              if (leader != null) announceTerm(Objects.requireNonNull(leaderRecord));
+            } else if (leader == null) {
               connection.close();
             } else {
               leader.handleReport(connection, report);
@@ -254,6 +274,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
       LOG.debug("The {} closed: {}", connection, cause);
       loop.execute(
           () -> {
+            spareConnections.remove(connection);
             if (leader != null) leader.handleClose(connection, "its connection closed");
           });
     }

@@ -14,7 +14,6 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.Report;
-import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.Comparator;
@@ -41,9 +40,6 @@ import org.slf4j.LoggerFactory;
  */
 final class JobController implements AttemptListener {
   private static final Logger LOG = LoggerFactory.getLogger(JobController.class);
-
-  /** How long a new leader waits for the previous attempt's workers before it uses fewer. */
-  private static final int REJOIN_TICKS = Timeouts.countTicks(Duration.ofSeconds(3));
 
   private final JobContext job;
   private final ToIntFunction<WorkerSession> taskCounter;
@@ -139,7 +135,9 @@ final class JobController implements AttemptListener {
     }
     attempt.handleTick();
     if (attempt != null)
-      cutOffDetector.handleTick(attempt).ifPresent(cause -> restartJob(cause, false));
+      cutOffDetector
+          .handleTick(attempt)
+          .ifPresent(cause -> restartJob(cause, false, Duration.ZERO));
   }
 
   private List<WorkerSession> listUsableWorkers() {
@@ -149,8 +147,10 @@ final class JobController implements AttemptListener {
   private Optional<String> findWorkerShortage() {
     int count = listUsableWorkers().size();
     int neededCount = job.getConfiguration().settings().minWorkerCount();
+    // A new leader waits for the workers of the previous attempt, while any are arriving.
     if (job.leader().settings().resumesJobs()
-        && job.leader().workers().getTickCount() < REJOIN_TICKS)
+        && lastPlacement == null
+        && job.leader().workers().isGrowing())
       neededCount = Math.max(neededCount, job.getRecord().workerCount());
     return count >= neededCount
         ? Optional.empty()
@@ -274,18 +274,20 @@ final class JobController implements AttemptListener {
   void handleWorkerLoss(WorkerSession worker, String cause) {
     restarts.forgetWorker(worker);
     if (preparation != null) preparation.handleWorkerLoss(worker);
-    if (attempt != null && attempt.getWorkers().contains(worker)) restartJob(cause, false);
+
+    if (attempt != null && attempt.getWorkers().contains(worker))
+      restartJob(cause, false, Duration.ZERO);
     if (lastPlacement != null && lastPlacement.workers().contains(worker.getAddress()))
       job.history().recordWorkerLoss(worker.getName(), cause);
   }
 
   @Override
   public void handleBrokenLink(WorkerSession reporter, WorkerSession peer, String cause) {
-    restarts.recordBrokenLink(reporter, peer);
     restartJob(
         "The link from worker %s to worker %s failed: %s"
             .formatted(reporter.getName(), peer.getName(), cause),
-        false);
+        false,
+        restarts.recordBrokenLink(reporter, peer));
   }
 
   @Override
@@ -299,7 +301,7 @@ final class JobController implements AttemptListener {
         .recordFailure(failure)
         .ifPresentOrElse(
             message -> endJob(JobState.HALTED, message, () -> {}),
-            () -> restartJob(failure.message(), false));
+            () -> restartJob(failure.message(), false, restarts.countRestart()));
   }
 
   @Override
@@ -308,14 +310,14 @@ final class JobController implements AttemptListener {
     var _ = startPreparation(Preparation.createForNewPartition(job.getConfiguration()));
   }
 
-  private void restartJob(String cause, boolean isPlanned) {
+  private void restartJob(String cause, boolean isPlanned, Duration delay) {
     endAttempt(false);
     job.history().recordRestart(cause, isPlanned);
     isBackingOff = true;
     job.leader()
         .loop()
         .scheduleEvent(
-            isPlanned ? Duration.ZERO : restarts.countRestart(),
+            delay,
             () -> {
               isBackingOff = false;
               reconcileJob();
@@ -372,7 +374,7 @@ final class JobController implements AttemptListener {
       requests
           .completeRequests(Kind.RESTART, checkpoint)
           .filter(_ -> attempt != null)
-          .ifPresent(reason -> restartJob(reason, true));
+          .ifPresent(reason -> restartJob(reason, true, Duration.ZERO));
     }
     collector.collectIfDue();
     reconcileJob();

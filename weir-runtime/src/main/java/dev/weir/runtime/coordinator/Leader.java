@@ -98,12 +98,12 @@ final class Leader {
 
   private void countShortageTick() {
     int previousWorkerCount = workerCount;
-    workerCount = context.workers().listResponsive().size();
+    workerCount = context.workers().countAnswering();
     boolean isShort =
-        workerCount <= previousWorkerCount
-            && streamAttempts().findAny().isEmpty()
-            && (workerCount == 0
-                || jobsByName.values().stream().anyMatch(JobController::needsWorkers));
+        workerCount == 0
+            || (workerCount <= previousWorkerCount
+                && streamAttempts().findAny().isEmpty()
+                && jobsByName.values().stream().anyMatch(JobController::needsWorkers));
     shortageTickCount = isShort ? shortageTickCount + 1 : 0;
   }
 
@@ -183,6 +183,9 @@ final class Leader {
           context.workers().addWorker(connection, hello);
       case Report.StandbyHello hello when worker == null && hello.term() == getTerm() ->
           context.workers().addStandby(connection, hello.coordinator());
+      case Report.Pong _ -> {
+        if (worker != null) context.workers().recordPong(worker);
+      }
       case Report.Heartbeat heartbeat when worker != null -> {
         boolean wasResponsive = worker.isResponsive();
         context.workers().recordHeartbeat(worker, heartbeat);

@@ -55,9 +55,16 @@ final class RestartPolicy {
 
   /**
    * Excludes a worker that has been part of two broken links, which ends the restarts that a cut
-   * between live workers causes.
+   * between live workers causes. Returns the delay of the restart, which grows only with broken
+   * links that no loss of a worker explains.
    */
-  void recordBrokenLink(WorkerSession reporter, WorkerSession peer) {
+  Duration recordBrokenLink(WorkerSession reporter, WorkerSession peer) {
+    Duration delay = Backoff.computeDelay(brokenLinks.size() + 1, MAX_DELAY);
+    addBrokenLink(reporter, peer);
+    return delay;
+  }
+
+  private void addBrokenLink(WorkerSession reporter, WorkerSession peer) {
     for (WorkerSession worker : List.of(reporter, peer)) {
       // Another job has excluded this end during the attempt, so the other end can stay.
       if (worker.isQuarantined() && !quarantinedAtStart.contains(worker)) {
@@ -81,7 +88,7 @@ final class RestartPolicy {
     brokenLinks.removeIf(link -> link.involvesWorker(worker));
   }
 
-  /** Counts a restart and returns its delay. */
+  /** Counts a restart after a failure of the job itself, and returns its delay. */
   Duration countRestart() {
     return Backoff.computeDelay(++restartCount, MAX_DELAY);
   }

@@ -5,6 +5,7 @@ import dev.weir.runtime.platform.Connection;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.SilenceTimeout;
 import dev.weir.runtime.protocol.StaleWriteCounter;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
@@ -40,7 +41,9 @@ final class WorkerRegistry {
   private final Map<Connection, WorkerSession> sessionsByConnection = new HashMap<>();
   private final Map<Connection, ClusterStatus.CoordinatorStatus> standbys = new LinkedHashMap<>();
   private final Map<String, Map<String, Long>> staleWriteCountsByInstance = new HashMap<>();
+  private final SilenceTimeout timeout = new SilenceTimeout();
   private int tickCount;
+  private int lastJoinTickCount;
 
   WorkerRegistry(StaleWriteCounter staleWrites, BiConsumer<WorkerSession, String> lossHandler) {
     this.staleWrites = staleWrites;
@@ -88,9 +91,17 @@ final class WorkerRegistry {
     return standbys.values();
   }
 
-  /** Returns the age of this term. */
-  int getTickCount() {
-    return tickCount;
+  /** Returns whether a worker has connected so recently that more may follow. */
+  boolean isGrowing() {
+    return tickCount - lastJoinTickCount < 2 * Timeouts.SILENCE_TICKS;
+  }
+
+  /** Returns the workers that have answered lately. If all are silent, none is lost so soon. */
+  int countAnswering() {
+    return (int)
+        listResponsive().stream()
+            .filter(session -> session.getOverdueTickCount() < Timeouts.SILENCE_TICKS)
+            .count();
   }
 
   void addWorker(Connection connection, Report.WorkerHello hello) {
@@ -110,12 +121,27 @@ final class WorkerRegistry {
     WorkerSession session = new WorkerSession(connection, hello);
     sessionsByName.put(session.getName(), session);
     sessionsByConnection.put(connection, session);
+    lastJoinTickCount = tickCount;
     connection.sendFrame(PING);
+    standbys.values().forEach(standby -> session.sendCommand(new Command.WatchStandby(standby)));
   }
 
   void addStandby(Connection connection, ClusterStatus.CoordinatorStatus standby) {
     standbys.values().removeIf(other -> other.name().equals(standby.name()));
     standbys.put(connection, standby);
+    sessionsByName
+        .values()
+        .forEach(session -> session.sendCommand(new Command.WatchStandby(standby)));
+  }
+
+  void recordPong(WorkerSession session) {
+    if (session.isResponsive() && timeout.recordDelay(session.getOverdueTickCount()))
+      LOG.info(
+          "Worker {} answered {} ms late, so a worker may now be silent for {} ms",
+          session.getName(),
+          Timeouts.TICK.toMillis() * session.getOverdueTickCount(),
+          Timeouts.TICK.toMillis() * timeout.getTickCount());
+    session.recordPong();
   }
 
   void recordHeartbeat(WorkerSession session, Report.Heartbeat heartbeat) {
@@ -139,17 +165,26 @@ final class WorkerRegistry {
   }
 
   void handleTick() {
-    boolean isPingDue = ++tickCount % Timeouts.PING_TICKS == 0;
-    if (isPingDue) standbys.keySet().forEach(connection -> connection.sendFrame(PING));
+    tickCount++;
+    timeout.countTick();
+    standbys.keySet().forEach(connection -> connection.sendFrame(PING));
+    sessionsByName.values().forEach(WorkerSession::countTick);
+    // A delay that all workers share is the leader's own, and no other worker could do better.
+    var _ =
+        timeout.recordDelay(
+            listResponsive().stream().mapToInt(WorkerSession::getOverdueTickCount).min().orElse(0));
     for (WorkerSession session : List.copyOf(sessionsByName.values())) {
-      int silentTickCount = session.countTick();
-      // A worker whose answers are lost must notice it. If it returns, it answers the earlier
-      // pings.
-      if (isPingDue && silentTickCount <= session.getSuspicionTickCount())
-        session.getConnection().sendFrame(PING);
-      if (silentTickCount > session.getSuspicionTickCount()) reportLoss(session, "it is silent");
-      if (silentTickCount > REMOVAL_TICKS)
+      if (session.getOverdueTickCount() > REMOVAL_TICKS) {
         removeConnection(session.getConnection(), "it is silent");
+      } else if (session.getOverdueTickCount() >= timeout.getTickCount()) {
+        // A worker whose answers are lost must notice it, so the pings end. If it returns, it
+        // answers the earlier ones.
+        reportLoss(session, "it is silent");
+      } else {
+        if (session.getHeartbeatAgeTickCount() > 2 * Timeouts.CONNECTION_TICKS)
+          reportLoss(session, "its event loop is blocked");
+        session.getConnection().sendFrame(PING);
+      }
     }
   }
 

@@ -14,14 +14,6 @@ import java.util.Map;
 
 /** The leader's view of one connected worker. */
 final class WorkerSession {
-  /**
-   * In its first deployment a worker opens a link to every peer. Hundreds of TLS handshakes in a
-   * cold process delay its heartbeats (journal/scale.md), so for {@link #LINKING_TICKS} it may be
-   * silent for one more tick for this many peers.
-   */
-  private static final int PEERS_PER_EXTRA_TICK = 12;
-
-  private static final int LINKING_TICKS = Timeouts.countTicks(Duration.ofSeconds(20));
 
   private final Connection connection;
   private final Report.WorkerHello hello;
@@ -31,8 +23,7 @@ final class WorkerSession {
   private int responsiveTickCount;
   private int quarantineTickCount;
   private int cutOffTickCount;
-  private int firstPeerCount;
-  private int linkingTickCount;
+  private int heartbeatAgeTickCount;
   private int failedPreparationCount;
   private Report.Heartbeat heartbeat = new Report.Heartbeat(List.of(), Map.of(), false);
 
@@ -111,30 +102,29 @@ final class WorkerSession {
   void recordHeartbeat(Report.Heartbeat newHeartbeat) {
     heartbeat = newHeartbeat;
     isDraining |= newHeartbeat.isDraining();
-    silentTickCount = 0;
+    heartbeatAgeTickCount = 0;
     isResponsive = true;
   }
 
-  /** Counts one tick, and returns the number of ticks since the last heartbeat. */
-  int countTick() {
+  void recordPong() {
+    silentTickCount = 0;
+  }
+
+  void countTick() {
     responsiveTickCount = isResponsive ? responsiveTickCount + 1 : 0;
     quarantineTickCount = Math.max(0, quarantineTickCount - 1);
     cutOffTickCount = Math.max(0, cutOffTickCount - 1);
-    linkingTickCount = Math.max(0, linkingTickCount - 1);
-    return ++silentTickCount;
+    heartbeatAgeTickCount++;
+    silentTickCount++;
   }
 
-  /** Records that the worker is sent the tasks of an attempt of {@code workerCount} workers. */
-  void recordDeployment(int workerCount) {
-    if (firstPeerCount > 0) return;
-    firstPeerCount = workerCount - 1;
-    linkingTickCount = LINKING_TICKS;
+  /** Returns the age of the first ping after the latest pong. */
+  int getOverdueTickCount() {
+    return Math.max(0, silentTickCount - 1);
   }
 
-  /** Returns the number of silent ticks after which the worker is lost. */
-  int getSuspicionTickCount() {
-    return Timeouts.SUSPICION_TICKS
-        + (linkingTickCount > 0 ? firstPeerCount / PEERS_PER_EXTRA_TICK : 0);
+  int getHeartbeatAgeTickCount() {
+    return heartbeatAgeTickCount;
   }
 
   void markUnresponsive() {

@@ -55,6 +55,7 @@ public final class NettyTransport implements Transport {
   private final Duration authenticationTimeout;
   private final ConnectionSecurity security;
   private final EventLoopGroup eventLoops;
+  private final EventLoopGroup controlLoop;
   private final Channel serverChannel;
   private final InetSocketAddress advertisedAddress;
   private final Set<NettyConnection> connections = ConcurrentHashMap.newKeySet();
@@ -78,10 +79,9 @@ public final class NettyTransport implements Transport {
         new ConnectionSecurity(credentials, settings.encryption(), bindAddress.isLoopbackAddress());
     int coreCount = Runtime.getRuntime().availableProcessors();
     eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            Math.clamp(coreCount / CORES_PER_THREAD, 1, MAX_THREAD_COUNT),
-            new DefaultThreadFactory("weir-network", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        createEventLoops(
+            Math.clamp(coreCount / CORES_PER_THREAD, 1, MAX_THREAD_COUNT), "weir-network");
+    controlLoop = createEventLoops(1, "weir-heartbeat");
     try {
       serverChannel = bindPort(new InetSocketAddress(bindAddress, settings.port()));
       int port = ((InetSocketAddress) serverChannel.localAddress()).getPort();
@@ -104,8 +104,18 @@ public final class NettyTransport implements Transport {
 
   @Override
   public Connection openConnection(String address, ConnectionListener listener) {
+    return openConnection(eventLoops, address, listener);
+  }
+
+  @Override
+  public Connection openControlConnection(String address, ConnectionListener listener) {
+    return openConnection(controlLoop, address, listener);
+  }
+
+  private Connection openConnection(
+      EventLoopGroup group, String address, ConnectionListener listener) {
     NettyConnection connection =
-        new NettyConnection(eventLoops.next(), address, true, listener, this::removeConnection);
+        new NettyConnection(group.next(), address, true, listener, this::removeConnection);
     if (!addConnection(connection)) {
       Thread.startVirtualThread(() -> connection.closeNow(CLOSED_CAUSE));
       return connection;
@@ -266,7 +276,15 @@ public final class NettyTransport implements Transport {
     }
   }
 
+  private static EventLoopGroup createEventLoops(int threadCount, String name) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        new DefaultThreadFactory(name, true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
   private void stopEventLoops() {
+    var _ = controlLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     var _ = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 }

@@ -23,6 +23,14 @@ public interface Transport extends AutoCloseable {
    */
   Connection openConnection(String address, ConnectionListener listener);
 
+  /**
+   * Like {@link #openConnection}, but the traffic and handshakes of other connections do not delay
+   * the events of this one.
+   */
+  default Connection openControlConnection(String address, ConnectionListener listener) {
+    return openConnection(address, listener);
+  }
+
   @Override
   void close();
 }

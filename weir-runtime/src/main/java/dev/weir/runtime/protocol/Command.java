@@ -8,14 +8,21 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.runtime.control.ClusterStatus;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A message from the leader to a worker. */
 public sealed interface Command {
-  /** Asks for a {@link Report.Heartbeat}, so that liveness covers both directions. */
+  /** Asks for a {@link Report.Pong}, so that liveness covers both directions. */
   record Ping() implements Command {}
+
+  /** Has the worker open a spare connection, on which {@code standby} can announce its term. */
+  record WatchStandby(ClusterStatus.CoordinatorStatus standby) implements Command {}
+
+  /** A new leader's first message on a spare connection. */
+  record AnnounceTerm(LeaderRecord leader) implements Command {}
 
   /** Makes the worker process tell every later leader that it should get no tasks. */
   record Drain() implements Command {}

@@ -1,17 +1,26 @@
 package dev.weir.runtime.protocol;
 
 import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.platform.Connection;
 import dev.weir.runtime.platform.ConnectionListener;
 import dev.weir.runtime.platform.Platform;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a worker or a standby connected to the leader with the highest term. Runs in its owner's
- * event loop.
+ * event loop, but answers pings on the connection's own thread.
+ *
+ * <p>A worker also keeps a spare connection to each standby. A change of leader then costs one
+ * message instead of a lookup and a TLS handshake for each worker.
  */
 public final class LeaderConnection {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderConnection.class);
@@ -20,10 +29,15 @@ public final class LeaderConnection {
    * A leader that is cut off from the metadata store still pings, so the record is read even while
    * all seems well.
    */
-  private static final int LOOKUP_TICKS = 8;
+  private static final int LOOKUP_TICKS = Timeouts.CONNECTION_TICKS;
 
   /** After this many ticks a standby has replaced a dead leader, so a silent one is cut off. */
-  private static final int UNREACHABLE_TICKS = 2 * Timeouts.SUSPICION_TICKS;
+  private static final int UNREACHABLE_TICKS = 4 * Timeouts.SILENCE_TICKS;
+
+  private static final byte[] PING = MessageCodec.COMMANDS.encodeMessage(new Command.Ping());
+  private static final byte[] PONG = MessageCodec.REPORTS.encodeMessage(new Report.Pong());
+
+  private record Spare(long pid, Connection connection) {}
 
   /** The owner of the connection. */
   public interface Listener {
@@ -39,12 +53,13 @@ public final class LeaderConnection {
   private final Platform platform;
   private final EventLoop loop;
   private final Listener listener;
+  private final Map<String, Spare> sparesByName = new TreeMap<>();
   private @Nullable Connection connection;
   private long term;
   private int silentTickCount;
 
   /** Unlike {@link #silentTickCount}, it continues across connections to one leader. */
-  private int unreachableTickCount;
+  private volatile int unreachableTickCount;
 
   private long reportedTerm;
   private boolean isReporting;
@@ -68,9 +83,14 @@ public final class LeaderConnection {
     if (connection != null) connection.sendFrame(MessageCodec.REPORTS.encodeMessage(report));
   }
 
+  /** Returns the ticks since the latest leader was last heard. Any thread may call it. */
+  public int getUnreachableTickCount() {
+    return unreachableTickCount;
+  }
+
   /** Records in the metadata store that the leader is unreachable, if it is. Call it each tick. */
   public void reportIfUnreachable() {
-    if (++unreachableTickCount < UNREACHABLE_TICKS || term <= reportedTerm || isReporting) return;
+    if (unreachableTickCount < UNREACHABLE_TICKS || term <= reportedTerm || isReporting) return;
     isReporting = true;
     long unreachableTerm = term;
     loop.runBlocking(
@@ -85,7 +105,12 @@ public final class LeaderConnection {
         });
   }
 
-  public void disconnect(String cause) {
+  public void close(String cause) {
+    disconnect(cause);
+    sparesByName.values().forEach(spare -> spare.connection().close());
+  }
+
+  private void disconnect(String cause) {
     if (connection == null) return;
     if (hasHeardLeader) LOG.info("Disconnected from the leader of term {}: {}", term, cause);
     connection.close();
@@ -94,11 +119,15 @@ public final class LeaderConnection {
     listener.handleDisconnect();
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes.
   private void handleTick() {
+    unreachableTickCount++;
     if (++silentTickCount > Timeouts.CONNECTION_TICKS) disconnect("it is silent");
-    if (connection == null
-        || silentTickCount > 2 * Timeouts.PING_TICKS
-        || ++ticksSinceLookup >= LOOKUP_TICKS) lookUpLeader();
+    boolean isInDoubt = connection == null || silentTickCount > Timeouts.SILENCE_TICKS;
+    // Lookups by all workers in each tick would delay the takeover that a spare will announce.
+    int periodTickCount =
+        !isInDoubt ? LOOKUP_TICKS : sparesByName.isEmpty() ? 1 : Timeouts.SILENCE_TICKS;
+    if (++ticksSinceLookup >= periodTickCount) lookUpLeader();
   }
 
   private void lookUpLeader() {
@@ -109,7 +138,7 @@ public final class LeaderConnection {
         () -> LeaderRecord.readLeader(platform.metadata()),
         leader -> {
           isLookingUp = false;
-          leader.ifPresent(this::followLeader);
+          leader.ifPresent(record -> followLeader(record, () -> openConnection(record.address())));
         },
         failure -> {
           isLookingUp = false;
@@ -117,7 +146,7 @@ public final class LeaderConnection {
         });
   }
 
-  private void followLeader(LeaderRecord leader) {
+  private void followLeader(LeaderRecord leader, Supplier<Connection> connector) {
     if (leader.term() > term) disconnect("term " + leader.term() + " has begun");
     if (connection != null) return;
     if (leader.term() != term) unreachableTickCount = 0;
@@ -127,34 +156,69 @@ public final class LeaderConnection {
         .ifPresent(
             hello -> {
               silentTickCount = 0;
-              connection =
-                  platform.transport().openConnection(leader.address(), new FrameListener());
+              connection = connector.get();
               sendReport(hello);
             });
   }
 
-  @SuppressWarnings("ReferenceEquality")
+  private Connection openConnection(String address) {
+    return platform.transport().openControlConnection(address, new FrameListener());
+  }
+
+  private void watchStandby(ClusterStatus.CoordinatorStatus standby) {
+    Spare previous = sparesByName.get(standby.name());
+    if (previous != null && previous.pid() == standby.pid()) return;
+    if (previous != null) previous.connection().close();
+    Connection spare = openConnection(standby.address());
+    spare.sendFrame(MessageCodec.REPORTS.encodeMessage(new Report.AwaitTerm()));
+    sparesByName.put(standby.name(), new Spare(standby.pid(), spare));
+  }
+
+  private boolean removeSpare(Connection source) {
+    return sparesByName.values().removeIf(spare -> spare.connection().equals(source));
+  }
+
+  private void handleCommand(Connection source, Command command) {
+    if (command instanceof Command.AnnounceTerm(LeaderRecord leader) && removeSpare(source)) {
+      if (leader.term() >= term) followLeader(leader, () -> source);
+      if (!source.equals(connection)) source.close();
+    } else if (source.equals(connection)) {
+      if (!hasHeardLeader) LOG.info("Connected to the leader of term {}", term);
+      hasHeardLeader = true;
+      silentTickCount = 0;
+      unreachableTickCount = 0;
+      if (command instanceof Command.WatchStandby watch) watchStandby(watch.standby());
+      else listener.handleCommand(command);
+    }
+  }
+
   private final class FrameListener implements ConnectionListener {
     @Override
     public void handleFrame(Connection source, byte[] frame) {
-      Command command = MessageCodec.COMMANDS.decodeMessage(frame);
+      if (Arrays.equals(frame, PING)) source.sendFrame(PONG);
+      // Decoding a deployment in cold code would delay the next pong.
       loop.execute(
           () -> {
-            if (source != connection) return;
-            if (!hasHeardLeader) LOG.info("Connected to the leader of term {}", term);
-            hasHeardLeader = true;
-            silentTickCount = 0;
-            unreachableTickCount = 0;
-            listener.handleCommand(command);
+            Command command;
+            try {
+              command = MessageCodec.COMMANDS.decodeMessage(frame);
+            } catch (IllegalArgumentException | UncheckedIOException exception) {
+              LOG.warn("Closing the connection to a coordinator: {}", exception.getMessage());
+              source.close();
+              closeConnection(source, "it broke the protocol");
+              return;
+            }
+            handleCommand(source, command);
           });
     }
 
     @Override
     public void handleClose(Connection source, String cause) {
-      loop.execute(
-          () -> {
-            if (source == connection) disconnect(cause);
-          });
+      loop.execute(() -> closeConnection(source, cause));
+    }
+
+    private void closeConnection(Connection source, String cause) {
+      if (!removeSpare(source) && source.equals(connection)) disconnect(cause);
     }
   }
 }

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.util.Optional;
 
 /**
- * The leader. It rewrites the record twice a second, and each change of leader raises {@code term}.
+ * The leader. It rewrites the record in each tick, and each change of leader raises {@code term}.
  */
 public record LeaderRecord(
     long term, String name, String instanceId, long pid, String address, String httpAddress) {

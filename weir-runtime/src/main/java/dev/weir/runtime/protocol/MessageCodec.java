@@ -31,6 +31,12 @@ public final class MessageCodec<T> {
     }
   }
 
+  /** Builds the codec of each message, which would otherwise delay its first use. Blocks. */
+  public static void loadCodecs() {
+    COMMANDS.typesByHeader.values().forEach(RecordJson::loadCodec);
+    REPORTS.typesByHeader.values().forEach(RecordJson::loadCodec);
+  }
+
   public byte[] encodeMessage(T message) {
     return RecordJson.prependHeader(
         VERSION_PREFIX + Objects.requireNonNull(message).getClass().getSimpleName(),

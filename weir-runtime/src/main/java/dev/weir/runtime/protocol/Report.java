@@ -24,7 +24,16 @@ public sealed interface Report {
   /** A standby's first message. It serves only the status. */
   record StandbyHello(long term, ClusterStatus.CoordinatorStatus coordinator) implements Report {}
 
-  /** Answers a ping. {@code isDraining} tells whether any leader has sent a drain command. */
+  /** The first message on a worker's spare connection to a standby. */
+  record AwaitTerm() implements Report {}
+
+  /** Answers a ping, from the thread of the connection. */
+  record Pong() implements Report {}
+
+  /**
+   * Follows every second ping, from the worker's event loop. {@code isDraining} tells whether any
+   * leader has sent a drain command.
+   */
   record Heartbeat(
       List<AttemptMetrics> attempts, Map<String, Long> staleWriteCounts, boolean isDraining)
       implements Report {}

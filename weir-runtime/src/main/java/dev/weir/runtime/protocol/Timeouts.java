@@ -7,15 +7,11 @@ import java.time.Duration;
  * nobody when it resumes.
  */
 public final class Timeouts {
+  /** The period of pings, and of renewals and reads of the leader record. */
   public static final Duration TICK = Duration.ofMillis(250);
 
-  /**
-   * Ticks between two pings of the leader, and between two renewals or reads of the leader record.
-   */
-  public static final int PING_TICKS = 2;
-
-  /** A worker or leader that is silent for this many ticks is replaced. */
-  public static final int SUSPICION_TICKS = 12;
+  /** The least time for which an answer may be overdue; see {@link SilenceTimeout}. */
+  public static final int SILENCE_TICKS = 4;
 
   /** A connection that makes no progress for this many ticks is closed. */
   public static final int CONNECTION_TICKS = 40;

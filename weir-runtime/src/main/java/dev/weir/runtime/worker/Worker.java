@@ -11,6 +11,7 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.LeaderConnection;
 import dev.weir.runtime.protocol.LeaderRecord;
+import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.StaleWriteCounter;
 import dev.weir.runtime.protocol.StoreProbe;
@@ -43,6 +44,7 @@ public final class Worker implements AutoCloseable {
   private final Map<String, WorkerAttempt> attemptsByJobId = new ConcurrentHashMap<>();
   private final Map<String, List<Integer>> lastTasksByJobId = new TreeMap<>();
   private boolean isDraining;
+  private long pingCount;
 
   public Worker(
       Platform platform, WorkerSettings settings, StateBackend stateBackend, JobLoader jobLoader) {
@@ -75,6 +77,7 @@ public final class Worker implements AutoCloseable {
   public void start() {
     platform.transport().acceptConnections(context.links());
     loop.execute(leader::start);
+    platform.scheduler().getBlockingExecutor().execute(MessageCodec::loadCodecs);
     loop.repeatEvent(Timeouts.TICK, this::handleTick);
   }
 
@@ -83,7 +86,7 @@ public final class Worker implements AutoCloseable {
   public void close() {
     loop.execute(
         () -> {
-          leader.disconnect("the worker is stopping");
+          leader.close("the worker is stopping");
           context.links().closeLinks();
           loop.close();
         });
@@ -99,6 +102,14 @@ public final class Worker implements AutoCloseable {
                 .flatMap(attempt -> attempt.getPeers().stream())
                 .map(WorkerAddress::instanceId)
                 .collect(Collectors.toSet()));
+  }
+
+  private void sendHeartbeat() {
+    leader.sendReport(
+        new Report.Heartbeat(
+            attemptsByJobId.values().stream().map(WorkerAttempt::measureTasks).toList(),
+            context.staleWrites().getCounts(),
+            isDraining));
   }
 
   private Optional<WorkerAttempt> findAttempt(AttemptId id) {
@@ -183,6 +194,7 @@ public final class Worker implements AutoCloseable {
   private final class LeaderListener implements LeaderConnection.Listener {
     @Override
     public Optional<Report> createHello(LeaderRecord record) {
+      pingCount = 0;
       return Optional.of(
           new Report.WorkerHello(
               record.term(),
@@ -195,12 +207,10 @@ public final class Worker implements AutoCloseable {
     @Override
     public void handleCommand(Command command) {
       switch (command) {
-        case Command.Ping _ ->
-            leader.sendReport(
-                new Report.Heartbeat(
-                    attemptsByJobId.values().stream().map(WorkerAttempt::measureTasks).toList(),
-                    context.staleWrites().getCounts(),
-                    isDraining));
+        case Command.Ping _ -> {
+          if (pingCount++ % 2 == 0) sendHeartbeat();
+        }
+        case Command.WatchStandby _, Command.AnnounceTerm _ -> {} // For the LeaderConnection.
         case Command.Drain _ -> isDraining = true;
         case Command.Prepare prepare -> prepareJob(prepare);
         case Command.Probe probe -> probeServers(probe);

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -142,6 +143,14 @@ public final class SimulatedCluster implements AutoCloseable {
     nodes.stream()
         .filter(node -> node.name.equals(nodeName))
         .forEach(node -> crashNode(node, 0, downtimeNanos, LocalDisk.Condition.EMPTY));
+  }
+
+  /** Stops all threads of the node's process for {@code duration}. Its connections stay open. */
+  public void pauseNode(String nodeName, Duration duration) {
+    for (SimulatedNode node : nodes) {
+      if (node.name.equals(nodeName) && node.process != null)
+        node.process.pauseFor(duration.toNanos());
+    }
   }
 
   /** Kills every process for good. */

@@ -2,17 +2,8 @@ package dev.weir.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.runtime.control.ClusterStatus;
-import dev.weir.runtime.control.JobStatus;
-import dev.weir.testkit.simulation.ClusterClient;
-import dev.weir.testkit.simulation.ClusterSettings;
-import dev.weir.testkit.simulation.EventLoop;
-import dev.weir.testkit.simulation.SimulatedCluster;
-import dev.weir.testkit.simulation.SimulatedSink;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,8 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A process that is cut off is replaced, and a server that is down for all replaces nothing. */
 final class PartialCutTest {
-  private static final int SEED_COUNT = 5;
-  private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(90);
   private static final long PERMANENT_NANOS = Duration.ofDays(1).toNanos();
   private static final long DOWNTIME_NANOS = Duration.ofSeconds(5).toNanos();
@@ -60,7 +50,7 @@ final class PartialCutTest {
   /** The primary discovers partitions. If it reads none, no task reports its source outage. */
   @Test
   void readsNewPartitionAfterCutOfPrimaryThatReadsNone() {
-    runSeeds(
+    ScriptedRun.runSeeds(
         createSettings(/* workerCount= */ 2, /* minWorkerCount= */ 1, /* partitionCount= */ 1),
         run -> {
           // The crash moves task 0, which reads the partition, to worker1 for the rest of the run.
@@ -90,7 +80,7 @@ final class PartialCutTest {
   /** No publication follows the failure of worker0, and only worker0 can be a probe's control. */
   @Test
   void replacesCutOffWorkerAfterEarlierFailureOfTheOther() {
-    runSeeds(
+    ScriptedRun.runSeeds(
         createSettings(/* workerCount= */ 2, /* minWorkerCount= */ 1, /* partitionCount= */ 2),
         run -> {
           long epoch = run.getJobStatus().epoch();
@@ -224,136 +214,12 @@ final class PartialCutTest {
 
   private static ScenarioSettings createSettings(
       int workerCount, int minWorkerCount, int partitionCount) {
-    return new ScenarioSettings(
-        new ClusterSettings(COORDINATORS.size(), workerCount, 1, 16 << 20, 0, 64 << 20),
-        new LedgerJob.Options(0, 0, false, true, false, 600_000, true),
-        /* parallelism= */ workerCount,
-        minWorkerCount,
-        /* checkpointIntervalMillis= */ 2000,
-        Duration.ofMinutes(4),
-        /* isBounded= */ false,
-        /* sourceCount= */ 1,
-        partitionCount,
-        /* addedPartitionCount= */ 0,
-        /* entryCount= */ 1000,
-        /* accountCount= */ 100,
-        new SimulatedSink.Settings(3, true, 1),
-        /* hasClockJumps= */ false,
-        /* hasSecondJob= */ false,
-        /* hasFaults= */ false,
-        /* hasOperations= */ false);
+    return ScriptedRun.createSettings(
+        workerCount, minWorkerCount, partitionCount, Duration.ofSeconds(2), 1000);
   }
 
-  private static void runSeeds(int minWorkerCount, Consumer<Run> script) {
-    runSeeds(createSettings(WORKERS.size(), minWorkerCount, /* partitionCount= */ 3), script);
-  }
-
-  private static void runSeeds(ScenarioSettings settings, Consumer<Run> script) {
-    for (long seed = 0; seed < SEED_COUNT; seed++) {
-      EventLoop loop = new EventLoop(seed, false);
-      try (SimulatedCluster cluster = new SimulatedCluster(loop, settings.cluster())) {
-        Run run = new Run(cluster, settings);
-        loop.runScenario(
-            () -> {
-              run.startJob();
-              script.accept(run);
-            });
-      } catch (AssertionError failure) {
-        throw new AssertionError("seed=" + seed + ": " + failure.getMessage(), failure);
-      }
-    }
-  }
-
-  /** One cluster with one job, whose checkers verify all output. */
-  private static final class Run {
-    private final SimulatedCluster cluster;
-    private final EventLoop loop;
-    private final ClusterClient client;
-    private final ScenarioSettings settings;
-    private final List<String> workers;
-    private final PaymentInput input;
-    private final MonitoredJob job;
-    private final Operator operator;
-
-    Run(SimulatedCluster cluster, ScenarioSettings settings) {
-      this.cluster = cluster;
-      this.settings = settings;
-      loop = cluster.getLoop();
-      client = new ClusterClient(cluster);
-      workers = WORKERS.subList(0, settings.cluster().workerCount());
-      input = new PaymentInput(cluster, settings);
-      job = new MonitoredJob("ledger", cluster, settings, input.getSources(), null);
-      operator = new Operator(cluster, settings, job);
-    }
-
-    /** Returns when every worker has tasks. */
-    void startJob() {
-      cluster.startNodes(
-          (_, arguments) -> {
-            arguments.getRequiredSetting(Scenario.JOB_FLAG);
-            return job.buildPipeline();
-          });
-      waitForOutputOfAllWorkers();
-    }
-
-    void waitForOutputOfAllWorkers() {
-      assertThat(
-              loop.waitUntil(
-                  () ->
-                      operator.superviseJob().isPresent()
-                          && workers.stream().allMatch(worker -> countTasks(worker) > 0),
-                  OBSERVATION_TIME))
-          .isTrue();
-      waitForOutputAfterEpoch(getJobStatus().epoch() - 1);
-    }
-
-    void waitForOutputAfterEpoch(long epoch) {
-      int publicationCount = job.getSink().getPublications().size();
-      waitUntil(
-          "output after epoch " + epoch,
-          () ->
-              job.getSink().getPublications().size() > publicationCount
-                  && job.findLastCommit().orElseThrow().epoch() > epoch);
-    }
-
-    void waitForOutputOfReadableInput() {
-      Map<String, Long> offsets = input.getReadableOffsets();
-      waitUntil("output up to " + offsets, () -> job.coversOffsets(offsets));
-    }
-
-    /**
-     * Checks, as the end of a {@link Scenario} does, that all input is visible and nothing leaks.
-     */
-    void checkCompletion() {
-      loop.sleepFor(Math.max(0, settings.duration().toNanos() - loop.getNanos()));
-      waitUntil("output of all input", () -> job.isComplete(getJobStatus(), input.getEndOffsets()));
-      Scenario.checkLeaks(cluster, settings, List.of(job));
-    }
-
-    void waitUntil(String description, BooleanSupplier condition) {
-      assertThat(loop.waitUntil(condition, RESUME_TIMEOUT))
-          .as("%s: %s", description, client.findJobStatus(job.getName()))
-          .isTrue();
-    }
-
-    void assertExcluded(String worker) {
-      assertThat(getJobStatus().recoveries())
-          .anyMatch(recovery -> recovery.cause().startsWith("Worker " + worker + " cannot reach"));
-    }
-
-    JobStatus getJobStatus() {
-      return client.findJobStatus(job.getName()).orElseThrow();
-    }
-
-    String getLeaderName() {
-      return client.findStatus().orElseThrow().coordinators().getFirst().name();
-    }
-
-    int countTasks(String workerName) {
-      return client.findStatus().orElseThrow().workers().stream()
-          .filter(worker -> worker.name().equals(workerName))
-          .mapToInt(ClusterStatus.WorkerStatus::taskCount)
-          .sum();
-    }
+  private static void runSeeds(int minWorkerCount, Consumer<ScriptedRun> script) {
+    ScriptedRun.runSeeds(
+        createSettings(WORKERS.size(), minWorkerCount, /* partitionCount= */ 3), script);
   }
 }
