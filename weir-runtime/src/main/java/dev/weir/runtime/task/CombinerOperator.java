@@ -22,7 +22,8 @@ final class CombinerOperator<T> extends GroupingOperator<T> {
 
   /**
    * Creates a table that is also flushed when {@code sampler} finds its input too large. The
-   * sampler is null if no shuffle follows directly, so that the records have no codec.
+   * sampler is null if no shuffle follows directly, so that the records have no codec; the table is
+   * then flushed after each run.
    */
   CombinerOperator(
       CombinerNode<T> node,
@@ -36,7 +37,7 @@ final class CombinerOperator<T> extends GroupingOperator<T> {
 
   @Override
   public void processRecord(T record) {
-    boolean isFull = sampler != null && sampler.addRecord(record);
+    boolean isFull = sampler == null ? runLength == RUN_LENGTH - 1 : sampler.addRecord(record);
     run[runLength] = record;
     extendRun();
     if (isFull) flushGroups();

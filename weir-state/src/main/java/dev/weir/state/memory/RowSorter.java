@@ -1,23 +1,34 @@
 package dev.weir.state.memory;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import dev.weir.state.table.EntryKey;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
  * The dirty rows of a frozen arena in unsigned key order. It sorts primitives of four key bytes and
- * a row, and then each range of equal bytes by the next four.
+ * a row, and then each range of equal bytes by the next four. The primitives are in native memory,
+ * because a heap may be much smaller than the rows. Only one thread may use it.
  */
-public final class RowSorter {
+public final class RowSorter implements AutoCloseable {
+  /** The longest range that is sorted in a heap array. */
+  private static final int MAX_BUFFER_LENGTH = 1 << 16;
+
   private static final int PREFETCH_COUNT = 32;
 
   private final RowArena arena;
-  private final long[] items;
+  private final Arena memory = Arena.ofConfined();
+  private final MemorySegment items;
+  private final long[] buffer;
   private final long[] addresses = new long[PREFETCH_COUNT];
   private int rowCount;
 
   public RowSorter(RowArena arena) {
     this.arena = arena;
-    items = new long[arena.getRowCount()];
+    items = memory.allocate(JAVA_LONG, arena.getRowCount());
+    buffer = new long[Math.min(arena.getRowCount(), MAX_BUFFER_LENGTH)];
     arena.forEachRow(this::addRowIfDirty);
     sortRange(0, rowCount, 0);
   }
@@ -25,7 +36,7 @@ public final class RowSorter {
   private void addRowIfDirty(int row) {
     if (!Rows.hasAnyFlag(arena.getAddress(row), Rows.DIRTY)) return;
 
-    items[rowCount++] = Integer.toUnsignedLong(row);
+    setItem(rowCount++, Integer.toUnsignedLong(row));
   }
 
   public int getRowCount() {
@@ -33,7 +44,7 @@ public final class RowSorter {
   }
 
   public long getAddress(int index) {
-    return arena.getAddress((int) items[index]);
+    return arena.getAddress((int) getItem(index));
   }
 
   public boolean hasKeyAt(int index, EntryKey key) {
@@ -67,16 +78,58 @@ public final class RowSorter {
       // The keys differ only in the number of trailing zero bytes.
       for (int i = start; i < end; i++) setDigit(i, Rows.getKeyLength(getAddress(i)));
     }
-    Arrays.sort(items, start, end);
+    sortItems(start, end);
     for (int first = start, next; hasKeyBytes && first < end; first = next) {
       next = first + 1;
-      while (next < end && (items[next] ^ items[first]) >>> Integer.SIZE == 0) next++;
+      while (next < end && (getItem(next) ^ getItem(first)) >>> Integer.SIZE == 0) next++;
       if (next - first > 1) sortRange(first, next, keyOffset + Integer.BYTES);
     }
   }
 
+  /** Halves the range of the items' values, which are distinct, until a part fits the buffer. */
+  private void sortItems(int start, int end) {
+    int count = end - start;
+    if (count <= buffer.length) {
+      MemorySegment.copy(items, JAVA_LONG, (long) start * Long.BYTES, buffer, 0, count);
+      Arrays.sort(buffer, 0, count);
+      MemorySegment.copy(buffer, 0, items, JAVA_LONG, (long) start * Long.BYTES, count);
+      return;
+    }
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int index = start; index < end; index++) {
+      minimum = Math.min(minimum, getItem(index));
+      maximum = Math.max(maximum, getItem(index));
+    }
+    long pivot = minimum + ((maximum - minimum) >>> 1);
+    int boundary = start;
+    for (int index = start; index < end; index++) {
+      // An unconditional swap avoids a branch that hashed keys make unpredictable.
+      long item = getItem(index);
+      setItem(index, getItem(boundary));
+      setItem(boundary, item);
+      boundary += item <= pivot ? 1 : 0;
+    }
+    sortItems(start, boundary);
+    sortItems(boundary, end);
+  }
+
   private void setDigit(int index, int digit) {
-    items[index] =
-        ((long) (digit ^ Integer.MIN_VALUE) << Integer.SIZE) | (items[index] & 0xFFFF_FFFFL);
+    setItem(
+        index,
+        ((long) (digit ^ Integer.MIN_VALUE) << Integer.SIZE) | (getItem(index) & 0xFFFF_FFFFL));
+  }
+
+  private long getItem(int index) {
+    return items.getAtIndex(JAVA_LONG, index);
+  }
+
+  private void setItem(int index, long item) {
+    items.setAtIndex(JAVA_LONG, index, item);
+  }
+
+  @Override
+  public void close() {
+    memory.close();
   }
 }

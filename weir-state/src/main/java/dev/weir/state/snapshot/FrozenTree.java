@@ -34,7 +34,7 @@ public record FrozenTree(
       RunWriter.TableSink sink)
       throws IOException {
     if (changedBytes == 0) return List.of();
-    RowSorter sorter = new RowSorter(rows);
+
     boolean isTimeMap = treeId != Run.KEY_TREE && treeId != Run.TIMER_TREE;
     long sparseBytes = isTimeMap ? 0 : changedBytes;
     long denseBytes = isTimeMap ? changedBytes / 2 : 0;
@@ -43,13 +43,15 @@ public record FrozenTree(
             treeId, keyGroups, false, sizes, sparseBytes, i -> namePrefix + "s" + i, sink);
     RunWriter denseWriter =
         new RunWriter(treeId, keyGroups, true, sizes, denseBytes, i -> namePrefix + "d" + i, sink);
-    int rowCount = sorter.getRowCount();
-    if (!isTimeMap) writeRows(sorter, 0, rowCount, sequence, sparseWriter);
-    for (int start = 0, end; isTimeMap && start < rowCount; start = end) {
-      end = findEndOfTime(sorter, start);
-      if (StateDescriptor.isExpired(getTime(sorter, start), expiredTime)) continue;
-      boolean isDense = (end - start) * (changedBytes / rowCount) >= sizes.denseTimeBytes();
-      writeRows(sorter, start, end, sequence, isDense ? denseWriter : sparseWriter);
+    try (RowSorter sorter = new RowSorter(rows)) {
+      int rowCount = sorter.getRowCount();
+      if (!isTimeMap) writeRows(sorter, 0, rowCount, sequence, sparseWriter);
+      for (int start = 0, end; isTimeMap && start < rowCount; start = end) {
+        end = findEndOfTime(sorter, start);
+        if (StateDescriptor.isExpired(getTime(sorter, start), expiredTime)) continue;
+        boolean isDense = (end - start) * (changedBytes / rowCount) >= sizes.denseTimeBytes();
+        writeRows(sorter, start, end, sequence, isDense ? denseWriter : sparseWriter);
+      }
     }
     return Stream.of(sparseWriter.finishRun(), denseWriter.finishRun())
         .filter(Objects::nonNull)
