@@ -49,8 +49,13 @@ With spilling, a timer that always registers its successor would fill the snapsh
 be known. Counting all timers that are registered after the end would halt large sliding windows, so the guard follows one key's chain and halts
 after a million successors beyond the latest input time. With many endless keys, a million rows for each come first.
 
+## Six million timers
+
+`RowSorter` was the traced cause, and now sorts in native memory. That was not enough: a heap histogram showed 148,000 timer lists of five objects each. Their
+estimate of 134 bytes ignored the launcher's object alignment of 64 bytes. With 320 bytes, the case passes in 64 MB.
+
 ## Still unbounded
 
-- Changed state, in native memory, between a trigger and its barrier, and the 8 to 16 bytes of heap with which a snapshot sorts each changed row.
+- Changed state, in native memory, between a trigger and its barrier.
 - The manifest, by one entry for each shard of each output object.
-- A combiner that no shuffle follows directly holds up to 65,536 records of any size.
+

@@ -25,8 +25,10 @@ final class TimerQueue {
   private static final int PREFETCH_COUNT = 64;
   private static final int MIN_REBUILD_COUNT = 1024;
 
-  /** The heap of a {@link TimerGroup} and its map entry, without the array's content. */
-  private static final int GROUP_HEAP_BYTES = 134;
+  /**
+   * A {@link TimerGroup} and its map entry are five objects, which the launcher aligns to 64 bytes.
+   */
+  private static final int GROUP_HEAP_BYTES = 5 * 64;
 
   private static final byte[] NO_BYTES = {};
 
