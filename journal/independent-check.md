@@ -32,12 +32,14 @@ Reading the Kafka publication rule, its proof and the spilling code found no hol
 | A resumption failed at the first I/O error of Kafka or PostgreSQL | It repeats those calls for a minute. A first submission still fails at once, since its address may be wrong. The preparation for an added partition does too, so that a worker that is cut off cannot hold it |
 | A static initializer that failed once made the job's classes unusable until the worker restarted | The worker loads the jar again after that error. Doing so after every failure would discard compiled code, and break jobs with native libraries |
 | A role profile could send its token to STS over plain HTTP | The endpoint that the SDK resolves gets the check of an S3 endpoint |
+| A job whose record could not be loaded was missing from the status, and so from the metrics and alerts | It is listed as halted, with the cause |
 | The HTTP API ignored a malformed clock decision | It is refused |
 | The run with Kafka input and PostgreSQL output exhausted a 96 MiB heap at parallelism 3, in both tries. At 128 MiB it finished at parallelism 3 and 8 | `cluster start` gave its smallest workers 85 MiB, and now gives at least 128. The budgets add up to about three quarters of the heap, which probably leaves too little for the fixed part |
 
 Three replaced tests had lost strictness, and have it again. The simulator expected only garbage up to the published checkpoint to be collected, although the earlier bound
 passes 800 seeds. `BatchChunkTest` no longer had an offset delta of three bytes. And the original case of compaction after an administrator's abort was gone:
-`4bcc293` repaired it, and it now halts, which is right because the same log can result from committed rows. The other changes follow from changed contracts.
+`4bcc293` repaired it, and it now halts, which is right because the same log can result from committed rows. The other changes follow from changed contracts,
+and the simulator detects each of the ten mutations that were rewritten.
 
 ## The fourth check
 

@@ -42,6 +42,35 @@ public record JobStatus(
     List<HaltStatus> halts,
     String garbageCollectionFailure) {
   /**
+   * Returns the status of a job whose record the leader cannot load. Only its name, state and
+   * message are known; the settings are the lowest valid ones, and all else is empty.
+   */
+  public static JobStatus createUnloaded(String name, String message) {
+    return new JobStatus(
+        name,
+        "",
+        JobState.HALTED,
+        message,
+        false,
+        0,
+        new JobSettings(1, 10, 1, Map.of()),
+        0,
+        0,
+        0,
+        Long.MIN_VALUE,
+        0,
+        Map.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        "");
+  }
+
+  /**
    * All tasks of one source or keyed function. Rates and fractions cover the last second or so.
    *
    * @param inputStages the names of the stages that send to this one; empty for a source

@@ -5,6 +5,7 @@ import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.SavepointOrigin;
@@ -47,7 +48,7 @@ final class Leader {
   private final ProcessHistory processHistory;
   private final SortedMap<String, JobController> jobsByName = new TreeMap<>();
   private final Map<String, CompletableFuture<JobController>> claimsByName = new HashMap<>();
-  private final Map<String, String> claimFailuresByName = new HashMap<>();
+  private final Map<String, String> claimFailuresByName = new TreeMap<>();
   private final CompletableFuture<Void> jobsLoaded = new CompletableFuture<>();
   private int shortageTickCount;
   private int workerCount;
@@ -336,9 +337,12 @@ final class Leader {
             .map(worker -> worker.describeStatus(countTasks(worker)))
             .toList(),
         processHistory.listLosses(),
-        jobsByName.values().stream()
-            .filter(job -> job.getContext().getRecord().configuration() != null)
-            .map(job -> job.buildStatus(metadataOutage))
+        Stream.concat(
+                jobsByName.values().stream()
+                    .filter(job -> job.getContext().getRecord().configuration() != null)
+                    .map(job -> job.buildStatus(metadataOutage)),
+                claimFailuresByName.entrySet().stream()
+                    .map(failure -> JobStatus.createUnloaded(failure.getKey(), failure.getValue())))
             .toList(),
         context.staleWrites().getCounts());
   }

@@ -136,10 +136,13 @@ final class RequestOutageTest {
           loop.sleepFor(OUTAGE.toNanos());
           Throwable refusal =
               catchThrowable(() -> sendRequest(control -> control.getSubmission("original")));
+          JobStatus status = client.findJobStatus("original").orElseThrow();
 
           replaceEntry(key, intactEntry);
 
           waitUntilRunning("original");
+          assertThat(status.state()).isEqualTo(JobState.HALTED);
+          assertThat(status.message()).contains("Cannot load the job original");
           assertThat(refusal).hasMessageContaining("Cannot load the job original");
         });
   }
