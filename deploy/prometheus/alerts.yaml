@@ -20,9 +20,16 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.job_name }} has published nothing for over three checkpoint intervals."
+          summary: "{{ $labels.job_name }} has input that is unpublished after three checkpoint intervals. weir status names the cause."
 
-      # Checkpoints of a job that falls behind its input still complete, so its lag stays low.
+      - alert: WeirJobDegraded
+        expr: max by (job_name) (weir_job_degraded) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.job_name }} runs, but is not healthy. weir status names the cause."
+
+      # A silent partition holds the watermark back, and adds no lag.
       - alert: WeirWatermarkBehind
         expr: time() - min by (job_name) (weir_stage_watermark_seconds and on (job_name) weir_job_state{state="running"} == 1) > 900
         for: 5m

@@ -3,117 +3,251 @@ package dev.weir.cli;
 import static dev.weir.cli.testing.Weir.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.testing.Browser;
 import dev.weir.cli.testing.CountingJob;
 import dev.weir.cli.testing.ProcessTest;
-import java.io.File;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
-import java.util.logging.Level;
-import java.util.logging.Logger;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogType;
 
-/** The dashboard of a real cluster in headless Chromium. */
+/** The dashboard of a local cluster in headless Chromium. */
 class DashboardTest extends ProcessTest {
-  private static final Logger SELENIUM_LOGGER = Logger.getLogger("org.openqa.selenium");
+  private static final String HEALTHY_MESSAGE = "Nothing holds the job up.";
+  private static final String DATE_PATTERN =
+      "\\d{4}-\\d\\d-\\d\\d \\d\\d:\\d\\d:\\d\\d UTC\\+05:30";
 
-  private ChromeDriver browser;
+  private Browser browser;
+  private ChromeDriver driver;
+
+  @BeforeEach
+  void startBrowser() throws Exception {
+    browser = new Browser();
+    driver = browser.getDriver();
+    driver.executeCdpCommand("Emulation.setTimezoneOverride", Map.of("timezoneId", "Asia/Kolkata"));
+  }
+
+  @AfterEach
+  void closeBrowser() {
+    browser.close();
+  }
 
   @Test
-  void showsSlowTaskRecoveryAndErrorText() throws Exception {
-    weir.runCommand("cluster start --directory cluster --workers 2");
+  void signsInAndShowsSlowTaskLostWorkersAndErrorText() throws Exception {
+    weir.runCommand("cluster start --directory cluster --workers 3");
     weir.runCommand(
         "submit "
             + COUNTING_JOB
-            + " --cluster cluster --rate 100000 --slow-key-delay-nanos 2000000");
+            + " --cluster cluster --parallelism 3 --rate 100000 --slow-key-delay-nanos 2000000");
     String link = weir.runCommand("dashboard --cluster cluster");
-    String url = link.substring(0, link.indexOf('#'));
-    browser = startBrowser();
-    try {
-      browser.get(url);
-      waitUntil(() -> browser.findElement(By.id("sign-in")).isDisplayed(), isShown -> isShown);
-      assertThat(readTexts("#jobs button")).isEmpty();
+    signInWithCommandOfCard(link.substring(0, link.indexOf('#')));
 
-      browser.get(link);
-      waitForText(".stage.saturated .name", "counter"::equals);
-      waitForText(".edge.back-pressured", _ -> true);
-      waitForText("#message", text -> text.contains("counter"));
-      waitForText("#phases title", text -> text.contains("alignment"));
-      assertThat(browser.getCurrentUrl()).isEqualTo(url);
+    browser.waitForText(".stage.saturated .name", "counter"::equals);
+    browser.waitForText(".edge.back-pressured", _ -> true);
+    browser.waitForParts("#message", "counter", "limits the rate");
+    browser.waitForParts("#watermarks tr", "counter", "numbers/0");
+    checkPhaseNames();
 
-      long pid = weir.readJson("status --cluster cluster").at("/workers/1/pid").asLong();
-      ProcessHandle.of(pid).orElseThrow().destroyForcibly();
-      waitForText("#recoveries tr", text -> text.contains("fault") && text.contains("worker-2"));
-      waitForText("#lag .recovery-band", text -> text.contains("worker-2"));
-      waitForText("#summary", text -> text.startsWith("Workers: 1 "));
+    killProcesses("workers", worker -> !worker.get("name").asText().equals("worker-1"));
+    browser.waitForParts(
+        "#history tr",
+        "recovery",
+        "worker-2 was lost: its connection closed",
+        "worker-3 was lost: its connection closed");
+    browser.waitForParts("#lag .recovery-band", "worker-2");
+    browser.waitForText("#summary", text -> text.startsWith("Workers: 1 "));
 
-      Files.createFile(directory.resolve("fail"));
-      waitForText("#state", "halted"::equals);
-      waitForText("#message", text -> text.contains(CountingJob.FAILURE_MARKUP));
-      waitForText("#recoveries td", text -> text.contains(CountingJob.FAILURE_MARKUP));
-      assertThat(readTexts("main img, main b")).isEmpty();
-      assertThat(browser.getTitle()).isEqualTo("Weir");
-      assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).isEmpty();
-
-      weir.runCommand("cluster stop --directory cluster");
-      waitForText("#notice", text -> text.startsWith("Cannot update"));
-    } finally {
-      browser.quit();
-    }
+    Files.createFile(directory.resolve("fail"));
+    browser.waitForText("#state", "halted"::equals);
+    browser.waitForParts("#message", CountingJob.FAILURE_MARKUP);
+    browser.waitForParts("#history td", CountingJob.FAILURE_MARKUP);
+    assertThat(browser.readTexts("main img, main b")).isEmpty();
+    assertThat(driver.getTitle()).isEqualTo("Weir");
+    assertThat(driver.manage().logs().get(LogType.BROWSER).getAll()).isEmpty();
   }
 
-  private void waitForText(String selector, Predicate<String> condition) throws Exception {
-    waitUntil(() -> readTexts(selector), texts -> texts.stream().anyMatch(condition));
+  @Test
+  void keepsHistoryAndEndedJobThroughLossOfLeader() throws Exception {
+    weir.runCommand("cluster start --directory cluster --workers 2 --coordinators 2");
+    weir.runCommand("submit " + COUNTING_JOB + " --cluster cluster --parallelism 2");
+    openDashboard();
+    browser.waitForParts("#checkpoints td", " ms");
+    killProcesses("workers", worker -> worker.get("name").asText().equals("worker-2"));
+    browser.waitForParts("#history tr", "recovery", "worker-2");
+    browser.waitForText("#state", "running"::equals);
+    Files.createFile(directory.resolve("fail"));
+    browser.waitForText("#state", "halted"::equals);
+    List<String> figures = browser.readTexts("#figures > div");
+    assertThat(figures.getLast()).contains("1970-01-01");
+    waitUntil(
+        () -> weir.readJson("status --cluster cluster").at("/jobs/0/halts").size(),
+        count -> count == 1);
+    driver.executeAsyncScript("navigator.serviceWorker.ready.then(() => arguments[0]())");
+
+    killProcesses("coordinators", coordinator -> coordinator.get("leader").asBoolean());
+    browser.waitForParts("#notice", "does not answer", " s old", "Open http");
+    driver.navigate().refresh();
+    browser.waitForParts("#notice", "does not answer", " s old", "Open http");
+    assertThat(browser.readTexts("#state, #jobs .badge")).containsExactly("unknown", "unknown");
+    browser.saveScreenshot("lost-leader");
+
+    driver.get(
+        String.valueOf(driver.findElement(By.cssSelector("#notice a")).getDomProperty("href")));
+    browser.waitForText("#state", "halted"::equals);
+    driver.navigate().refresh();
+    browser.waitForParts("#history tr", "lost", "The leader coordinator-");
+    browser.waitForParts("#history tr", "lost", "The worker worker-2");
+    browser.waitForParts("#history tr", "recovery", "worker-2 was lost");
+    browser.waitForParts("#history tr", "halted", CountingJob.FAILURE_MARKUP);
+    assertThat(browser.readTexts("#history td:first-child"))
+        .allMatch(text -> text.matches(DATE_PATTERN));
+    waitUntil(() -> browser.readTexts("#figures > div"), figures::equals);
+    assertThat(browser.readTexts("#checkpoints td:first-child")).hasSize(1);
+    assertThat(weir.runCommand("status --cluster cluster"))
+        .containsPattern("LOST PROCESS.*\\s+worker-2");
+    browser.saveScreenshot("failed-over");
   }
 
-  /** Reads in one script, because the page replaces its elements at each refresh. */
-  @SuppressWarnings("unchecked")
-  private List<String> readTexts(String selector) {
-    return (List<String>)
-        browser.executeScript(
-            "return [...document.querySelectorAll(arguments[0])].map(node => node.textContent)",
-            selector);
+  @Test
+  void showsStateOfEachJobAndSteadyHeadlineAtAnyWidth() throws Exception {
+    weir.runCommand("cluster start --directory cluster --workers 1");
+    weir.runCommand(
+        "submit "
+            + COUNTING_JOB
+            + " --cluster cluster --burst-period-millis 2000 --rate 5000 --slow-key-delay-nanos 600000");
+    Files.writeString(
+        Files.createDirectory(directory.resolve("input")).resolve("part.jsonl"), createClockJump());
+    weir.runCommand("submit meter --cluster cluster --input input --output meter-output");
+    openDashboard();
+    browser.waitForText("#jobs button[value=meter] .badge", "halted"::equals);
+    browser.waitForText("#jobs button[value=counting] .badge", "running"::equals);
+
+    // Each burst saturates a task for a part of its period, and the job keeps up.
+    browser.waitForText("#message", HEALTHY_MESSAGE::equals);
+    long endCheckpoint = readLatestCheckpoint() + 40;
+    waitUntil(
+        () -> {
+          assertThat(browser.readTexts("#state, #message"))
+              .containsExactly("running", HEALTHY_MESSAGE);
+          return readLatestCheckpoint();
+        },
+        checkpoint -> checkpoint >= endCheckpoint);
+
+    browser.setViewport(360, 2200);
+    waitUntil(
+        () ->
+            driver.executeScript(
+                "return [document.documentElement, ...document.querySelectorAll('#graph, #lag, #phases, #history, dd')].filter(node => node.scrollWidth > node.clientWidth).map(node => node.id || node.tagName).join()"),
+        ""::equals);
+    browser.saveScreenshot("narrow");
+
+    browser.clickElement("#jobs button[value=meter] .badge");
+    driver.navigate().refresh();
+    browser.waitForText("#state", "halted"::equals);
+    browser.waitForParts("#jobs button[aria-pressed=true]", "meter");
+    assertThat(driver.executeScript("return document.documentElement.scrollWidth")).isEqualTo(360L);
+    browser.saveScreenshot("narrow-halted");
   }
 
-  /** Both programs are named explicitly, so that Selenium downloads and reports nothing. */
-  private ChromeDriver startBrowser() throws IOException {
-    SELENIUM_LOGGER.setLevel(Level.SEVERE);
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(findProgram("chromium"))
-            .addArguments(
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--disable-dev-shm-usage",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--no-first-run",
-                "--no-proxy-server",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--window-size=1400,1100");
-    if (System.getProperty("user.name").equals("root")) options.addArguments("--no-sandbox");
-    return new ChromeDriver(
-        new ChromeDriverService.Builder()
-            .usingDriverExecutable(findProgram("chromedriver"))
-            .build(),
-        options);
+  @Test
+  void warnsOfBrokenSinkAndShowsWaitingPublication() throws Exception {
+    weir.runCommand("cluster start --directory cluster --workers 1");
+    Path volume = Files.createDirectory(directory.resolve("volume"));
+    weir.runCommand(
+        "submit "
+            + COUNTING_JOB.replace("--output output", "--output volume/output")
+            + " --cluster cluster");
+    openDashboard();
+    browser.waitForParts("#phases .phase-5", "publish");
+
+    Path detachedVolume = Files.move(volume, directory.resolve("detached"));
+    Files.createFile(volume);
+    browser.waitForText("#state", "degraded"::equals);
+    browser.waitForText(
+        "#phases .waiting", text -> text.matches(".*publish: waiting for [\\d.]+ s"));
+    assertThat(weir.runCommand("status --cluster cluster"))
+        .contains("Job counting is degraded: Cannot");
+    browser.saveScreenshot("broken-sink");
+
+    Files.delete(volume);
+    Files.move(detachedVolume, volume);
+    browser.waitForText("#state", "running"::equals);
   }
 
-  private static File findProgram(String name) throws IOException {
-    Process process =
-        new ProcessBuilder("../scripts/install-test-servers", "--print-path", name).start();
-    String path =
-        new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
-    assertThat(path).as("the path of %s; run scripts/install-test-servers", name).isNotEmpty();
-    return new File(path);
+  private void signInWithCommandOfCard(String url) throws Exception {
+    driver.get(url);
+    waitUntil(() -> driver.findElement(By.id("sign-in")).isDisplayed(), isShown -> isShown);
+    assertThat(browser.readTexts("#jobs button")).isEmpty();
+    String command = browser.readTexts("#token-command").getFirst();
+    String token =
+        weir.runCommand(command.replace("weir ", "").replace("CREDENTIALS", "cluster/credentials"));
+    driver.findElement(By.id("token")).sendKeys(token + "\n");
+  }
+
+  private void openDashboard() throws Exception {
+    String link = weir.runCommand("dashboard --cluster cluster");
+    driver.get(link);
+    browser.waitForText("#jobs button", _ -> true);
+    assertThat(driver.getCurrentUrl()).isEqualTo(link.substring(0, link.indexOf('#')));
+  }
+
+  private void checkPhaseNames() throws Exception {
+    String section =
+        Files.readString(Path.of("../docs/operations.md"))
+            .split("### Checkpoint phases", 2)[1]
+            .split("\n#", 2)[0];
+    List<String> names =
+        Pattern.compile("(?m)^\\| `(\\w+)`")
+            .matcher(section)
+            .results()
+            .map(match -> match.group(1))
+            .toList();
+    List<String> chartNames =
+        names.stream().filter(name -> !name.equals("trigger_to_save")).toList();
+    browser.waitForParts("#phases title", "alignment");
+    assertThat(browser.readTexts("#checkpoints th")).containsSequence(names);
+    assertThat(browser.readTexts("#legend span"))
+        .map(text -> text.substring(1))
+        .isEqualTo(chartNames);
+    assertThat(browser.readTexts("#phases title").subList(0, chartNames.size()))
+        .map(text -> text.replaceAll(".*, |:.*", ""))
+        .isEqualTo(chartNames);
+    assertThat(weir.runCommand("checkpoints counting --cluster cluster"))
+        .containsPattern("(?i)" + String.join(" +", names));
+  }
+
+  private long readLatestCheckpoint() {
+    return browser.readTexts("#checkpoints td:first-child").stream()
+        .mapToLong(Long::parseLong)
+        .max()
+        .orElse(0);
+  }
+
+  private void killProcesses(String field, Predicate<JsonNode> filter) throws Exception {
+    weir.readJson("status --cluster cluster")
+        .get(field)
+        .valueStream()
+        .filter(filter)
+        .map(process -> ProcessHandle.of(process.get("pid").asLong()).orElseThrow())
+        .toList()
+        .forEach(ProcessHandle::destroyForcibly);
+  }
+
+  /** The second reading is older than the retention, which halts the meter job. */
+  private static String createClockJump() {
+    String reading =
+        "{\"meter_id\":1,\"feeder_id\":1,\"energy_milliwh\":1,\"timestamp\":%1$d,\"received_at\":%1$d}\n";
+    return reading.formatted(Instant.parse("2026-06-01T00:00:00Z").toEpochMilli())
+        + reading.formatted(Instant.parse("2020-01-01T00:00:00Z").toEpochMilli());
   }
 }

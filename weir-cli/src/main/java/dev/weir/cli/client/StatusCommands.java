@@ -11,6 +11,8 @@ import dev.weir.cli.console.Table;
 import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.job.JobWatcher;
 import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.ClusterStatus.LostProcess;
+import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobStatus.CheckpointStatus;
 import dev.weir.runtime.control.JobStatus.RecoveryStatus;
@@ -29,6 +31,8 @@ public final class StatusCommands {
   /** {@code weir status}. */
   @Command(description = "Show the processes and jobs, and what holds each job up.")
   public static final class Status extends ClientCommand {
+    private static final int MAX_LOSS_COUNT = 5;
+
     @Override
     Result runCommand(ApiClient client) {
       ClusterStatus status = client.getStatus();
@@ -49,15 +53,26 @@ public final class StatusCommands {
             worker.taskCount());
       }
       List<String> sections = new ArrayList<>(List.of(processes.toString()));
+      if (!status.lostProcesses().isEmpty()) sections.add(describeLosses(status.lostProcesses()));
       status.jobs().forEach(job -> sections.add(describeJob(job)));
       return new Result(status, String.join("\n\n", sections));
+    }
+
+    private static String describeLosses(List<LostProcess> losses) {
+      Table table = new Table("LOST PROCESS", "ROLE", "PID", "TIME");
+      losses.stream()
+          .skip(Math.max(0, losses.size() - MAX_LOSS_COUNT))
+          .forEach(
+              loss ->
+                  table.addRow(
+                      loss.name(), loss.role(), loss.pid(), formatTime(loss.epochMillis())));
+      return table.toString();
     }
 
     private static String describeJob(JobStatus job) {
       List<String> lines = new ArrayList<>();
       lines.add(
-          "Job %s is %s: %s"
-              .formatted(job.name(), JobWatcher.formatState(job), formatLine(job.message())));
+          "Job %s is %s: %s".formatted(job.name(), formatHealth(job), formatLine(job.message())));
       lines.add(
           "Checkpoint %d is saved and %d is published; lag %s."
               .formatted(job.latestCheckpoint(), job.publishedCheckpoint(), formatLag(job)));
@@ -69,6 +84,12 @@ public final class StatusCommands {
                     formatTime(recovery.epochMillis()),
                     formatMillis(recovery.durationMillis()),
                     formatLine(recovery.cause())));
+      }
+      if (!job.halts().isEmpty() && job.state() != JobState.HALTED) {
+        JobStatus.HaltStatus halt = job.halts().getLast();
+        lines.add(
+            "Last halt at %s: %s"
+                .formatted(formatTime(halt.epochMillis()), formatLine(halt.cause())));
       }
       Table stages =
           new Table(
@@ -118,7 +139,7 @@ public final class StatusCommands {
       for (JobStatus job : jobs) {
         table.addRow(
             job.name(),
-            JobWatcher.formatState(job),
+            formatHealth(job),
             job.settings().parallelism(),
             job.latestCheckpoint(),
             formatLag(job),
@@ -143,10 +164,12 @@ public final class StatusCommands {
           new Table(
               "CHECKPOINT",
               "TRIGGERED",
-              "ALIGN",
+              "START_DELAY",
+              "ALIGNMENT",
               "PAUSE",
               "UPLOAD",
-              "TO SAVE",
+              "SAVE",
+              "TRIGGER_TO_SAVE",
               "PUBLISH",
               "STATE",
               "UPLOADED",
@@ -156,9 +179,11 @@ public final class StatusCommands {
         table.addRow(
             checkpoint.checkpoint(),
             formatTime(checkpoint.triggerEpochMillis()),
+            formatMillis(checkpoint.startDelayMillis()),
             formatMillis(checkpoint.alignmentMillis()),
             formatMillis(checkpoint.pauseMillis()),
             formatMillis(checkpoint.uploadMillis()),
+            formatMillis(checkpoint.saveMillis()),
             formatMillis(checkpoint.triggerToSaveMillis()),
             formatMillis(checkpoint.publishMillis()),
             formatBytes(checkpoint.stateByteCount()),
@@ -181,6 +206,10 @@ public final class StatusCommands {
       String url = client.findLeaderUrl() + "/#token=" + cluster.loadTokens().getViewerToken();
       return new Result(Map.of("url", url), url);
     }
+  }
+
+  private static String formatHealth(JobStatus job) {
+    return job.isDegraded() ? "degraded" : JobWatcher.formatState(job);
   }
 
   private static String formatLag(JobStatus job) {

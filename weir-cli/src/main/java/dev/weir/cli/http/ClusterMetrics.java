@@ -71,6 +71,7 @@ final class ClusterMetrics {
       Tags stateTags = tags.and("state", state.name().toLowerCase(Locale.ROOT));
       addGauge("job_state", stateTags, job.state() == state ? 1 : 0, "1 for the current state");
     }
+    addGauge("job_degraded", tags, job.isDegraded() ? 1 : 0, "1 while a running job is unhealthy");
     addGauge("job_epoch", tags, (double) job.epoch(), "Rises at each restart of all tasks");
     addGauge(
         "job_saved_checkpoint",
@@ -103,11 +104,7 @@ final class ClusterMetrics {
         job.garbageCollectionFailure().isEmpty() ? 0 : 1,
         "1 if the latest garbage collection failed");
     if (job.state().isActive()) {
-      addDuration(
-          "job_lag",
-          tags,
-          job.lagMillis(),
-          "Time since the trigger of the latest published checkpoint");
+      addDuration("job_lag", tags, job.lagMillis(), "The age of the oldest unpublished input");
     }
     if (job.watermark() != Long.MIN_VALUE && job.watermark() != Long.MAX_VALUE) {
       addGauge(

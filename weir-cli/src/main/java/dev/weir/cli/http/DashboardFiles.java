@@ -15,6 +15,7 @@ final class DashboardFiles {
           "dashboard.js", "text/javascript",
           "charts.js", "text/javascript",
           "elements.js", "text/javascript",
+          "service-worker.js", "text/javascript",
           "icon.svg", "image/svg+xml");
 
   private DashboardFiles() {}
@@ -23,6 +24,7 @@ final class DashboardFiles {
     String contentType = CONTENT_TYPES.get(fileName);
     if (contentType == null) throw new CommandException(ExitCode.NOT_FOUND, "No such file");
     context
+        .header("Service-Worker-Allowed", "/")
         .contentType(contentType)
         .result(
             Objects.requireNonNull(

@@ -44,7 +44,8 @@ public final class CountingJob implements Job {
     pipeline
         .readSource(
             "numbers",
-            new CountingSource(recordsPerSecond),
+            new CountingSource(
+                recordsPerSecond, arguments.getSetting("burst-period-millis", "1", Long::valueOf)),
             EventTime.fromClock(number -> number, Duration.ZERO))
         .partitionByKey(number -> number % KEY_COUNT, Codecs.LONG, Codecs.LONG)
         .applyFunction(

@@ -10,8 +10,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** One endless partition whose records are their offsets, at a limited rate. */
-record CountingSource(long recordsPerSecond) implements Source<Long> {
+/**
+ * One endless partition whose records are their offsets, at a limited rate. They arrive in bursts,
+ * one every {@code burstPeriodMillis}.
+ */
+record CountingSource(long recordsPerSecond, long burstPeriodMillis) implements Source<Long> {
   @Override
   public String describeLocation() {
     return "the natural numbers";
@@ -41,8 +44,8 @@ record CountingSource(long recordsPerSecond) implements Source<Long> {
       @Override
       public ReadStatus readRecords(
           int partition, int maxRecordCount, RecordConsumer<Long> consumer) {
-        long endOffset =
-            firstOffset + (System.nanoTime() - startNanos) / 1_000_000 * recordsPerSecond / 1000;
+        long burstCount = (System.nanoTime() - startNanos) / 1_000_000 / burstPeriodMillis;
+        long endOffset = firstOffset + burstCount * burstPeriodMillis * recordsPerSecond / 1000;
         long limit = Math.min(endOffset, offset + maxRecordCount);
         while (offset < limit && consumer.acceptRecord(offset, offset)) offset++;
         return offset < endOffset ? ReadStatus.AVAILABLE : ReadStatus.CAUGHT_UP;

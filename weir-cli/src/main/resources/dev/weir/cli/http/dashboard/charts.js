@@ -4,13 +4,18 @@ import {createPlaceholder, createSvgElement as createSvg, formatClock, formatCou
 const CHART_HEIGHT = 190;
 const MARGIN = {top: 8, right: 8, bottom: 22, left: 52};
 const STAGE = {width: 250, height: 104, columnGap: 84, rowGap: 18, padding: 14, maxNameLength: 26};
+const MIN_HORIZONTAL_WIDTH = 560;
 const SATURATED_FRACTION = 0.8;
 const BACK_PRESSURED_FRACTION = 0.3;
 const MAX_BAR_COUNT = 40;
+const MIN_OVERDUE_MILLIS = 2000;
 
-export const PHASE_NAMES = ['barrier', 'alignment', 'snapshot', 'save', 'publish'];
+/** The consecutive phases of a checkpoint, named as in the status and the metrics. */
+export const PHASE_NAMES = ['start_delay', 'alignment', 'pause', 'upload', 'save', 'publish'];
 
-export function drawGraph(stages) {
+/** Records flow from left to right, or from top to bottom if availableWidth is small. */
+export function drawGraph(stages, availableWidth) {
+  const isVertical = availableWidth < MIN_HORIZONTAL_WIDTH;
   if (stages.length === 0) return createPlaceholder('No task is running.');
   // Stages arrive in topological order. Each is drawn one column after its last input.
   const positions = new Map();
@@ -19,24 +24,29 @@ export function drawGraph(stages) {
     const column = Math.max(-1, ...stage.input_stages.map(name => positions.get(name).column)) + 1;
     const row = rowCounts[column] ?? 0;
     rowCounts[column] = row + 1;
-    const x = 1 + column * (STAGE.width + STAGE.columnGap);
-    positions.set(stage.name, {stage, column, x, y: 1 + row * (STAGE.height + STAGE.rowGap)});
+    const [x, y] = isVertical
+      ? [row * (STAGE.width + STAGE.rowGap), column * (STAGE.height + 2 * STAGE.rowGap)]
+      : [column * (STAGE.width + STAGE.columnGap), row * (STAGE.height + STAGE.rowGap)];
+    positions.set(stage.name, {stage, column, x: x + 1, y: y + 1});
   }
   const all = [...positions.values()];
   const width = Math.max(...all.map(position => position.x)) + STAGE.width + 1;
   const height = Math.max(...all.map(position => position.y)) + STAGE.height + 1;
-  const edges = all.flatMap(target => target.stage.input_stages.map(name => drawEdge(positions.get(name), target)));
+  const edges = all.flatMap(target => target.stage.input_stages.map(name => drawEdge(positions.get(name), target, isVertical)));
   return createSvg('svg', {width, height, role: 'img', 'aria-label': 'Job graph'}, ...edges, ...all.map(drawStage));
 }
 
-function drawEdge(source, target) {
-  const [x1, y1] = [source.x + STAGE.width, source.y + STAGE.height / 2];
-  const [x2, y2] = [target.x - 3, target.y + STAGE.height / 2];
-  const middle = (x1 + x2) / 2;
+function drawEdge(source, target, isVertical) {
+  const [x1, y1, x2, y2] = isVertical
+    ? [source.x + STAGE.width / 2, source.y + STAGE.height, target.x + STAGE.width / 2, target.y - 3]
+    : [source.x + STAGE.width, source.y + STAGE.height / 2, target.x - 3, target.y + STAGE.height / 2];
+  const [middleX, middleY] = [(x1 + x2) / 2, (y1 + y2) / 2];
   const isBackPressured = source.stage.back_pressured_fraction >= BACK_PRESSURED_FRACTION;
   return createSvg('path', {
     class: isBackPressured ? 'edge back-pressured' : 'edge',
-    d: `M${x1} ${y1}C${middle} ${y1} ${middle} ${y2} ${x2} ${y2}m-8 -6l8 6l-8 6`,
+    d: isVertical
+      ? `M${x1} ${y1}C${x1} ${middleY} ${x2} ${middleY} ${x2} ${y2}m-6 -8l6 8l6 -8`
+      : `M${x1} ${y1}C${middleX} ${y1} ${middleX} ${y2} ${x2} ${y2}m-8 -6l8 6l-8 6`,
   });
 }
 
@@ -82,26 +92,18 @@ function drawAxisLabel(x, anchor, text) {
   return createSvg('text', {x, y: CHART_HEIGHT - 5, 'text-anchor': anchor}, text);
 }
 
-/** Lag rises with time, and falls to a checkpoint's own age when that checkpoint is published. */
-function computeLagPoints(job) {
-  const points = [];
-  let previousTrigger;
-  for (const checkpoint of job.checkpoints.filter(candidate => candidate.publish_millis >= 0)) {
-    const age = checkpoint.trigger_to_save_millis + checkpoint.publish_millis;
-    const time = checkpoint.trigger_epoch_millis + age;
-    if (previousTrigger !== undefined) points.push({time, lag: time - previousTrigger});
-    points.push({time, lag: age});
-    previousTrigger = checkpoint.trigger_epoch_millis;
-  }
-  if (points.length > 0 && job.lag_millis > points.at(-1).lag) {
-    points.push({time: previousTrigger + job.lag_millis, lag: job.lag_millis});
-  }
-  return points;
+/** Lag rises with time, and falls at each publication. nowMillis is undefined for an ended job. */
+function computeLagPoints(job, nowMillis) {
+  const points = job.lags.flatMap(({epoch_millis: time, lag_millis: lag}, index) => {
+    const previous = job.lags[index - 1];
+    return [...previous ? [{time, lag: previous.lag_millis + time - previous.epoch_millis}] : [], {time, lag}];
+  });
+  return nowMillis === undefined ? points : [...points, {time: nowMillis, lag: job.lag_millis}];
 }
 
-export function drawLag(job, width) {
-  const points = computeLagPoints(job);
-  if (points.length < 2) return createPlaceholder('This leader has not published a checkpoint yet.');
+export function drawLag(job, nowMillis, width) {
+  const points = computeLagPoints(job, nowMillis);
+  if (points.length < 2) return createPlaceholder('This leader has not published a checkpoint.');
   const limit = 2 * job.settings.checkpoint_interval_millis;
   const {chart, scaleY} = createChart(width, Math.max(limit, ...points.map(point => point.lag)), 'Output lag');
   const [start, end] = [points[0].time, points.at(-1).time];
@@ -124,32 +126,51 @@ export function drawLag(job, width) {
   return chart;
 }
 
-/** Splits the time from trigger to publication into the consecutive phases of PHASE_NAMES. */
-function computePhases(checkpoint) {
+/**
+ * Splits the time from trigger to publication into the phases of PHASE_NAMES. The slowest tasks of
+ * two phases may overlap, so a segment can be shorter than its phase.
+ */
+function computeSegments(checkpoint, nowMillis) {
+  const acknowledgedMillis = checkpoint.trigger_to_save_millis - checkpoint.save_millis;
+  const isWaiting = checkpoint.publish_millis < 0 && nowMillis !== undefined;
+  const publishMillis = isWaiting
+    ? Math.max(0, nowMillis - checkpoint.trigger_epoch_millis - checkpoint.trigger_to_save_millis)
+    : checkpoint.publish_millis;
   const ends = [
-    checkpoint.start_delay_millis,
-    checkpoint.alignment_millis,
-    checkpoint.trigger_to_save_millis - checkpoint.save_millis,
+    ...[checkpoint.start_delay_millis, checkpoint.alignment_millis, checkpoint.alignment_millis + checkpoint.pause_millis]
+      .map(millis => Math.min(millis, acknowledgedMillis)),
+    acknowledgedMillis,
     checkpoint.trigger_to_save_millis,
-    checkpoint.trigger_to_save_millis + checkpoint.publish_millis,
+    checkpoint.trigger_to_save_millis + publishMillis,
   ];
-  return ends.map((_, index) => ({start: Math.max(0, ...ends.slice(0, index)), end: Math.max(0, ...ends.slice(0, index + 1))}));
+  return PHASE_NAMES.map((name, index) => ({
+    start: Math.max(0, ...ends.slice(0, index)),
+    end: Math.max(0, ...ends.slice(0, index + 1)),
+    ...isWaiting && name === 'publish'
+      ? {className: 'waiting', title: `Checkpoint ${checkpoint.checkpoint}, publish: waiting for ${formatMillis(publishMillis)}`}
+      : {className: `phase-${index}`, title: `Checkpoint ${checkpoint.checkpoint}, ${name}: ${formatMillis(checkpoint[`${name}_millis`])}`},
+  }));
 }
 
-export function drawPhases(allCheckpoints, width) {
-  const checkpoints = allCheckpoints.slice(-MAX_BAR_COUNT);
-  if (checkpoints.length === 0) return createPlaceholder('This leader has not saved a checkpoint yet.');
-  const bars = checkpoints.map(computePhases);
-  const {chart, scaleY} = createChart(width, Math.max(...bars.map(phases => phases.at(-1).end)), 'Checkpoint phases');
+/** Draws a bar for each saved checkpoint, and one for the next if it is a whole interval overdue. */
+export function drawPhases(job, nowMillis, width) {
+  const checkpoints = job.checkpoints.slice(-MAX_BAR_COUNT);
+  if (checkpoints.length === 0) return createPlaceholder('This leader has not saved a checkpoint.');
+  const bars = checkpoints.map(checkpoint => computeSegments(checkpoint, nowMillis));
+  const intervalMillis = job.settings.checkpoint_interval_millis;
+  const overdueMillis = nowMillis - checkpoints.at(-1).trigger_epoch_millis - intervalMillis;
+  if (overdueMillis > Math.max(intervalMillis, MIN_OVERDUE_MILLIS)) {
+    bars.push([{start: 0, end: overdueMillis, className: 'waiting', title: `Next checkpoint, save: waiting for ${formatMillis(overdueMillis)}`}]);
+  }
+  const {chart, scaleY} = createChart(width, Math.max(...bars.map(segments => segments.at(-1).end)), 'Checkpoint phases');
   const slotWidth = (width - MARGIN.left - MARGIN.right) / Math.max(bars.length, 12);
   const labelInterval = Math.ceil(48 / slotWidth);
-  bars.forEach((phases, barIndex) => {
+  bars.forEach((segments, barIndex) => {
     const center = MARGIN.left + (barIndex + 0.5) * slotWidth;
-    const number = checkpoints[barIndex].checkpoint;
-    phases.forEach(({start, end}, index) => chart.append(createSvg('rect',
-      {class: `phase-${index}`, x: center - 0.36 * slotWidth, y: scaleY(end), width: 0.72 * slotWidth, height: scaleY(start) - scaleY(end)},
-      createSvg('title', {}, `Checkpoint ${number}, ${PHASE_NAMES[index]}: ${formatMillis(end - start)}`))));
-    if (barIndex % labelInterval === 0) chart.append(drawAxisLabel(center, 'middle', number));
+    segments.forEach(({start, end, className, title}) => chart.append(createSvg('rect',
+      {class: className, x: center - 0.36 * slotWidth, y: scaleY(end), width: 0.72 * slotWidth, height: scaleY(start) - scaleY(end)},
+      createSvg('title', {}, title))));
+    if (barIndex % labelInterval === 0) chart.append(drawAxisLabel(center, 'middle', checkpoints[barIndex]?.checkpoint ?? ''));
   });
   return chart;
 }

@@ -1,16 +1,19 @@
-// Polls the status and renders it. The token stays in this tab's session storage.
+// Polls the status and renders it. The token and the last status stay in this tab's session storage.
 import {PHASE_NAMES, drawGraph, drawLag, drawPhases} from './charts.js';
-import {createBadge, createElement, createTable, formatBytes, formatClock, formatCount, formatMillis} from './elements.js';
+import {createBadge, createElement, createTable, formatBytes, formatCount, formatDateTime, formatMillis} from './elements.js';
 
 const POLL_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 5000;
+const MAX_STATUS_AGE_MILLIS = 4000;
 const MAX_TABLE_ROW_COUNT = 5;
 const MAX_DATE_MILLIS = 8.64e15;
 const ACTIVE_STATES = ['waiting', 'restoring', 'running'];
 
 const getElement = id => document.getElementById(id);
-let status;
-let selectedJobName;
+const getFragmentValue = name => new URLSearchParams(location.hash.slice(1)).get(name);
+let {status, receivedMillis} = JSON.parse(sessionStorage.getItem('snapshot')) ?? {};
+/** Why the latest request failed: a message, and the URLs of coordinators that may answer. */
+let failure;
 
 /** Leaves unchanged content alone, so that a selection or a tooltip survives a refresh. */
 function setContent(id, ...children) {
@@ -20,11 +23,16 @@ function setContent(id, ...children) {
   if (!target.isEqualNode(replacement)) target.replaceChildren(...replacement.childNodes);
 }
 
+/** The fragment keeps the selection through a reload. */
+function selectJob(name) {
+  history.replaceState(null, '', location.pathname + (name ? `#${new URLSearchParams({job: name})}` : ''));
+}
+
 function takeTokenFromFragment() {
-  const token = new URLSearchParams(location.hash.slice(1)).get('token');
+  const token = getFragmentValue('token');
   if (!token) return;
   sessionStorage.setItem('token', token);
-  history.replaceState(null, '', location.pathname);
+  selectJob(getFragmentValue('job'));
 }
 
 function fetchResource(path) {
@@ -34,17 +42,25 @@ function fetchResource(path) {
   });
 }
 
-function showNotice(...children) {
-  setContent('notice', ...children);
-  getElement('notice').hidden = children.length === 0;
-  getElement('cluster').classList.toggle('stale', children.length > 0);
-}
-
 /** Links to other coordinators. The token goes in the fragment, which no server receives. */
 function createCoordinatorLinks(urls) {
-  const fragment = new URLSearchParams({token: sessionStorage.getItem('token')});
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  fragment.set('token', sessionStorage.getItem('token'));
   return urls.filter(url => /^https?:\/\//.test(url) && url !== location.origin)
     .flatMap(url => [' ', createElement('a', {href: `${url}/#${fragment}`}, `Open ${url}`)]);
+}
+
+function isStatusStale() {
+  return status !== undefined && (failure !== undefined || Date.now() - receivedMillis > MAX_STATUS_AGE_MILLIS);
+}
+
+function storeStatus(newStatus) {
+  [status, receivedMillis] = [newStatus, Date.now()];
+  try {
+    sessionStorage.setItem('snapshot', JSON.stringify({status, receivedMillis}));
+  } catch {
+    sessionStorage.removeItem('snapshot'); // It exceeds the browser's quota.
+  }
 }
 
 async function refreshStatus() {
@@ -53,47 +69,77 @@ async function refreshStatus() {
     const needsToken = response === undefined || response.status === 401;
     getElement('sign-in').hidden = !needsToken;
     if (needsToken) {
-      getElement('cluster').hidden = true;
-      showNotice(...response ? ['The token does not belong to this cluster.'] : []);
+      storeStatus(undefined);
+      failure = response && {message: 'The token does not belong to this cluster.', urls: []};
     } else if (response.ok) {
-      status = await response.json();
-      showNotice();
-      renderCluster();
+      storeStatus(await response.json());
+      failure = undefined;
     } else {
       const leadership = await (await fetchResource('leader')).json();
-      showNotice(`${(await response.json()).error}.`, ...createCoordinatorLinks([leadership.leader_url ?? '']));
+      failure = {message: `${(await response.json()).error}.`, urls: [leadership.leader_url ?? '']};
     }
-  } catch (error) {
-    const urls = status?.coordinators.map(coordinator => coordinator.http_address) ?? [];
-    showNotice(`Cannot update the status: ${error.message}.`, ...createCoordinatorLinks(urls));
+  } catch {
+    failure = {message: 'This coordinator does not answer.', urls: status?.coordinators.map(coordinator => coordinator.http_address) ?? []};
   }
+  renderPage();
+}
+
+function renderPage() {
+  const isStale = isStatusStale();
+  const sentences = [
+    ...failure ? [failure.message] : [],
+    ...isStale ? [`The figures are ${Math.round((Date.now() - receivedMillis) / 1000)} s old, from ${formatDateTime(receivedMillis)}.`] : [],
+  ];
+  setContent('notice-text', sentences.join(' '));
+  setContent('notice-links', ...createCoordinatorLinks(failure?.urls ?? []));
+  getElement('notice').hidden = sentences.length === 0;
+  document.body.classList.toggle('stale', isStale);
+  getElement('cluster').hidden = getElement('jobs').hidden = getElement('summary').hidden = status === undefined;
+  if (status) renderCluster();
+}
+
+function createStateBadge(job) {
+  if (isStatusStale()) return createBadge('unknown');
+  return createBadge(job.degraded ? 'degraded' : job.state);
 }
 
 function renderCluster() {
-  const job = status.jobs.find(candidate => candidate.name === selectedJobName) ?? status.jobs[0];
+  const job = status.jobs.find(candidate => candidate.name === getFragmentValue('job')) ?? status.jobs[0];
   const coreCount = status.workers.reduce((sum, worker) => sum + worker.core_count, 0);
   const staleWriteCount = Object.values(status.stale_write_counts).reduce((sum, count) => sum + count, 0);
-  getElement('cluster').hidden = false;
   getElement('no-jobs').hidden = job !== undefined;
-  getElement('job').hidden = getElement('recovery-card').hidden = job === undefined;
+  getElement('job').hidden = job === undefined;
   setContent('summary', `Workers: ${status.workers.length} · Cores: ${coreCount} · Stale writes refused: ${formatCount(staleWriteCount)}`);
-  setContent('jobs', ...status.jobs.map(({name}) => createElement('button', {value: name, 'aria-pressed': name === job.name}, name)));
+  setContent('jobs', ...status.jobs.map(other =>
+    createElement('button', {value: other.name, 'aria-pressed': other === job}, other.name, createStateBadge(other))));
   setContent('processes', createTable(['Name', 'Role', 'Address', 'Pid', 'Cores', 'Tasks'], [
     ...status.coordinators.map(coordinator =>
       [coordinator.name, createBadge(coordinator.leader ? 'leader' : 'standby'), coordinator.address, coordinator.pid, '', '']),
     ...status.workers.map(worker =>
       [worker.name, createBadge(worker.draining ? 'draining' : 'worker'), worker.address, worker.pid, worker.core_count, worker.task_count]),
   ]));
+  renderHistory(job);
   if (job) renderJob(job);
 }
 
+function renderHistory(job) {
+  const events = [
+    ...status.lost_processes.map(process => ({...process, kind: 'lost', cause: `The ${process.role} ${process.name} (pid ${process.pid}) was lost`})),
+    ...job?.recoveries.map(recovery => ({...recovery, kind: recovery.planned ? 'planned' : 'recovery'})) ?? [],
+    ...job?.halts.map(halt => ({...halt, kind: 'halted'})) ?? [],
+  ].sort((first, second) => first.epoch_millis - second.epoch_millis).reverse();
+  setContent('history', createTable(['Time', 'Kind', 'Duration', 'Cause'], events.map(event =>
+    [formatDateTime(event.epoch_millis), createBadge(event.kind), 'duration_millis' in event ? formatMillis(event.duration_millis) : '', event.cause])));
+}
+
 function formatWatermark(watermark) {
-  if (Math.abs(watermark) > MAX_DATE_MILLIS) return watermark < 0 ? 'not started' : 'end of input';
+  if (Math.abs(watermark) > MAX_DATE_MILLIS) return watermark < 0 ? 'none' : 'end of input';
   return new Date(watermark).toISOString().slice(0, 16).replace('T', ' ');
 }
 
 function renderJob(job) {
   const isActive = ACTIVE_STATES.includes(job.state);
+  const nowMillis = isActive ? status.epoch_millis : undefined;
   const sources = job.stages.filter(stage => stage.input_stages.length === 0);
   const latestCheckpoint = job.checkpoints.at(-1);
   const figures = {
@@ -104,25 +150,28 @@ function renderJob(job) {
     'Parallelism': job.settings.parallelism,
     'Watermark (UTC)': formatWatermark(job.watermark),
   };
-  setContent('state', createBadge(job.state));
+  setContent('state', createStateBadge(job));
   setContent('message', job.message);
   setContent('figures', ...Object.entries(figures).map(([label, value]) =>
     createElement('div', {}, createElement('dt', {}, label), createElement('dd', {}, value))));
-  setContent('graph', drawGraph(job.stages));
-  setContent('lag', drawLag(isActive ? job : {...job, lag_millis: 0}, getElement('lag').clientWidth));
-  setContent('phases', drawPhases(job.checkpoints, getElement('phases').clientWidth));
+  setContent('graph', drawGraph(job.stages, getElement('graph').clientWidth));
+  setContent('watermarks', ...job.watermarks.length === 0 ? [] : [createTable(
+    ['Stage', 'Watermark (UTC)', 'Slowest partition', 'Fastest partition is at'],
+    job.watermarks.map(entry =>
+      [entry.stage, formatWatermark(entry.watermark), `${entry.source}/${entry.partition}`, formatWatermark(entry.highest_watermark)]))]);
+  setContent('lag', drawLag(job, nowMillis, getElement('lag').clientWidth));
+  setContent('phases', drawPhases(job, nowMillis, getElement('phases').clientWidth));
+  const phaseNames = PHASE_NAMES.toSpliced(-1, 0, 'trigger_to_save');
   setContent('checkpoints', createTable(
-    ['Checkpoint', 'Triggered', 'Aligned after', 'Pause', 'Upload', 'Saved after', 'Publish', 'Uploaded', 'Rows', 'Slowest channel'],
+    ['Checkpoint', 'Triggered', ...phaseNames, 'Uploaded', 'Rows', 'Slowest channel'],
     job.checkpoints.slice(-MAX_TABLE_ROW_COUNT).reverse().map(checkpoint => [
       job.savepoints.includes(checkpoint.checkpoint) ? `${checkpoint.checkpoint} (savepoint)` : checkpoint.checkpoint,
-      formatClock(checkpoint.trigger_epoch_millis),
-      ...['alignment', 'pause', 'upload', 'trigger_to_save', 'publish'].map(phase => formatMillis(checkpoint[`${phase}_millis`])),
+      formatDateTime(checkpoint.trigger_epoch_millis),
+      ...phaseNames.map(name => checkpoint[`${name}_millis`] < 0 ? 'waiting' : formatMillis(checkpoint[`${name}_millis`])),
       formatBytes(checkpoint.uploaded_byte_count),
       formatCount(checkpoint.row_count),
       checkpoint.slowest_channel,
     ])));
-  setContent('recoveries', createTable(['Time', 'Kind', 'Duration', 'Cause'], job.recoveries.toReversed().map(recovery =>
-    [formatClock(recovery.epoch_millis), createBadge(recovery.planned ? 'planned' : 'fault'), formatMillis(recovery.duration_millis), recovery.cause])));
 }
 
 async function pollStatus() {
@@ -131,8 +180,8 @@ async function pollStatus() {
 }
 
 getElement('jobs').addEventListener('click', event => {
-  selectedJobName = event.target.value ?? selectedJobName;
-  renderCluster();
+  selectJob(event.target.closest('button')?.value ?? getFragmentValue('job'));
+  renderPage();
 });
 getElement('sign-in').addEventListener('submit', event => {
   event.preventDefault();
@@ -140,6 +189,11 @@ getElement('sign-in').addEventListener('submit', event => {
   refreshStatus();
 });
 addEventListener('hashchange', takeTokenFromFragment);
-setContent('legend', ...PHASE_NAMES.flatMap((name, index) => [createElement('i', {class: `phase-${index}`}, '■'), name]));
+document.addEventListener('visibilitychange', renderPage);
+setContent('legend', ...PHASE_NAMES.map((name, index) => createElement('span', {}, createElement('i', {class: `phase-${index}`}, '■'), name)));
 takeTokenFromFragment();
 pollStatus();
+// The figures age also while a request waits for its timeout.
+setInterval(() => isStatusStale() && renderPage(), POLL_INTERVAL_MILLIS);
+// A browser refuses a service worker if it does not trust the certificate; the page works without one.
+navigator.serviceWorker?.register('dashboard/service-worker.js', {scope: './'}).catch(() => {});

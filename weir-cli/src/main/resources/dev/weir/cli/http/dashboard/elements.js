@@ -23,7 +23,7 @@ export function createBadge(text) {
 }
 
 export function createTable(headings, rows) {
-  if (rows.length === 0) return createPlaceholder('None yet.');
+  if (rows.length === 0) return createPlaceholder('None.');
   const createRow = (tag, cells) => createElement('tr', {}, ...cells.map(cell => createElement(tag, {}, cell)));
   return createElement('table', {}, createRow('th', headings), ...rows.map(row => createRow('td', row)));
 }
@@ -46,4 +46,9 @@ export function formatBytes(byteCount) {
 
 export function formatClock(epochMillis) {
   return new Date(epochMillis).toLocaleTimeString('en-GB');
+}
+
+/** Returns the date and time in the browser's time zone, with that zone's offset. */
+export function formatDateTime(epochMillis) {
+  return new Date(epochMillis).toLocaleString('sv-SE', {timeZoneName: 'longOffset'}).replace('−', '-').replace('GMT', 'UTC');
 }
