@@ -7,6 +7,7 @@ import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.JobStatus.RecoveryStatus;
 import dev.weir.runtime.control.JobStatus.StageStatus;
 import dev.weir.runtime.control.JobStatus.WatermarkStatus;
 import dev.weir.runtime.protocol.AttemptMetrics;
@@ -23,6 +24,8 @@ record JobStatusBuilder(
     GarbageCollector collector,
     JobMonitor monitor) {
   private static final long SLOW_PHASE_MILLIS = 5000;
+  private static final long RECOVERY_WINDOW_MILLIS = 60_000;
+  private static final int REPEATED_RECOVERY_COUNT = 3;
   private static final double SATURATED_FRACTION = 0.8;
 
   /**
@@ -107,7 +110,21 @@ record JobStatusBuilder(
             () ->
                 StageWatermarks.findLaggingPartition(watermarks)
                     .filter(_ -> monitor.findBottleneck().isEmpty()))
-        .or(() -> collector.findFailure().map("The snapshot store is growing. "::concat));
+        .or(() -> collector.findFailure().map("The snapshot store is growing. "::concat))
+        .or(this::findRepeatedRecovery);
+  }
+
+  /** Between its restarts, such a job shows no other symptom. */
+  private Optional<String> findRepeatedRecovery() {
+    long startMillis =
+        job.leader().platform().scheduler().getEpochMillis() - RECOVERY_WINDOW_MILLIS;
+    List<RecoveryStatus> recent =
+        job.history().listRecoveries().stream()
+            .filter(recovery -> !recovery.isPlanned() && recovery.epochMillis() >= startMillis)
+            .toList();
+    return recent.size() < REPEATED_RECOVERY_COUNT
+        ? Optional.empty()
+        : Optional.of("The job restarts repeatedly. " + recent.getLast().cause());
   }
 
   private String describeHealthyJob(List<StageStatus> stages, List<WatermarkStatus> watermarks) {

@@ -195,6 +195,27 @@ final class RequestOutageTest {
         });
   }
 
+  @Test
+  void reportsRepeatedRecoveriesOfAllLeadersUntilTheyStop() {
+    runScript(
+        () -> {
+          submitJob("original", null);
+          for (String node : List.of("worker0", "worker0", "coordinator0")) {
+            waitUntilRunning("original");
+            loop.sleepFor(Duration.ofSeconds(2).toNanos());
+            cluster.crashNode(node, Duration.ofSeconds(1).toNanos());
+            loop.sleepFor(Duration.ofSeconds(10).toNanos());
+          }
+
+          JobStatus status = client.findJobStatus("original").orElseThrow();
+          assertThat(status.state()).isEqualTo(JobState.RUNNING);
+          assertThat(status.isDegraded()).isTrue();
+          assertThat(status.message()).startsWith("The job restarts repeatedly.");
+          loop.sleepFor(Duration.ofMinutes(1).toNanos());
+          assertThat(client.findJobStatus("original").orElseThrow().isDegraded()).isFalse();
+        });
+  }
+
   private List<WorkerStatus> listWorkers() {
     return client.findStatus().orElseThrow().workers();
   }
