@@ -57,6 +57,33 @@ class UploadCostTest {
     }
   }
 
+  @Test
+  void compactsSmallRunsWithoutFurtherRequests() throws IOException {
+    int keyCount = 600;
+    int checkpointCount = 300;
+    restoreTasks(2);
+    for (long step = 0; step < checkpointCount; step++) {
+      for (long key = step % 15; key < keyCount; key += 15) {
+        TestTask task = selectKey(key);
+        task.values().getFirst().setValue(createValue(key + step));
+        task.store().registerTimer(step / 100);
+      }
+      selectKey(step).history().putValue(1, createValue(step));
+      takeCheckpoint();
+      assertThat(objects.objects).as("the bundles in use").hasSizeLessThan(50);
+    }
+    assertThat(objects.triedNames).hasSize(checkpointCount);
+
+    restoreTasks(3);
+    for (long key = 0; key < keyCount; key++) {
+      TestTask task = selectKey(key);
+      long lastStep = checkpointCount - 15 + key % 15;
+      assertThat(task.values().getFirst().getValue()).isEqualTo(createValue(key + lastStep));
+      assertThat(task.history().getValue(1))
+          .isEqualTo(key < checkpointCount ? createValue(key) : null);
+    }
+  }
+
   /** Every key changes in each checkpoint, and a third of them close a window in every fourth. */
   @ParameterizedTest
   @ValueSource(ints = {1, 5, 16})

@@ -16,6 +16,9 @@ final class CheckpointSchedule {
    */
   private static final int RECOVERY_INTERVAL_DIVISOR = 20;
 
+  /** Limits that fraction, so that a job with a long interval publishes between frequent faults. */
+  private static final Duration MAX_RECOVERY_INTERVAL = Duration.ofMillis(500);
+
   /**
    * A checkpoint that follows too little replay covers almost nothing, and delays the next one by
    * its own duration. So the first interval is at least this fraction of a recent checkpoint's time
@@ -44,7 +47,7 @@ final class CheckpointSchedule {
         nowNanos,
         Math.clamp(
             checkpointLatency.toNanos() / RECOVERY_LATENCY_DIVISOR,
-            intervalNanos / RECOVERY_INTERVAL_DIVISOR,
+            Math.min(intervalNanos / RECOVERY_INTERVAL_DIVISOR, MAX_RECOVERY_INTERVAL.toNanos()),
             intervalNanos));
   }
 

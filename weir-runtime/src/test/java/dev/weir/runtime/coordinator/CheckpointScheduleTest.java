@@ -29,6 +29,12 @@ class CheckpointScheduleTest {
   }
 
   @Test
+  void longIntervalDoesNotDelayTheFirstCheckpointOfARecovery() {
+    assertThat(new CheckpointSchedule(Duration.ofHours(1), 2).recordStart(0, true, Duration.ZERO))
+        .hasMillis(500);
+  }
+
+  @Test
   void slowCheckpointsLengthenTheFirstIntervalOfARecovery() {
     assertThat(schedule.recordStart(0, true, Duration.ofMillis(1_200))).hasMillis(500);
     assertThat(schedule.recordStart(0, true, Duration.ofSeconds(6))).hasSeconds(2);

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -20,6 +21,7 @@ public final class MemoryObjectStore implements ObjectStore {
   private final SortedMap<String, byte[]> objects = new TreeMap<>();
   private final Set<String> writtenNames = new HashSet<>();
   private Consumer<String> deletionObserver = _ -> {};
+  private final Map<String, Integer> requestCounts = new TreeMap<>();
   private long rangeReadCount;
 
   /** Adds one who is told the name of each object that a deletion removes. */
@@ -35,6 +37,17 @@ public final class MemoryObjectStore implements ObjectStore {
 
   public long getRangeReadCount() {
     return rangeReadCount;
+  }
+
+  /** Returns the requests of simulated processes since the previous call, by method. */
+  public Map<String, Integer> takeRequestCounts() {
+    Map<String, Integer> counts = new TreeMap<>(requestCounts);
+    requestCounts.clear();
+    return counts;
+  }
+
+  void countRequest(String method) {
+    requestCounts.merge(method, 1, Integer::sum);
   }
 
   public boolean containsObject(String name) {

@@ -18,7 +18,7 @@ record SimulatedObjectStore(RemoteService service, MemoryObjectStore content)
   public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
     SPILL_KIND.matcher(name).results().forEach(kind -> service.countEvent(kind.group(), name));
     byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
-    service.callServer(
+    callServer(
         "put",
         name,
         () -> {
@@ -38,7 +38,7 @@ record SimulatedObjectStore(RemoteService service, MemoryObjectStore content)
   }
 
   private byte[] readBytes(String name, RemoteService.Effect<byte[]> read) throws IOException {
-    return service.callServer(
+    return callServer(
         "get",
         name,
         () -> {
@@ -49,18 +49,24 @@ record SimulatedObjectStore(RemoteService service, MemoryObjectStore content)
 
   @Override
   public List<ObjectInfo> listObjects(String prefix) throws IOException {
-    return service.callServer("list", prefix, () -> content.listObjects(prefix));
+    return callServer("list", prefix, () -> content.listObjects(prefix));
   }
 
   @Override
   public void deleteObjects(Collection<String> names) throws IOException {
     List<String> copy = List.copyOf(names);
-    service.callServer(
+    callServer(
         "delete",
         copy,
         () -> {
           content.deleteObjects(copy);
           return true;
         });
+  }
+
+  private <T> T callServer(String method, Object subject, RemoteService.Effect<T> effect)
+      throws IOException {
+    content.countRequest(method);
+    return service.callServer(method, subject, effect);
   }
 }

@@ -114,7 +114,7 @@ final class ScriptedFaultTest {
       cluster.getStoredObjects().invertRange(name, handle.rootOffset(), handle.rootLength());
     }
     checker.getNeededNames().stream()
-        .filter(name -> invertsTables && name.matches(".*-(bundle|s\\d+)"))
+        .filter(name -> invertsTables && name.matches(".*-(bundle-.*|s\\d+)"))
         .forEach(cluster.getStoredObjects()::invertContent);
   }
 

@@ -1,0 +1,127 @@
+package dev.weir.testkit.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.RecordJson;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.protocol.MessageCodec;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.testkit.simulation.ClusterClient;
+import dev.weir.testkit.simulation.ClusterSettings;
+import dev.weir.testkit.simulation.EventLoop;
+import dev.weir.testkit.simulation.MemoryObjectStore;
+import dev.weir.testkit.simulation.SimulatedCluster;
+import dev.weir.testkit.simulation.SimulatedSink;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Bounds the requests of small checkpoints, as the servers count them. */
+final class RequestCostTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+  private static final int WORKER_COUNT = 4;
+  private static final int CHECKPOINT_COUNT = 150;
+  private static final int WARM_UP_COUNT = 30;
+  private static final ScenarioSettings SETTINGS =
+      new ScenarioSettings(
+          new ClusterSettings(1, WORKER_COUNT, 1, 512 << 20, 64 << 20, 64 << 20),
+          new LedgerJob.Options(0, 0, false, true, false, 600_000, true),
+          /* parallelism= */ 10,
+          /* minWorkerCount= */ WORKER_COUNT,
+          /* checkpointIntervalMillis= */ 1000,
+          Duration.ofSeconds(200),
+          /* isBounded= */ false,
+          /* sourceCount= */ 1,
+          /* partitionCount= */ 4,
+          /* addedPartitionCount= */ 0,
+          /* entryCount= */ 3000,
+          /* accountCount= */ 500,
+          new SimulatedSink.Settings(1, false, 1000),
+          /* hasClockJumps= */ false,
+          /* hasSecondJob= */ false,
+          /* hasFaults= */ false,
+          /* hasOperations= */ false);
+
+  private final EventLoop loop = new EventLoop(1, false);
+  private final SimulatedCluster cluster = new SimulatedCluster(loop, SETTINGS.cluster());
+  private final MemoryObjectStore objects = cluster.getStoredObjects();
+  private final PaymentInput input = new PaymentInput(cluster, SETTINGS);
+  private final MonitoredJob job =
+      new MonitoredJob("ledger", cluster, SETTINGS, input.getSources(), null);
+  private final Operator operator = new Operator(cluster, SETTINGS, job);
+  private int recordWriteCount;
+  private int stagedPartCount;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void writesOneObjectForEachWorkerAndCollectsWithoutReading() {
+    loop.runScenario(
+        () -> {
+          cluster.startNodes(
+              (_, arguments) -> {
+                arguments.getRequiredSetting(Scenario.JOB_FLAG);
+                return job.buildPipeline();
+              });
+          assertThat(
+                  loop.waitUntil(
+                      () -> operator.superviseJob().isPresent() && job.findLastCommit().isPresent(),
+                      TIMEOUT))
+              .isTrue();
+          waitUntilPublished(WARM_UP_COUNT);
+          objects.takeRequestCounts();
+          cluster.addFrameObserver((_, frame) -> countStagedParts(frame));
+          cluster
+              .getMetadata()
+              .addWriteObserver(
+                  (_, key, _) ->
+                      recordWriteCount += key.equals(JobRecord.getKey("ledger")) ? 1 : 0);
+          waitUntilPublished(WARM_UP_COUNT + CHECKPOINT_COUNT);
+          checkRequests(objects.takeRequestCounts());
+        });
+  }
+
+  private void countStagedParts(byte[] frame) {
+    if (RecordJson.readHeader(frame).equals(MessageCodec.VERSION_PREFIX + "Acknowledged"))
+      stagedPartCount +=
+          ((Report.Acknowledged) MessageCodec.REPORTS.decodeMessage(frame)).output().size();
+  }
+
+  private void checkRequests(Map<String, Integer> counts) {
+    assertThat(counts.get("put"))
+        .as("a bundle for each worker, and a manifest")
+        .isBetween(WORKER_COUNT * CHECKPOINT_COUNT, (WORKER_COUNT + 1) * CHECKPOINT_COUNT);
+    assertThat(counts.getOrDefault("get", 0))
+        .as("only staged output is read")
+        .isLessThanOrEqualTo(stagedPartCount);
+    assertThat(counts.get("list")).as("the pauses between sweeps double").isLessThanOrEqualTo(3);
+    assertThat(counts.get("delete")).isLessThanOrEqualTo(CHECKPOINT_COUNT + 3);
+    assertThat(recordWriteCount).isLessThanOrEqualTo(2 * CHECKPOINT_COUNT);
+
+    List<JobStatus.CheckpointStatus> checkpoints =
+        new ClusterClient(cluster).findJobStatus("ledger").orElseThrow().checkpoints();
+    assertThat(
+            checkpoints.stream()
+                .filter(status -> status.checkpoint() > WARM_UP_COUNT)
+                .mapToLong(status -> status.storeRequestCounts().get("put"))
+                .sum())
+        .as("the writes in the status")
+        .isEqualTo((long) counts.get("put"));
+
+    loop.sleepFor(Duration.ofMillis(300).toNanos());
+    assertThat(job.getStorageChecker().listGarbage()).as("without a sweep").isEmpty();
+  }
+
+  private void waitUntilPublished(long checkpoint) {
+    assertThat(
+            loop.waitUntil(
+                () -> job.findLastCommit().orElseThrow().checkpoint() >= checkpoint, TIMEOUT))
+        .isTrue();
+  }
+}
