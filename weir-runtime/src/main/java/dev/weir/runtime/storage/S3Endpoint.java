@@ -50,6 +50,7 @@ final class S3Endpoint implements AutoCloseable {
   private final Map<Thread, ActiveAttempt> attemptsByThread = new ConcurrentHashMap<>();
   private volatile long lastResponseNanos = System.nanoTime();
   private volatile long lastFailureNanos = lastResponseNanos - EXCLUSION.toNanos();
+  private volatile long lastAbandonmentNanos = lastFailureNanos;
 
   S3Endpoint(String name, Function<SdkHttpClient, S3Client> clientFactory) {
     this.name = name;
@@ -91,6 +92,16 @@ final class S3Endpoint implements AutoCloseable {
 
   void recordFailure() {
     lastFailureNanos = System.nanoTime();
+  }
+
+  /** Records that an attempt was aborted without a response, because another was faster. */
+  void recordAbandonment() {
+    lastAbandonmentNanos = System.nanoTime();
+  }
+
+  /** Returns whether the endpoint may be silent although none of its attempts has failed. */
+  boolean isSuspected() {
+    return !hasRespondedSince(lastAbandonmentNanos);
   }
 
   boolean hasRespondedSince(long startNanos) {

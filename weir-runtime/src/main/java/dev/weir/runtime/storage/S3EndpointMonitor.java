@@ -53,6 +53,15 @@ final class S3EndpointMonitor implements AutoCloseable {
     return best;
   }
 
+  /** Returns {@link #selectEndpoint}, and avoids {@code slowEndpoint} if another is usable. */
+  S3Endpoint selectOtherEndpoint(S3Endpoint slowEndpoint) {
+    S3Endpoint endpoint = selectEndpoint();
+    for (int step = 1; step < endpoints.size() && endpoint.equals(slowEndpoint); step++) {
+      endpoint = selectEndpoint();
+    }
+    return endpoint;
+  }
+
   /** Returns a message if no endpoint has responded since a probe for a waiting attempt failed. */
   Optional<String> findOutage() {
     Outage outage = latestOutage;
@@ -81,7 +90,7 @@ final class S3EndpointMonitor implements AutoCloseable {
       probeNanos = System.nanoTime();
       boolean isOverdue =
           endpoint.hasAttempts() && !endpoint.hasRespondedSince(probeNanos - PROBE_DELAY.toNanos());
-      if (!isOverdue && !endpoint.isFailing()) continue;
+      if (!isOverdue && !endpoint.isFailing() && !endpoint.isSuspected()) continue;
       prober.accept(endpoint);
       if (endpoint.hasRespondedSince(probeNanos)) continue;
       failedProbeCount++;

@@ -1,5 +1,7 @@
 package dev.weir.runtime.storage;
 
+import java.util.Iterator;
+import java.util.stream.Stream;
 import dev.weir.runtime.protocol.StoreProbe;
 import dev.weir.state.storage.ObjectCopy;
 import dev.weir.state.storage.ObjectInfo;
@@ -61,6 +63,8 @@ final class S3ObjectStore implements ObjectStore {
   private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
 
   private final S3Requester requester;
+  private final HedgePolicy uploadHedges = new HedgePolicy();
+  private final HedgePolicy readHedges = new HedgePolicy();
   private final String bucket;
   private final String keyPrefix;
 
@@ -96,42 +100,39 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
-    requester.sendOnce(
-        describeRequest("write", name), attempt -> sendPut(attempt, name, bytes, offset, length));
+    requester.sendOnce(describeRequest("write", name), createPut(name, bytes, offset, length));
   }
 
   @Override
   public String uploadObject(Supplier<String> names, byte[] bytes, int length) throws IOException {
     String firstName = names.get();
-    return requester.sendRequest(
-        describeRequest("write", firstName),
-        attempt ->
-            sendPut(attempt, attempt.index() == 0 ? firstName : names.get(), bytes, 0, length));
+    Iterator<String> allNames = Stream.iterate(firstName, _ -> names.get()).iterator();
+    return requester.sendHedged(
+        describeRequest("write", firstName), uploadHedges, length, () -> createPut(allNames.next(), bytes, 0, length));
   }
 
-  /** Returns {@code name}. */
-  private String sendPut(
-      S3Requester.Attempt attempt, String name, byte[] bytes, int offset, int length) {
+  /** The request returns {@code name}. */
+  private S3Requester.Request<String> createPut(String name, byte[] bytes, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, bytes.length);
-    PutObjectRequest request =
+    PutObjectRequest.Builder request =
         PutObjectRequest.builder()
             .bucket(bucket)
             .key(resolveName(name))
-            .checksumCRC32C(computeChecksum(bytes, offset, length))
-            .overrideConfiguration(attempt.limitTime(length))
-            .build();
+            .checksumCRC32C(computeChecksum(bytes, offset, length));
     RequestBody body =
         RequestBody.fromContentProvider(
             () -> new ByteArrayInputStream(bytes, offset, length),
             length,
             "application/octet-stream");
-    attempt.client().putObject(request, body);
-    return name;
+    return attempt -> {
+      attempt.client().putObject(request.overrideConfiguration(attempt.limitTime(length)).build(), body);
+      return name;
+    };
   }
 
   @Override
   public byte[] getObject(String name) throws IOException {
-    return readObject(name, null);
+    return requester.sendRequest(describeRequest("read", name), createGet(name, null));
   }
 
   @Override
@@ -140,7 +141,8 @@ final class S3ObjectStore implements ObjectStore {
       byte[] _ = offset == 0 ? getObject(name) : getRange(name, offset - 1, 1);
       return new byte[0];
     }
-    byte[] bytes = readObject(name, "bytes=" + offset + "-" + (offset + length - 1));
+    String range = "bytes=" + offset + "-" + (offset + length - 1);
+ byte[] bytes = requester.sendHedged(describeRequest("read", name), readHedges, length, () -> createGet(name, range));
     if (bytes.length != length) {
       throw ObjectChecks.createShortObjectException(name, offset, length);
     }
@@ -277,13 +279,11 @@ final class S3ObjectStore implements ObjectStore {
         });
   }
 
-  /** Returns the bytes in {@code range}; none if the range starts behind the object's end. */
-  private byte[] readObject(String name, @Nullable String range) throws IOException {
+  /** The request returns the bytes in {@code range}; none if that starts behind the object's end. */
+  private S3Requester.Request<byte[]> createGet(String name, @Nullable String range) {
     GetObjectRequest.Builder request =
         GetObjectRequest.builder().bucket(bucket).key(resolveName(name)).range(range);
-    return requester.sendRequest(
-        describeRequest("read", name),
-        attempt -> {
+return attempt -> {
           // The SDK's timeout ends with the response headers; readBody limits the rest.
           request.overrideConfiguration(attempt.limitTime(0));
           try (ResponseInputStream<GetObjectResponse> body =
@@ -301,7 +301,7 @@ final class S3ObjectStore implements ObjectStore {
             }
             throw e;
           }
-        });
+        };
   }
 
   private static byte[] readBody(

@@ -1,5 +1,16 @@
 package dev.weir.runtime.storage;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.StoreRefusedException;
 import java.io.IOException;
@@ -16,9 +27,12 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
- * Spreads requests over the endpoints of one store, and repeats those that fail or hang. The first
- * attempt has a short timeout, so that a hung server costs seconds; each further one has twice the
- * time, so that a slow server still succeeds.
+ * Spreads requests over the endpoints of one store, hedges those that are slow, and repeats those
+ * that fail or hang. The first attempt has a short timeout, so that a hung server costs seconds; the
+ * time doubles after each failure, so that a slow server still succeeds.
+ *
+ * <p>Invariant: a request has at most two attempts in flight. A hedge replaces the previous hedge
+ * and never the oldest attempt, which a slow store will complete first.
  */
 final class S3Requester implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(S3Requester.class);
@@ -27,7 +41,7 @@ final class S3Requester implements AutoCloseable {
   private static final long MIN_BYTES_PER_MILLI = 4 << 10;
   private static final long BASE_BACKOFF_MILLIS = 50;
 
-  /** One attempt of a request; {@code index} counts from 0. */
+  /** One attempt of a request; {@code index} counts the failures before it. */
   record Attempt(S3Client client, int index) {
     Duration computeTimeout(long byteCount) {
       return BASE_TIMEOUT.plusMillis(byteCount / MIN_BYTES_PER_MILLI).multipliedBy(1L << index);
@@ -45,6 +59,8 @@ final class S3Requester implements AutoCloseable {
     T sendAttempt(Attempt attempt) throws IOException;
   }
 
+  private record Hedging(HedgePolicy policy, long byteCount) {}
+
   private final S3Clients clients;
   private final S3EndpointMonitor monitor;
 
@@ -60,39 +76,97 @@ final class S3Requester implements AutoCloseable {
 
   /** Returns the first successful result. A failure has a one-line message. */
   <T> T sendRequest(String description, Request<T> request) throws IOException {
-    return sendAttempts(description, MAX_ATTEMPTS, request);
+    return sendAttempts(description, MAX_ATTEMPTS, null, () -> request);
   }
 
   /** Like {@link #sendRequest}, for a request that must not be repeated. */
   <T> T sendOnce(String description, Request<T> request) throws IOException {
-    return sendAttempts(description, 1, request);
+    return sendAttempts(description, 1, null, () -> request);
   }
 
-  private <T> T sendAttempts(String description, int maxAttemptCount, Request<T> request)
+  /**
+   * Like {@link #sendRequest}, with hedges. The caller's thread takes one of {@code requests} for
+   * each attempt.
+   */
+  <T> T sendHedged(String description, HedgePolicy policy, long byteCount, Supplier<Request<T>> requests)
       throws IOException {
-    for (int attemptIndex = 0; ; attemptIndex++) {
-      S3Endpoint endpoint = monitor.selectEndpoint();
-      endpoint.beginAttempt(attemptIndex);
-      try {
-        return sendAndRecord(endpoint, attemptIndex, request);
-      } catch (ObjectNotFoundException e) {
-        throw e;
-      } catch (SdkException | IOException e) {
-        String message =
-            "Cannot %s at %s: %s".formatted(description, endpoint.getName(), describeFailure(e));
-        if (!isTransient(e)) throw new StoreRefusedException(message, e);
-        if (attemptIndex + 1 == maxAttemptCount) throw new IOException(message, e);
-        LOG.debug("{}; retrying after attempt {}", message, attemptIndex + 1);
-      } finally {
-        endpoint.endAttempt();
-      }
-      try {
+    return sendAttempts(description, MAX_ATTEMPTS, new Hedging(policy, byteCount), requests);
+  }
+
+  private <T> T sendAttempts(
+      String description, int maxAttemptCount, @Nullable Hedging hedging, Supplier<Request<T>> requests)
+      throws IOException {
+    try {
+      for (int attemptIndex = 0; ; attemptIndex++) {
+        RunningAttempt<T> attempt = raceAttempts(attemptIndex, hedging, requests);
+        try {
+          return attempt.getResult();
+        } catch (ObjectNotFoundException e) {
+          throw e;
+        } catch (SdkException | IOException e) {
+          String message =
+              "Cannot %s at %s: %s".formatted(description, attempt.endpoint.getName(), describeFailure(e));
+          if (!isTransient(e)) throw new StoreRefusedException(message, e);
+          if (attemptIndex + 1 == maxAttemptCount) throw new IOException(message, e);
+          LOG.debug("{}; retrying after attempt {}", message, attemptIndex + 1);
+        }
         Thread.sleep(ThreadLocalRandom.current().nextLong(BASE_BACKOFF_MILLIS << attemptIndex));
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("Interrupted while trying to " + description);
       }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while trying to " + description);
     }
+  }
+
+  /** Runs an attempt and its hedges. Returns the first that succeeds, or the last that fails. */
+  private <T> RunningAttempt<T> raceAttempts(
+      int attemptIndex, @Nullable Hedging hedging, Supplier<Request<T>> requests)
+      throws InterruptedException {
+    BlockingQueue<RunningAttempt<T>> endedAttempts = new LinkedBlockingQueue<>();
+    List<RunningAttempt<T>> attempts = new ArrayList<>();
+    long delayNanos = hedging == null ? Long.MAX_VALUE : hedging.policy().computeDelayNanos(hedging.byteCount());
+    int hedgeCount = 0;
+    try {
+      attempts.add(startAttempt(monitor.selectEndpoint(), attemptIndex, requests.get(), endedAttempts));
+      while (true) {
+        RunningAttempt<T> ended = endedAttempts.poll(delayNanos, TimeUnit.NANOSECONDS);
+        if (ended == null) {
+          if (hedging == null || !hedging.policy().tryTakeToken()) continue;
+          hedgeCount++;
+          if (attempts.size() == 2) attempts.removeLast().abandonAttempt();
+          S3Endpoint endpoint = monitor.selectOtherEndpoint(attempts.getFirst().endpoint);
+          attempts.add(startAttempt(endpoint, attemptIndex, requests.get(), endedAttempts));
+        } else if (attempts.remove(ended)) {
+          boolean isSuccess = ended.state() == Future.State.SUCCESS;
+          if (isSuccess && hedging != null) {
+            hedging.policy().recordSuccess(hedging.byteCount(), System.nanoTime() - ended.startNanos, hedgeCount);
+          }
+          if (isSuccess || attempts.isEmpty() || !isTransient(ended.exceptionNow())) return ended;
+        }
+      }
+    } finally {
+      attempts.forEach(RunningAttempt::abandonAttempt);
+    }
+  }
+
+  private static <T> RunningAttempt<T> startAttempt(
+      S3Endpoint endpoint, int attemptIndex, Request<T> request, Queue<RunningAttempt<T>> endedAttempts) {
+    AtomicBoolean isAbandoned = new AtomicBoolean();
+    RunningAttempt<T> attempt =
+        new RunningAttempt<>(
+            endpoint,
+            isAbandoned,
+            endedAttempts,
+            () -> {
+              endpoint.beginAttempt(attemptIndex);
+              try {
+                return sendAndRecord(endpoint, attemptIndex, request, isAbandoned::get);
+              } finally {
+                endpoint.endAttempt();
+              }
+            });
+    Thread.ofVirtual().name("weir-s3-request").start(attempt);
+    return attempt;
   }
 
   @Override
@@ -103,29 +177,29 @@ final class S3Requester implements AutoCloseable {
 
   private static void sendProbe(S3Endpoint endpoint, Request<?> probe) {
     try {
-      var _ = sendAndRecord(endpoint, 0, probe);
+      var _ = sendAndRecord(endpoint, 0, probe, () -> false);
     } catch (IOException | RuntimeException _) {
       // The endpoint has recorded the outcome, or its client is closed.
     }
   }
 
-  private static <T> T sendAndRecord(S3Endpoint endpoint, int attemptIndex, Request<T> request)
+  private static <T> T sendAndRecord(S3Endpoint endpoint, int attemptIndex, Request<T> request, BooleanSupplier isAbandoned)
       throws IOException {
     try {
       T result = request.sendAttempt(new Attempt(endpoint.getClient(), attemptIndex));
       endpoint.recordResponse();
       return result;
     } catch (SdkException | IOException e) {
-      if (isTransient(e)) {
-        endpoint.recordFailure();
-      } else {
+      if (!isTransient(e)) {
         endpoint.recordResponse();
+      } else if (!isAbandoned.getAsBoolean()) {
+        endpoint.recordFailure();
       }
       throw e;
     }
   }
 
-  private static boolean isTransient(Exception failure) {
+  private static boolean isTransient(Throwable failure) {
     if (!(failure instanceof S3Exception response)) {
       return !(failure instanceof ObjectNotFoundException);
     }

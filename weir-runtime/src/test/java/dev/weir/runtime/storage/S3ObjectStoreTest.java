@@ -134,6 +134,27 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void hedgesUploadUnderNewNamesUntilOneIsAnswered() throws IOException {
+    List<String> paths = new CopyOnWriteArrayList<>();
+    runWithMockServer(
+        exchange -> {
+          paths.add(exchange.getRequestURI().getPath());
+          exchange.getRequestBody().readAllBytes();
+          // More names hang than a request has attempts after failures.
+          if (paths.getLast().matches(".*/slow(-try[2-7])?")) return;
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        },
+        mocked -> {
+          for (int index = 0; index < 10; index++) {
+            mocked.uploadObject(new UploadNames("object/fast-" + index), new byte[1]);
+          }
+          assertThat(mocked.uploadObject(new UploadNames("object/slow"), new byte[1])).matches("object/slow-try([89]|\\d\\d)");
+        });
+    assertThat(paths).doesNotHaveDuplicates();
+  }
+
+  @Test
   void retryingStoreCopiesThroughSlowDownAndReportsRefusalAtOnce() throws IOException {
     List<String> paths = new CopyOnWriteArrayList<>();
     runWithMockServer(

@@ -2,6 +2,7 @@ package dev.weir.runtime.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Supplier;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.weir.servers.Polling;
@@ -135,10 +136,56 @@ class S3RequesterTest {
     }
   }
 
+  @Test
+  void hedgesOnOtherEndpointAndThenExcludesTheSilentOne() throws Exception {
+    first.requestGate = new CompletableFuture<>();
+    HedgePolicy policy = new HedgePolicy();
+    try (S3Requester requester = createRequester(first, second)) {
+      while (first.probeCount.get() < 2) { // The second probe follows the failure of the first.
+        assertThat(requester.sendHedged("write", policy, 1, () -> createUpload(1))).isZero();
+        Thread.sleep(50);
+      }
+      int silentUploadCount = first.uploadCount.get();
+      for (int index = 0; index < 10; index++) requester.sendHedged("write", policy, 1, () -> createUpload(1));
+      assertThat(first.uploadCount).hasValue(silentUploadCount);
+    }
+  }
+
+  @Test
+  void keepsFirstAttemptAndStopsHedgingWhileAllEndpointsAreSlow() throws Exception {
+    first.uploadGate = second.uploadGate = new CompletableFuture<>();
+    HedgePolicy policy = new HedgePolicy();
+    for (int index = 0; index < 100; index++) policy.recordSuccess(0, 1, 0);
+    AtomicInteger attemptCount = new AtomicInteger();
+    AtomicInteger failureCount = new AtomicInteger();
+    Supplier<S3Requester.Request<Integer>> requests =
+        () -> {
+          int attemptNumber = attemptCount.incrementAndGet();
+          return attempt -> {
+            try {
+              return createUpload(1).sendAttempt(attempt);
+            } catch (RuntimeException e) {
+              failureCount.addAndGet(attemptNumber == 1 ? 1 : 0);
+              throw e;
+            }
+          };
+        };
+    try (S3Requester requester = createRequester(first, second)) {
+      FutureTask<Integer> upload = new FutureTask<>(() -> requester.sendHedged("write", policy, 1, requests));
+      Thread.ofPlatform().daemon().start(upload);
+      Polling.waitUntil(attemptCount::get, count -> count > HedgePolicy.MAX_TOKEN_COUNT, TIMEOUT);
+      int probeCount = first.probeCount.get() + second.probeCount.get();
+      Polling.waitUntil(() -> first.probeCount.get() + second.probeCount.get(), count -> count > probeCount + 2, TIMEOUT);
+      assertThat(attemptCount).hasValue(1 + HedgePolicy.MAX_TOKEN_COUNT);
+      assertThat(failureCount).as("failures of the first attempt").hasValue(0);
+      first.uploadGate.complete(true);
+      assertThat(upload.get()).isZero();
+    }
+  }
+
   /** The result is the index of the successful attempt. */
-  private static Future<Integer> startUpload(S3Requester requester, int byteCount) {
-    S3Requester.Request<Integer> request =
-        attempt -> {
+  private static S3Requester.Request<Integer> createUpload(int byteCount) {
+    return         attempt -> {
           attempt
               .client()
               .putObject(
@@ -149,7 +196,10 @@ class S3RequesterTest {
                   RequestBody.fromBytes(new byte[byteCount]));
           return attempt.index();
         };
-    FutureTask<Integer> upload = new FutureTask<>(() -> requester.sendRequest("write", request));
+  }
+
+  private static Future<Integer> startUpload(S3Requester requester, int byteCount) {
+    FutureTask<Integer> upload = new FutureTask<>(() -> requester.sendRequest("write", createUpload(byteCount)));
     Thread.ofPlatform().daemon().start(upload);
     return upload;
   }

@@ -1,0 +1,68 @@
+package dev.weir.runtime.storage;
+
+import java.time.Duration;
+import java.util.Arrays;
+
+/**
+ * Decides when a slow request gets a <em>hedge</em>, which is a concurrent further attempt: after
+ * twice the median latency of recent requests, if the budget has a token. Thread-safe. See
+ * journal/snapshot-stores.md.
+ *
+ * <p>Invariant: only a hedge that wins within the usual latency returns its request's tokens. A
+ * store that is slow for all requests therefore gets one hedge for {@link #REQUESTS_PER_TOKEN}
+ * requests once the budget is spent, and a store with a frozen part gets as many as are needed.
+ */
+final class HedgePolicy {
+  /** Enough for the slowest of hundreds of uploads if half of all names are on frozen servers. */
+  static final int MAX_TOKEN_COUNT = 16;
+
+  static final int REQUESTS_PER_TOKEN = 10;
+
+  /** A shorter delay would measure the pauses of this process. */
+  private static final Duration MIN_DELAY = Duration.ofMillis(50);
+
+  private static final Duration INITIAL_LATENCY = Duration.ofMillis(500);
+  private static final int SAMPLE_COUNT = 15;
+
+  /** Transferring this many bytes is assumed to take as long as an empty request. */
+  private static final double BYTES_PER_LATENCY = 1 << 20;
+
+  /** The latest latencies, scaled to an empty request. */
+  private final double[] sampleNanos = new double[SAMPLE_COUNT];
+
+  private int nextSampleIndex;
+
+  /** The tokens, times {@link #REQUESTS_PER_TOKEN}. */
+  private int balance = MAX_TOKEN_COUNT * REQUESTS_PER_TOKEN;
+
+  HedgePolicy() {
+    Arrays.fill(sampleNanos, (double) INITIAL_LATENCY.toNanos());
+  }
+
+  synchronized long computeDelayNanos(long byteCount) {
+    double[] sortedNanos = sampleNanos.clone();
+    Arrays.sort(sortedNanos);
+    double medianNanos = sortedNanos[SAMPLE_COUNT / 2] * computeScale(byteCount);
+    return Math.max(MIN_DELAY.toNanos(), Math.round(2 * medianNanos));
+  }
+
+  synchronized boolean tryTakeToken() {
+    if (balance < REQUESTS_PER_TOKEN) return false;
+    balance -= REQUESTS_PER_TOKEN;
+    return true;
+  }
+
+  /** {@code latencyNanos} is that of the successful attempt alone. */
+  synchronized void recordSuccess(long byteCount, long latencyNanos, int takenTokenCount) {
+    // A first attempt that wins against a hedge has taken longer than the delay.
+    boolean isUsual = latencyNanos < computeDelayNanos(byteCount);
+    balance += 1 + (isUsual ? takenTokenCount * REQUESTS_PER_TOKEN : 0);
+    balance = Math.min(balance, MAX_TOKEN_COUNT * REQUESTS_PER_TOKEN);
+    sampleNanos[nextSampleIndex] = (double) latencyNanos / computeScale(byteCount);
+    nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
+  }
+
+  private static double computeScale(long byteCount) {
+    return 1 + (double) byteCount / BYTES_PER_LATENCY;
+  }
+}
