@@ -9,9 +9,6 @@ public interface StateBackend extends AutoCloseable {
   /** Restores a store, far enough to process records. Blocks. */
   KeyedStore openStore(StoreSpec spec) throws IOException;
 
-  /** Defers the downloads that only refill the disk cache. Reads on demand are not affected. */
-  DownloadPause pauseDownloads();
-
   /** Deletes the local files of a job that no longer runs. Blocks. */
   void deleteLocalFiles(String jobId);
 

@@ -2,9 +2,11 @@ package dev.weir.state;
 
 import dev.weir.state.memory.MemoryBudget;
 import dev.weir.state.snapshot.BackgroundQueue;
-import dev.weir.state.snapshot.DemandDownloads;
 import dev.weir.state.snapshot.DownloadQueue;
+import dev.weir.state.snapshot.RootCache;
+import dev.weir.state.snapshot.RunSet;
 import dev.weir.state.snapshot.SharedResources;
+import dev.weir.state.snapshot.SnapshotRoot;
 import dev.weir.state.store.TieredStore;
 import dev.weir.state.table.DiskCache;
 import dev.weir.state.table.TableCache;
@@ -15,7 +17,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Keeps state in off-heap rows over immutable tables in the snapshot store; see docs/state.md. It
- * has no thread, clock or randomness of its own, and no thread waits for a job of the executor.
+ * has no thread, clock or randomness of its own, and no thread waits for a job that has not
+ * started.
  */
 public final class TieredStateBackend implements StateBackend {
   private static final int MAX_RUNNING_COMPACTIONS = 3;
@@ -29,11 +32,12 @@ public final class TieredStateBackend implements StateBackend {
 
   /** Creates a backend that runs remote reads, compactions and downloads on the executor. */
   public TieredStateBackend(StateSettings settings, Executor blockingExecutor) {
-    this(settings, blockingExecutor, DownloadPacing.NONE);
+    this(settings, blockingExecutor, blockingExecutor);
   }
 
+  /** A restore waits for those of its reads that {@code restoreExecutor} has started. */
   public TieredStateBackend(
-      StateSettings settings, Executor blockingExecutor, DownloadPacing pacing) {
+      StateSettings settings, Executor blockingExecutor, Executor restoreExecutor) {
     long budgetBytes = settings.memoryBudgetBytes();
     long cacheBytes = budgetBytes / 8;
     TableSizes tableSizes = TableSizes.deriveFromBudget(budgetBytes);
@@ -43,12 +47,11 @@ public final class TieredStateBackend implements StateBackend {
             new TableCache(Math.min(cacheBytes, Runtime.getRuntime().maxMemory() / 4)),
             new DiskCache(settings.cacheDirectory(), settings.diskBudgetBytes()),
             tableSizes,
-            blockingExecutor,
+            new RootCache(),
+            restoreExecutor,
             new BackgroundQueue(blockingExecutor, MAX_RUNNING_LOOKUPS)::submitJob,
             new BackgroundQueue(blockingExecutor, MAX_RUNNING_COMPACTIONS),
-            new DownloadQueue(blockingExecutor, DownloadPacing.NONE),
-            new DownloadQueue(blockingExecutor, pacing),
-            new DemandDownloads(blockingExecutor, tableSizes.tableBytes()),
+            new DownloadQueue(blockingExecutor),
             new AtomicInteger());
   }
 
@@ -63,13 +66,11 @@ public final class TieredStateBackend implements StateBackend {
   }
 
   @Override
-  public DownloadPause pauseDownloads() {
-    return resources.backgroundDownloadQueue().pauseDownloads();
-  }
-
-  @Override
   public void deleteLocalFiles(String jobId) {
     resources.diskCache().getJobFiles(jobId).deleteAllFiles();
+    for (SnapshotRoot root : resources.rootCache().removeRoots(jobId)) {
+      RunSet.listTables(root.runs()).forEach(resources.tableCache()::removeIndex);
+    }
   }
 
   /** Returns the native memory that the stores have not freed. */

@@ -222,35 +222,7 @@ class StoreCostTest {
   }
 
   @Test
-  void rollsBackFromLocalCopiesAndRefillsEmptyDisk() throws IOException {
-    try (TestStores stores = new TestStores(cacheDirectory, 256 * MIB, 64 * MIB)) {
-      TestTask task = stores.restoreTask();
-      task.writeValues(5000, 0);
-      task.writeHistory(5000, 1);
-      stores.takeCheckpoint();
-      stores.objects.readCount.set(0);
-      stores.restoreTask();
-      assertThat(stores.objects.readCount).as("only the root").hasValue(1);
-
-      stores.backend.deleteLocalFiles("job");
-      assertThat(cacheDirectory).isEmptyDirectory();
-      DownloadPause pause = stores.backend.pauseDownloads();
-      task = stores.restoreTask();
-      stores.takeCheckpoint();
-      assertThat(cacheDirectory).isEmptyDirectory();
-      task.selectKey(4000);
-      assertThat(task.history().getValue(1)).as("a read on demand").isEqualTo(createValue(4000));
-      pause.endPause();
-      stores.runBackgroundJobs();
-      stores.objects.readCount.set(0);
-      task.selectKey(9);
-      assertThat(task.history().getValue(1)).isEqualTo(createValue(9));
-      assertThat(stores.objects.readCount).hasValue(0);
-    }
-  }
-
-  @Test
-  void downloadsOnlyFrequentlyReadTableDuringPause() throws IOException {
+  void downloadsOnlyFrequentlyReadTable() throws IOException {
     try (TestStores stores = new TestStores(cacheDirectory, 256 * MIB, 64 * MIB)) {
       TestTask task = restoreHistoryOnEmptyDisk(stores);
       readHistory(stores, task, 2, 2);
@@ -301,7 +273,7 @@ class StoreCostTest {
     }
   }
 
-  /** Restores the times 1 and 2, each a table of about 2 MiB, with the cache refill paused. */
+  /** Restores the times 1 and 2, each a table of about 2 MiB. */
   private static TestTask restoreHistoryOnEmptyDisk(TestStores stores) throws IOException {
     TestTask task = stores.restoreTask();
     for (long time = 1; time <= 2; time++) {
@@ -309,7 +281,6 @@ class StoreCostTest {
       stores.takeCheckpoint();
     }
     stores.backend.deleteLocalFiles("job");
-    DownloadPause _ = stores.backend.pauseDownloads();
     return stores.restoreTask();
   }
 

@@ -5,11 +5,9 @@ import dev.weir.cli.console.Formats;
 import dev.weir.cli.console.Ranges;
 import dev.weir.cli.job.JarJobLoader;
 import dev.weir.runtime.platform.Platform;
-import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.storage.DurableFiles;
 import dev.weir.runtime.worker.Worker;
 import dev.weir.runtime.worker.WorkerSettings;
-import dev.weir.state.DownloadPacing;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StateSettings;
 import dev.weir.state.TieredStateBackend;
@@ -71,11 +69,8 @@ public final class WorkerOptions {
                         + PathUtils.sizeOfDirectory(stateDirectory))
                     / 2
                 : diskCache.value());
-    Scheduler scheduler = platform.scheduler();
-    DownloadPacing pacing =
-        new DownloadPacing(getCoreCount(), scheduler::getNanos, scheduler::scheduleAction);
     StateBackend backend =
-        new TieredStateBackend(stateSettings, scheduler.getBlockingExecutor(), pacing);
+        new TieredStateBackend(stateSettings, platform.scheduler().getBlockingExecutor());
     WorkerSettings settings =
         new WorkerSettings(
             name,

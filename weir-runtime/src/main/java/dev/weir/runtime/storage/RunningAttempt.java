@@ -6,7 +6,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** One attempt of an S3 request. It must run on a virtual thread, whose interrupt closes a socket. */
+/**
+ * One attempt of an S3 request. It must run on a virtual thread, whose interrupt closes a socket.
+ */
 final class RunningAttempt<T> extends FutureTask<T> {
   final S3Endpoint endpoint;
   final long startNanos = System.nanoTime();
@@ -14,7 +16,11 @@ final class RunningAttempt<T> extends FutureTask<T> {
   private final Queue<RunningAttempt<T>> endedAttempts;
 
   /** The attempt adds itself to {@code endedAttempts} when it ends. */
-  RunningAttempt(S3Endpoint endpoint, AtomicBoolean isAbandoned, Queue<RunningAttempt<T>> endedAttempts, Callable<T> request) {
+  RunningAttempt(
+      S3Endpoint endpoint,
+      AtomicBoolean isAbandoned,
+      Queue<RunningAttempt<T>> endedAttempts,
+      Callable<T> request) {
     super(request);
     this.endpoint = endpoint;
     this.isAbandoned = isAbandoned;

@@ -1,7 +1,5 @@
 package dev.weir.runtime.storage;
 
-import java.util.Iterator;
-import java.util.stream.Stream;
 import dev.weir.runtime.protocol.StoreProbe;
 import dev.weir.state.storage.ObjectCopy;
 import dev.weir.state.storage.ObjectInfo;
@@ -18,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -108,7 +108,10 @@ final class S3ObjectStore implements ObjectStore {
     String firstName = names.get();
     Iterator<String> allNames = Stream.iterate(firstName, _ -> names.get()).iterator();
     return requester.sendHedged(
-        describeRequest("write", firstName), uploadHedges, length, () -> createPut(allNames.next(), bytes, 0, length));
+        describeRequest("write", firstName),
+        uploadHedges,
+        length,
+        () -> createPut(allNames.next(), bytes, 0, length));
   }
 
   /** The request returns {@code name}. */
@@ -125,7 +128,9 @@ final class S3ObjectStore implements ObjectStore {
             length,
             "application/octet-stream");
     return attempt -> {
-      attempt.client().putObject(request.overrideConfiguration(attempt.limitTime(length)).build(), body);
+      attempt
+          .client()
+          .putObject(request.overrideConfiguration(attempt.limitTime(length)).build(), body);
       return name;
     };
   }
@@ -142,7 +147,9 @@ final class S3ObjectStore implements ObjectStore {
       return new byte[0];
     }
     String range = "bytes=" + offset + "-" + (offset + length - 1);
- byte[] bytes = requester.sendHedged(describeRequest("read", name), readHedges, length, () -> createGet(name, range));
+    byte[] bytes =
+        requester.sendHedged(
+            describeRequest("read", name), readHedges, length, () -> createGet(name, range));
     if (bytes.length != length) {
       throw ObjectChecks.createShortObjectException(name, offset, length);
     }
@@ -279,29 +286,31 @@ final class S3ObjectStore implements ObjectStore {
         });
   }
 
-  /** The request returns the bytes in {@code range}; none if that starts behind the object's end. */
+  /**
+   * The request returns the bytes in {@code range}; none if that starts behind the object's end.
+   */
   private S3Requester.Request<byte[]> createGet(String name, @Nullable String range) {
     GetObjectRequest.Builder request =
         GetObjectRequest.builder().bucket(bucket).key(resolveName(name)).range(range);
-return attempt -> {
-          // The SDK's timeout ends with the response headers; readBody limits the rest.
-          request.overrideConfiguration(attempt.limitTime(0));
-          try (ResponseInputStream<GetObjectResponse> body =
-              attempt.client().getObject(request.build())) {
-            Long length = body.response().contentLength();
-            return readBody(
-                body,
-                length,
-                attempt.computeTimeout(Objects.requireNonNullElse(length, ASSUMED_BODY_BYTES)));
-          } catch (NoSuchKeyException e) {
-            throw new ObjectNotFoundException(name);
-          } catch (S3Exception e) {
-            if (e.statusCode() == HTTP_RANGE_NOT_SATISFIABLE) {
-              return new byte[0];
-            }
-            throw e;
-          }
-        };
+    return attempt -> {
+      // The SDK's timeout ends with the response headers; readBody limits the rest.
+      request.overrideConfiguration(attempt.limitTime(0));
+      try (ResponseInputStream<GetObjectResponse> body =
+          attempt.client().getObject(request.build())) {
+        Long length = body.response().contentLength();
+        return readBody(
+            body,
+            length,
+            attempt.computeTimeout(Objects.requireNonNullElse(length, ASSUMED_BODY_BYTES)));
+      } catch (NoSuchKeyException e) {
+        throw new ObjectNotFoundException(name);
+      } catch (S3Exception e) {
+        if (e.statusCode() == HTTP_RANGE_NOT_SATISFIABLE) {
+          return new byte[0];
+        }
+        throw e;
+      }
+    };
   }
 
   private static byte[] readBody(

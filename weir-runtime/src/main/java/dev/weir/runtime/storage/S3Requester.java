@@ -1,23 +1,23 @@
 package dev.weir.runtime.storage;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.StoreRefusedException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
@@ -28,8 +28,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * Spreads requests over the endpoints of one store, hedges those that are slow, and repeats those
- * that fail or hang. The first attempt has a short timeout, so that a hung server costs seconds; the
- * time doubles after each failure, so that a slow server still succeeds.
+ * that fail or hang. The first attempt has a short timeout, so that a hung server costs seconds;
+ * the time doubles after each failure, so that a slow server still succeeds.
  *
  * <p>Invariant: a request has at most two attempts in flight. A hedge replaces the previous hedge
  * and never the oldest attempt, which a slow store will complete first.
@@ -88,13 +88,17 @@ final class S3Requester implements AutoCloseable {
    * Like {@link #sendRequest}, with hedges. The caller's thread takes one of {@code requests} for
    * each attempt.
    */
-  <T> T sendHedged(String description, HedgePolicy policy, long byteCount, Supplier<Request<T>> requests)
+  <T> T sendHedged(
+      String description, HedgePolicy policy, long byteCount, Supplier<Request<T>> requests)
       throws IOException {
     return sendAttempts(description, MAX_ATTEMPTS, new Hedging(policy, byteCount), requests);
   }
 
   private <T> T sendAttempts(
-      String description, int maxAttemptCount, @Nullable Hedging hedging, Supplier<Request<T>> requests)
+      String description,
+      int maxAttemptCount,
+      @Nullable Hedging hedging,
+      Supplier<Request<T>> requests)
       throws IOException {
     try {
       for (int attemptIndex = 0; ; attemptIndex++) {
@@ -105,7 +109,8 @@ final class S3Requester implements AutoCloseable {
           throw e;
         } catch (SdkException | IOException e) {
           String message =
-              "Cannot %s at %s: %s".formatted(description, attempt.endpoint.getName(), describeFailure(e));
+              "Cannot %s at %s: %s"
+                  .formatted(description, attempt.endpoint.getName(), describeFailure(e));
           if (!isTransient(e)) throw new StoreRefusedException(message, e);
           if (attemptIndex + 1 == maxAttemptCount) throw new IOException(message, e);
           LOG.debug("{}; retrying after attempt {}", message, attemptIndex + 1);
@@ -124,10 +129,12 @@ final class S3Requester implements AutoCloseable {
       throws InterruptedException {
     BlockingQueue<RunningAttempt<T>> endedAttempts = new LinkedBlockingQueue<>();
     List<RunningAttempt<T>> attempts = new ArrayList<>();
-    long delayNanos = hedging == null ? Long.MAX_VALUE : hedging.policy().computeDelayNanos(hedging.byteCount());
+    long delayNanos =
+        hedging == null ? Long.MAX_VALUE : hedging.policy().computeDelayNanos(hedging.byteCount());
     int hedgeCount = 0;
     try {
-      attempts.add(startAttempt(monitor.selectEndpoint(), attemptIndex, requests.get(), endedAttempts));
+      attempts.add(
+          startAttempt(monitor.selectEndpoint(), attemptIndex, requests.get(), endedAttempts));
       while (true) {
         RunningAttempt<T> ended = endedAttempts.poll(delayNanos, TimeUnit.NANOSECONDS);
         if (ended == null) {
@@ -139,7 +146,10 @@ final class S3Requester implements AutoCloseable {
         } else if (attempts.remove(ended)) {
           boolean isSuccess = ended.state() == Future.State.SUCCESS;
           if (isSuccess && hedging != null) {
-            hedging.policy().recordSuccess(hedging.byteCount(), System.nanoTime() - ended.startNanos, hedgeCount);
+            hedging
+                .policy()
+                .recordSuccess(
+                    hedging.byteCount(), System.nanoTime() - ended.startNanos, hedgeCount);
           }
           if (isSuccess || attempts.isEmpty() || !isTransient(ended.exceptionNow())) return ended;
         }
@@ -150,7 +160,10 @@ final class S3Requester implements AutoCloseable {
   }
 
   private static <T> RunningAttempt<T> startAttempt(
-      S3Endpoint endpoint, int attemptIndex, Request<T> request, Queue<RunningAttempt<T>> endedAttempts) {
+      S3Endpoint endpoint,
+      int attemptIndex,
+      Request<T> request,
+      Queue<RunningAttempt<T>> endedAttempts) {
     AtomicBoolean isAbandoned = new AtomicBoolean();
     RunningAttempt<T> attempt =
         new RunningAttempt<>(
@@ -183,7 +196,8 @@ final class S3Requester implements AutoCloseable {
     }
   }
 
-  private static <T> T sendAndRecord(S3Endpoint endpoint, int attemptIndex, Request<T> request, BooleanSupplier isAbandoned)
+  private static <T> T sendAndRecord(
+      S3Endpoint endpoint, int attemptIndex, Request<T> request, BooleanSupplier isAbandoned)
       throws IOException {
     try {
       T result = request.sendAttempt(new Attempt(endpoint.getClient(), attemptIndex));

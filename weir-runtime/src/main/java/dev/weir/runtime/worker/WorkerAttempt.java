@@ -73,7 +73,6 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private final BufferBudget budget;
   private final StagedOutput stagedOutput;
   private final IntakeGate gate;
-  private final DownloadGate downloads;
   private final List<WorkerAddress> peers;
   private volatile @Nullable Parts parts;
   private Phase phase = Phase.RESTORING;
@@ -99,7 +98,6 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     budget = new BufferBudget(context.settings().stagedOutputLimitBytes());
     stagedOutput = new StagedOutput(objects, retrier, budget);
     gate = new IntakeGate(context.settings().stagedOutputLimitBytes(), this::handleIntakeChange);
-    downloads = new DownloadGate(context.stateBackend()::pauseDownloads, loop::scheduleEvent);
     peers = new ArrayList<>(deployment.placement().workers());
     peers.remove(deployment.workerIndex());
   }
@@ -223,7 +221,6 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   private void startTasks() {
     phase = Phase.RUNNING;
-    downloads.recordStart(deployment.configuration().settings().checkpointIntervalMillis());
     getParts().tasks().getTasks().forEach(Task::start);
     reportIntake();
   }
@@ -241,7 +238,6 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   private void triggerCheckpoint(Command.Trigger trigger) {
     TaskTable tasks = getParts().tasks();
-    downloads.recordTrigger();
     stagedOutput.releasePublished(trigger.publishedCheckpoint());
     uploader =
         new CheckpointUploader(
@@ -286,7 +282,6 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   }
 
   void handleTick() {
-    downloads.handleTick();
     linkWaitTickCount++;
     checkLinks();
     // A restore may wait for the input without end, while other jobs need its stores' memory.
@@ -339,7 +334,6 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     phase = Phase.ENDED;
     loop.close();
     retrier.cancelCalls();
-    downloads.close();
     Parts current = parts;
     if (current == null) return;
     current.tasks().getTasks().forEach(Task::cancel);
@@ -394,7 +388,6 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   private void sendReport(Report report) {
     context.reporter().accept(report);
-    if (report instanceof Report.Acknowledged) downloads.recordAcknowledgement();
     if (report instanceof Report.Failed || report instanceof Report.LinkFailed) {
       LOG.debug("Epoch {} of job {} ended: {}", getId().epoch(), deployment.jobName(), report);
       cancel();

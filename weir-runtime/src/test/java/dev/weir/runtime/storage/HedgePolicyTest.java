@@ -31,7 +31,8 @@ class HedgePolicyTest {
       hedgeCount += tokenCount;
     }
     assertThat(hedgeCount)
-        .isLessThanOrEqualTo(HedgePolicy.MAX_TOKEN_COUNT + requestCount / HedgePolicy.REQUESTS_PER_TOKEN);
+        .isLessThanOrEqualTo(
+            HedgePolicy.MAX_TOKEN_COUNT + requestCount / HedgePolicy.REQUESTS_PER_TOKEN);
   }
 
   @Test

@@ -149,7 +149,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
           for (int index = 0; index < 10; index++) {
             mocked.uploadObject(new UploadNames("object/fast-" + index), new byte[1]);
           }
-          assertThat(mocked.uploadObject(new UploadNames("object/slow"), new byte[1])).matches("object/slow-try([89]|\\d\\d)");
+          assertThat(mocked.uploadObject(new UploadNames("object/slow"), new byte[1]))
+              .matches("object/slow-try([89]|\\d\\d)");
         });
     assertThat(paths).doesNotHaveDuplicates();
   }

@@ -2,7 +2,6 @@ package dev.weir.runtime.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Supplier;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.weir.servers.Polling;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -142,11 +142,16 @@ class S3RequesterTest {
     HedgePolicy policy = new HedgePolicy();
     try (S3Requester requester = createRequester(first, second)) {
       while (first.probeCount.get() < 2) { // The second probe follows the failure of the first.
-        assertThat(requester.sendHedged("write", policy, 1, () -> createUpload(1))).isZero();
+        boolean isFirstSilentUpload = first.uploadCount.get() == 0;
+        int attemptIndex = requester.sendHedged("write", policy, 1, () -> createUpload(1));
+        // A later upload may be aborted by the monitor before its hedge is due.
+        if (isFirstSilentUpload)
+          assertThat(attemptIndex).as("the failures before the hedge").isZero();
         Thread.sleep(50);
       }
       int silentUploadCount = first.uploadCount.get();
-      for (int index = 0; index < 10; index++) requester.sendHedged("write", policy, 1, () -> createUpload(1));
+      for (int index = 0; index < 10; index++)
+        requester.sendHedged("write", policy, 1, () -> createUpload(1));
       assertThat(first.uploadCount).hasValue(silentUploadCount);
     }
   }
@@ -171,11 +176,15 @@ class S3RequesterTest {
           };
         };
     try (S3Requester requester = createRequester(first, second)) {
-      FutureTask<Integer> upload = new FutureTask<>(() -> requester.sendHedged("write", policy, 1, requests));
+      FutureTask<Integer> upload =
+          new FutureTask<>(() -> requester.sendHedged("write", policy, 1, requests));
       Thread.ofPlatform().daemon().start(upload);
       Polling.waitUntil(attemptCount::get, count -> count > HedgePolicy.MAX_TOKEN_COUNT, TIMEOUT);
       int probeCount = first.probeCount.get() + second.probeCount.get();
-      Polling.waitUntil(() -> first.probeCount.get() + second.probeCount.get(), count -> count > probeCount + 2, TIMEOUT);
+      Polling.waitUntil(
+          () -> first.probeCount.get() + second.probeCount.get(),
+          count -> count > probeCount + 2,
+          TIMEOUT);
       assertThat(attemptCount).hasValue(1 + HedgePolicy.MAX_TOKEN_COUNT);
       assertThat(failureCount).as("failures of the first attempt").hasValue(0);
       first.uploadGate.complete(true);
@@ -185,21 +194,22 @@ class S3RequesterTest {
 
   /** The result is the index of the successful attempt. */
   private static S3Requester.Request<Integer> createUpload(int byteCount) {
-    return         attempt -> {
-          attempt
-              .client()
-              .putObject(
-                  put ->
-                      put.bucket("weir")
-                          .key("object")
-                          .overrideConfiguration(attempt.limitTime(1L << 40)),
-                  RequestBody.fromBytes(new byte[byteCount]));
-          return attempt.index();
-        };
+    return attempt -> {
+      attempt
+          .client()
+          .putObject(
+              put ->
+                  put.bucket("weir")
+                      .key("object")
+                      .overrideConfiguration(attempt.limitTime(1L << 40)),
+              RequestBody.fromBytes(new byte[byteCount]));
+      return attempt.index();
+    };
   }
 
   private static Future<Integer> startUpload(S3Requester requester, int byteCount) {
-    FutureTask<Integer> upload = new FutureTask<>(() -> requester.sendRequest("write", createUpload(byteCount)));
+    FutureTask<Integer> upload =
+        new FutureTask<>(() -> requester.sendRequest("write", createUpload(byteCount)));
     Thread.ofPlatform().daemon().start(upload);
     return upload;
   }

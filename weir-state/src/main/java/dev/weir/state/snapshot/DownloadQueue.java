@@ -1,84 +1,157 @@
 package dev.weir.state.snapshot;
 
-import dev.weir.state.DownloadPacing;
-import dev.weir.state.DownloadPause;
-import java.time.Duration;
-import java.util.ArrayDeque;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Runs the downloads that only refill the disk cache, one at a time and in order. Thread-safe.
- * Nothing ever waits for them: a read of a missing table goes to the snapshot store at once.
+ * Refills the disk cache of a worker, one range at a time. The table with the most remote reads for
+ * each of its bytes comes first. Thread-safe. Nothing ever waits for a download: a read of a
+ * missing table goes to the snapshot store at once.
  *
- * <p>Invariant: no download starts during a pause, and downloads take at most a fifth of the cores.
+ * <p>Invariant: downloads spend only the credit that lookups and snapshots earn with their own
+ * requests. So a refill at most doubles the load on the worker and on the store, however many
+ * workers have an empty disk (journal/state-downloads.md).
  */
 public final class DownloadQueue {
-  /** A download fills a core, and the tasks need the others (journal/state-downloads.md). */
-  private static final int CORES_PER_DOWNLOAD = 5;
+  private static final Logger LOG = LoggerFactory.getLogger(DownloadQueue.class);
 
-  /** A download that took long waited for the store and used no core. */
-  private static final Duration MAX_DELAY = Duration.ofSeconds(10);
+  /** Transferring this many bytes takes less CPU time than one request. */
+  static final int REQUEST_BYTES = 64 << 10;
+
+  /** From this size on, a range's request is a small part of its cost. */
+  static final int MIN_RANGE_BYTES = 16 * REQUEST_BYTES;
+
+  /** A table that has no local copy. Equal objects are the same table. */
+  interface MissingTable {
+    int getByteCount();
+
+    /** Returns false once the table is local, unused or too large for the free disk budget. */
+    boolean canDownload();
+
+    byte[] readRange(int offset, int length) throws IOException;
+
+    void writeCopy(byte[] bytes);
+  }
+
+  private static final class Download {
+    final MissingTable table;
+    long readCount;
+    byte[] bytes = {};
+    int offset;
+
+    Download(MissingTable table) {
+      this.table = table;
+    }
+  }
+
+  private record Range(Download download, int length) {
+    int computeCost() {
+      return Math.max(length, REQUEST_BYTES);
+    }
+  }
 
   private final Executor executor;
-  private final DownloadPacing pacing;
-  private final ArrayDeque<Runnable> waitingDownloads = new ArrayDeque<>();
-  private int pauseCount;
+  private final Map<MissingTable, Download> downloads = new LinkedHashMap<>();
 
-  /** Whether a download or the delay after it is in progress. */
-  private boolean isBusy;
+  /** Only this download holds bytes, so the queue needs the heap of one table. */
+  private @Nullable Download startedDownload;
 
-  public DownloadQueue(Executor executor, DownloadPacing pacing) {
+  private long creditBytes;
+  private boolean isReading;
+
+  public DownloadQueue(Executor executor) {
     this.executor = executor;
-    this.pacing = pacing;
   }
 
-  void submitDownload(Runnable download) {
-    changeState(() -> waitingDownloads.add(download));
+  /** Queues the absent ones of {@code tables}, and adds {@code readCount} reads to each. */
+  synchronized void addTables(List<? extends MissingTable> tables, long readCount) {
+    for (MissingTable table : tables) {
+      downloads.computeIfAbsent(table, Download::new).readCount += readCount;
+    }
   }
 
-  public DownloadPause pauseDownloads() {
-    changeState(() -> pauseCount++);
-    AtomicBoolean hasEnded = new AtomicBoolean();
-    return () -> {
-      if (!hasEnded.getAndSet(true)) changeState(() -> pauseCount--);
-    };
+  synchronized void removeTables(Predicate<MissingTable> filter) {
+    downloads.keySet().removeIf(filter);
+    if (startedDownload != null && filter.test(startedDownload.table)) startedDownload = null;
+    if (downloads.isEmpty()) creditBytes = 0;
   }
 
-  /** Applies {@code change} within the monitor, and then starts a download if one may start. */
-  private void changeState(Runnable change) {
-    Runnable download;
+  /** Adds the credit of one request that transferred {@code byteCount} bytes. */
+  void recordRequest(long byteCount) {
+    Range range;
     synchronized (this) {
-      change.run();
-      download = takeDownload();
+      if (downloads.isEmpty()) return;
+      creditBytes += Math.max(byteCount, REQUEST_BYTES);
+      if (isReading) return;
+      range = takeRange();
     }
     try {
-      if (download != null) executor.execute(() -> runDownload(download));
+      if (range != null) executor.execute(() -> readRanges(range));
     } catch (RejectedExecutionException _) {
-      // The executor is shutting down, so the queue stays busy.
+      // The executor is shutting down, so no further range is read.
     }
   }
 
-  private @Nullable Runnable takeDownload() {
-    if (isBusy || pauseCount > 0 || waitingDownloads.isEmpty()) return null;
-    isBusy = true;
-    return waitingDownloads.remove();
+  /** Returns the next range if the credit covers it, and records whether it did. */
+  private synchronized @Nullable Range takeRange() {
+    isReading = false;
+    if (downloads.isEmpty()) return null;
+    Download download =
+        startedDownload != null
+            ? startedDownload
+            : Collections.max(
+                downloads.values(),
+                Comparator.comparingDouble(
+                    waiting -> (double) waiting.readCount / waiting.table.getByteCount()));
+    int remainingBytes = download.table.getByteCount() - download.offset;
+    Range range =
+        new Range(download, (int) Math.min(remainingBytes, Math.max(creditBytes, MIN_RANGE_BYTES)));
+    if (range.computeCost() > creditBytes) return null;
+    creditBytes -= range.computeCost();
+    startedDownload = download;
+    isReading = true;
+    return range;
   }
 
-  private void runDownload(Runnable download) {
-    long startNanos = pacing.nanoClock().getAsLong();
-    try {
-      download.run();
-    } finally {
-      long elapsedNanos = pacing.nanoClock().getAsLong() - startNanos;
-      long delayNanos = elapsedNanos * CORES_PER_DOWNLOAD / pacing.coreCount() - elapsedNanos;
-      pacing
-          .timer()
-          .accept(
-              Duration.ofNanos(Math.clamp(delayNanos, 0, MAX_DELAY.toNanos())),
-              () -> changeState(() -> isBusy = false));
+  private void readRanges(Range firstRange) {
+    for (Range range = firstRange; range != null; range = takeRange()) {
+      MissingTable table = range.download().table;
+      try {
+        if (!table.canDownload()) refundCredit(range);
+        else if (!readRange(range.download(), range.length())) continue;
+      } catch (IOException | RuntimeException e) {
+        LOG.debug("Cannot download {}; the next checkpoint tries again", table, e);
+      }
+      removeTables(table::equals);
     }
+  }
+
+  private synchronized void refundCredit(Range range) {
+    if (!downloads.isEmpty()) creditBytes += range.computeCost();
+  }
+
+  /** Returns whether the download is complete. */
+  private static boolean readRange(Download download, int length) throws IOException {
+    int byteCount = download.table.getByteCount();
+    byte[] bytes = download.table.readRange(download.offset, length);
+    if (length < byteCount) {
+      if (download.offset == 0) download.bytes = new byte[byteCount];
+      System.arraycopy(bytes, 0, download.bytes, download.offset, length);
+      download.offset += length;
+      if (download.offset < byteCount) return false;
+      bytes = download.bytes;
+    }
+    download.table.writeCopy(bytes);
+    return true;
   }
 }

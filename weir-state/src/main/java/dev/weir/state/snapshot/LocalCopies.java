@@ -9,25 +9,47 @@ import dev.weir.state.table.TableReader;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Keeps one store's tables in the disk cache. Thread-safe. */
 final class LocalCopies {
-  private static final Logger LOG = LoggerFactory.getLogger(LocalCopies.class);
+  private record MissingTable(LocalCopies copies, Table table)
+      implements DownloadQueue.MissingTable {
+    @Override
+    public int getByteCount() {
+      return table.getByteCount();
+    }
+
+    @Override
+    public boolean canDownload() {
+      return copies.canDownloadTable(table);
+    }
+
+    @Override
+    public byte[] readRange(int offset, int length) throws IOException {
+      return copies.reader.readRemoteRange(table, offset, length);
+    }
+
+    @Override
+    public void writeCopy(byte[] bytes) {
+      // Another store of the job may have downloaded the table first.
+      if (canDownload() && !copies.files.writeFile(table.getName(), bytes, bytes.length)) {
+        copies.hasDiskWriteFailed = true;
+      }
+    }
+
+    @Override
+    public String toString() {
+      return table.getName();
+    }
+  }
 
   private final DiskCache.JobFiles files;
   private final TableReader reader;
-  private final DownloadQueue urgentQueue;
-  private final DownloadQueue backgroundQueue;
-  private final DemandDownloads demandDownloads;
+  private final DownloadQueue queue;
   private final Set<String> pinnedNames = new LinkedHashSet<>();
-  private final AtomicBoolean isDownloading = new AtomicBoolean();
   private volatile boolean isClosed;
 
   /** Stops all downloads until the next checkpoint. */
@@ -37,9 +59,7 @@ final class LocalCopies {
     files = resources.diskCache().getJobFiles(spec.jobId());
     reader =
         new TableReader(spec.objects(), files, resources.tableCache(), this::recordRemoteLookup);
-    urgentQueue = resources.urgentDownloadQueue();
-    backgroundQueue = resources.backgroundDownloadQueue();
-    demandDownloads = resources.demandDownloads();
+    queue = resources.downloadQueue();
   }
 
   TableReader getReader() {
@@ -75,58 +95,50 @@ final class LocalCopies {
     if (!isClosed) files.deleteUnpinnedFiles();
   }
 
+  /** Downloads {@code runs} before all others, with the credit of the reads that they will get. */
   void downloadUrgently(List<Run> runs) {
-    downloadRuns(runs, urgentQueue);
+    List<MissingTable> tables = listMissingTables(runs);
+    queue.addTables(tables, Integer.MAX_VALUE);
+    if (!tables.isEmpty()) {
+      queue.recordRequest(
+          tables.stream()
+              .mapToLong(table -> Math.max(table.getByteCount(), DownloadQueue.REQUEST_BYTES))
+              .sum());
+    }
   }
 
-  void downloadInBackground(List<Run> runs) {
+  /** Queues the missing tables of a snapshot, with the credit of its {@code uploadedBytes}. */
+  void recordSnapshot(List<Run> runs, long uploadedBytes) {
     hasDiskWriteFailed = false;
-    downloadRuns(runs, backgroundQueue);
+    // Dense runs, which are rarely read, come last among tables without reads.
+    queue.addTables(
+        listMissingTables(runs.stream().sorted(Comparator.comparing(Run::isDense)).toList()), 0);
+    queue.recordRequest(uploadedBytes);
   }
 
-  /** Starts to fetch missing tables within the disk budget; dense runs, rarely read, come last. */
-  private void downloadRuns(List<Run> runs, DownloadQueue queue) {
-    List<Table> missingTables =
-        runs.stream()
-            .sorted(Comparator.comparing(Run::isDense))
-            .flatMap(run -> run.getTables().stream())
-            .filter(reader::canDownloadTable)
-            .toList();
-    if (!missingTables.isEmpty() && isDownloading.compareAndSet(false, true)) {
-      Iterator<Table> tables = missingTables.iterator();
-      queue.submitDownload(() -> downloadNextTable(tables, queue));
-    }
-  }
-
-  private void downloadNextTable(Iterator<Table> tables, DownloadQueue queue) {
-    downloadTable(tables.next());
-    if (!hasDiskWriteFailed && !isClosed && tables.hasNext()) {
-      queue.submitDownload(() -> downloadNextTable(tables, queue)); // Stores take turns.
-    } else {
-      isDownloading.set(false);
-    }
+  private List<MissingTable> listMissingTables(List<Run> runs) {
+    return RunSet.listTables(runs).stream()
+        .filter(reader::canDownloadTable)
+        .map(table -> new MissingTable(this, table))
+        .toList();
   }
 
   private void recordRemoteLookup(Table table) {
-    if (canDownloadTable(table)) {
-      demandDownloads.recordRead(table.getName(), table.getByteCount(), () -> downloadTable(table));
-    }
+    if (!canDownloadTable(table)) return;
+    queue.addTables(List.of(new MissingTable(this, table)), 1);
+    queue.recordRequest(0);
   }
 
   private boolean canDownloadTable(Table table) {
     return !hasDiskWriteFailed && isPinned(table) && reader.canDownloadTable(table);
   }
 
-  private void downloadTable(Table table) {
-    try {
-      if (canDownloadTable(table) && !reader.downloadTable(table)) hasDiskWriteFailed = true;
-    } catch (IOException e) {
-      LOG.debug("Cannot download {}; the next checkpoint tries again", table.getName(), e);
+  void closeCopies() {
+    synchronized (this) {
+      setPinnedNames(List.of());
+      isClosed = true;
     }
-  }
-
-  synchronized void closeCopies() {
-    setPinnedNames(List.of());
-    isClosed = true;
+    queue.removeTables(
+        table -> table instanceof MissingTable missing && missing.copies().equals(this));
   }
 }

@@ -10,8 +10,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * What all stores of a backend share.
  *
+ * @param restoreExecutor runs the reads that a restore may wait for
  * @param lookupExecutor runs a limited number of remote lookups at a time
- * @param urgentDownloadQueue is never paused or paced
  * @param restoringCount the stores that are being opened, which share the heap for their reads
  */
 public record SharedResources(
@@ -19,12 +19,11 @@ public record SharedResources(
     TableCache tableCache,
     DiskCache diskCache,
     TableSizes tableSizes,
-    Executor executor,
+    RootCache rootCache,
+    Executor restoreExecutor,
     Executor lookupExecutor,
     BackgroundQueue compactionQueue,
-    DownloadQueue urgentDownloadQueue,
-    DownloadQueue backgroundDownloadQueue,
-    DemandDownloads demandDownloads,
+    DownloadQueue downloadQueue,
     AtomicInteger restoringCount) {
   /** Returns the size of one read of a restore, which has up to five in memory. */
   public int computeRestoreChunkBytes() {

@@ -102,7 +102,6 @@ public final class SnapshotWriter {
     Upload upload = latestUpload;
     if (upload != null) upload.releaseRows();
     localCopies.closeCopies();
-    RunSet.listTables(runSet.getAllRuns()).forEach(resources.tableCache()::removeIndex);
   }
 
   private void pinUsedNames() {
@@ -290,10 +289,13 @@ public final class SnapshotWriter {
               compactedBytes.getAndSet(0) + objects.getUploadedBytes() + partLength,
               changedBytes);
       List<Run> storedRuns = runs.stream().map(run -> run.resolveLocations(partStart)).toList();
-      if (stored != null)
-        referencedNames =
-            root.withRuns(storedRuns).listReferencedObjects(stored.location().objectName());
+      if (stored != null) {
+        SnapshotRoot wholeRoot = root.withRuns(storedRuns);
+        referencedNames = wholeRoot.listReferencedObjects(stored.location().objectName());
+        resources.rootCache().addRoot(spec.jobId(), state.checkpoint(), handle, wholeRoot);
+      }
       publishRuns(storedRuns);
+      localCopies.recordSnapshot(storedRuns, handle.uploadedByteCount());
       return handle;
     }
 
@@ -303,7 +305,6 @@ public final class SnapshotWriter {
       runSet = new RunSet(state.sequence(), runs);
       RunSet.listTables(droppedRuns).forEach(resources.tableCache()::removeIndex);
       compactionSteps.forEach(resources.compactionQueue()::submitJob);
-      localCopies.downloadInBackground(runs);
     }
   }
 }

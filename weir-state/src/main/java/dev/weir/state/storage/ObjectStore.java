@@ -25,7 +25,8 @@ public interface ObjectStore extends AutoCloseable {
 
   /**
    * Stores the first {@code length} bytes, and returns the name that was confirmed. A store may try
-   * several times, also concurrently, and takes another of {@code names} for each try, on the caller's thread. A try that was not confirmed may still leave its object.
+   * several times, also concurrently, and takes another of {@code names} for each try, on the
+   * caller's thread. A try that was not confirmed may still leave its object.
    */
   default String uploadObject(Supplier<String> names, byte[] bytes, int length) throws IOException {
     String name = names.get();

@@ -1,54 +1,70 @@
 package dev.weir.state.store;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.FutureTask;
 
 /**
- * Runs repeatable reads a few steps ahead of their consumer. The consumer never waits for the
- * executor: it performs any read itself whose result is not there yet.
+ * Runs reads in parallel, ahead of their consumer and within a limit of bytes. Each read runs once.
+ * The consumer waits only for a read that has started, and performs any other itself.
  */
 final class ReadAhead<T> {
-  private static final int WINDOW_SIZE = 4;
+  private static final int MAX_WINDOW_SIZE = 32;
 
-  /** A read that may run twice, even at the same time. */
   @FunctionalInterface
   interface Read<T> {
     T readValue() throws IOException;
   }
 
-  private final List<Read<T>> reads;
+  /** {@code byteCount} is the heap of the result; a read with 0 is left to the consumer. */
+  record SizedRead<T>(long byteCount, Read<T> read) {}
+
+  private final List<SizedRead<T>> reads;
+  private final long limitBytes;
   private final Executor executor;
-  private final AtomicReferenceArray<T> results;
-  private int submittedCount = 1;
-  private volatile int consumedCount;
+  private final ArrayDeque<FutureTask<T>> window = new ArrayDeque<>();
+  private long windowBytes;
+  private int consumedCount;
 
-  ReadAhead(List<Read<T>> reads, Executor executor) {
+  ReadAhead(List<SizedRead<T>> reads, long limitBytes, Executor executor) {
     this.reads = reads;
+    this.limitBytes = limitBytes;
     this.executor = executor;
-    results = new AtomicReferenceArray<>(reads.size());
   }
 
-  /** Returns the result of the next read. */
+  /** Returns the result of the next read. The caller must have dropped the previous one. */
   T takeResult() throws IOException {
-    int index = consumedCount;
-    consumedCount = index + 1;
-    for (; submittedCount < Math.min(reads.size(), index + 1 + WINDOW_SIZE); submittedCount++) {
-      int submittedIndex = submittedCount;
-      executor.execute(() -> readInBackground(submittedIndex));
+    fillWindow();
+    FutureTask<T> task = window.remove();
+    windowBytes -= reads.get(consumedCount++).byteCount();
+    task.run();
+    try {
+      return task.get();
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case IOException cause -> throw cause;
+        case RuntimeException cause -> throw cause;
+        case Error cause -> throw cause;
+        case null, default -> throw new IllegalStateException(e);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while waiting for a read of the state");
     }
-    T result = results.getAndSet(index, null);
-    return result != null ? result : reads.get(index).readValue();
   }
 
-  private void readInBackground(int index) {
-    if (index < consumedCount) return;
-    try {
-      T result = reads.get(index).readValue();
-      if (index >= consumedCount) results.set(index, result);
-    } catch (IOException ignored) {
-      // The consumer repeats the read and reports its failure.
+  private void fillWindow() {
+    while (window.size() < Math.min(MAX_WINDOW_SIZE, reads.size() - consumedCount)) {
+      SizedRead<T> read = reads.get(consumedCount + window.size());
+      if (!window.isEmpty() && windowBytes + read.byteCount() > limitBytes) return;
+      FutureTask<T> task = new FutureTask<>(read.read()::readValue);
+      if (!window.isEmpty() && read.byteCount() > 0) executor.execute(task);
+      window.add(task);
+      windowBytes += read.byteCount();
     }
   }
 }

@@ -7,17 +7,12 @@ import dev.weir.state.snapshot.SharedResources;
 import dev.weir.state.snapshot.SnapshotRoot;
 import dev.weir.state.snapshot.StateDescriptor;
 import dev.weir.state.table.Run;
-import dev.weir.state.table.RunCursor;
-import dev.weir.state.table.Table;
-import dev.weir.state.table.TableReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The part of the saved snapshots that belongs to one task's key groups.
@@ -28,17 +23,20 @@ import org.jspecify.annotations.Nullable;
 record RestoredState(List<StateDescriptor> states, List<Run> runs, long rowCount, long rowBytes) {
   private static final int ROW_OVERHEAD_BYTES = 24;
 
-  static RestoredState loadRoots(StoreSpec spec, Executor executor) throws IOException {
+  static RestoredState loadRoots(StoreSpec spec, SharedResources resources) throws IOException {
     List<StateHandle> handles =
         spec.restoredHandles().stream()
             .filter(h -> h.rootObject() != null && h.keyGroups().overlapsRange(spec.keyGroups()))
             .sorted(Comparator.comparingInt(handle -> handle.keyGroups().start()))
             .toList();
-    List<ReadAhead.Read<SnapshotRoot>> reads = new ArrayList<>();
+    List<ReadAhead.SizedRead<SnapshotRoot>> reads = new ArrayList<>();
     for (StateHandle handle : handles) {
-      reads.add(() -> SnapshotRoot.loadRoot(spec.objects(), handle));
+      reads.add(
+          new ReadAhead.SizedRead<>(
+              handle.rootLength(), () -> resources.rootCache().loadRoot(spec, handle)));
     }
-    ReadAhead<SnapshotRoot> roots = new ReadAhead<>(reads, executor);
+    ReadAhead<SnapshotRoot> roots =
+        new ReadAhead<>(reads, Long.MAX_VALUE, resources.restoreExecutor());
     List<StateDescriptor> states = new ArrayList<>();
     Map<String, List<Run>> runsByObject = new LinkedHashMap<>();
     long rowCount = 0;
@@ -72,38 +70,6 @@ record RestoredState(List<StateDescriptor> states, List<Run> runs, long rowCount
       parts.add(run.withKeyGroups(new KeyGroupRange(start, run.getKeyGroups().end())));
     } else {
       parts.add(run);
-    }
-  }
-
-  /** Loads all entries of {@code runs}, which are newest first, into their trees. */
-  static void loadTrees(
-      List<Run> runs,
-      HotTree keyTree,
-      HotTree timerTree,
-      TableReader reader,
-      SharedResources resources)
-      throws IOException {
-    record OpenTable(HotTree tree, @Nullable RunCursor cursor) {}
-    List<ReadAhead.Read<OpenTable>> reads = new ArrayList<>();
-    for (Run run : runs.reversed()) {
-      HotTree tree = run.getTreeId() == Run.KEY_TREE ? keyTree : timerTree;
-      for (Table table : run.getTables()) {
-        reads.add(
-            () -> {
-              RunCursor cursor =
-                  new RunCursor(reader, run, List.of(table), resources.computeRestoreChunkBytes());
-              return new OpenTable(tree, cursor.advanceEntry() ? cursor : null);
-            });
-      }
-    }
-    ReadAhead<OpenTable> tables = new ReadAhead<>(reads, resources.executor());
-    for (int i = 0; i < reads.size(); i++) {
-      OpenTable table = tables.takeResult();
-      RunCursor cursor = table.cursor();
-      if (cursor == null) continue;
-      do {
-        table.tree().restoreEntry(cursor.getEntry());
-      } while (cursor.advanceEntry());
     }
   }
 }

@@ -77,7 +77,7 @@ public final class TieredStore implements KeyedStore {
   /** Loads the key tree and the timers if they fit into memory. The rest is read on demand. */
   public static TieredStore openStore(StoreSpec spec, SharedResources resources)
       throws IOException {
-    RestoredState restored = RestoredState.loadRoots(spec, resources.executor());
+    RestoredState restored = RestoredState.loadRoots(spec, resources);
     TieredStore store = new TieredStore(spec, resources, restored);
     boolean isLoaded = false;
     try {
@@ -108,7 +108,7 @@ public final class TieredStore implements KeyedStore {
     } else {
       timerSet.lowerHorizon(Long.MIN_VALUE);
     }
-    RestoredState.loadTrees(runs, keyTree, timerTree, writer.getReader(), resources);
+    TreeLoader.loadTrees(runs, keyTree, timerTree, writer.getReader(), resources);
     account.releaseReservation();
     timers.rebuildLists();
   }

@@ -3,6 +3,8 @@ package dev.weir.state.table;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * file that fails a checksum is deleted, and the read goes to the snapshot store.
  */
 public final class TableReader {
-  private final ObjectStore objects;
+  private interface RangeSource {
+    byte[] getRange(String objectName, long offset, int length) throws IOException;
+  }
+
+  private final RangeSource objects;
   private final DiskCache.JobFiles files;
   private final TableCache cache;
   private final Consumer<Table> remoteLookupListener;
@@ -19,6 +25,14 @@ public final class TableReader {
   /** {@code remoteLookupListener} gets the table of each remote read of a lookup, not of a scan. */
   public TableReader(
       ObjectStore objects,
+      DiskCache.JobFiles files,
+      TableCache cache,
+      Consumer<Table> remoteLookupListener) {
+    this((RangeSource) objects::getRange, files, cache, remoteLookupListener);
+  }
+
+  private TableReader(
+      RangeSource objects,
       DiskCache.JobFiles files,
       TableCache cache,
       Consumer<Table> remoteLookupListener) {
@@ -119,19 +133,38 @@ public final class TableReader {
     return bytes;
   }
 
-  private byte[] readRemoteRange(Table table, int offset, int length) throws IOException {
+  /** Returns unverified bytes of {@code table} from the snapshot store. */
+  public byte[] readRemoteRange(Table table, int offset, int length) throws IOException {
     return objects.getRange(table.getObjectName(), table.location.offset() + offset, length);
+  }
+
+  public boolean hasLocalCopy(Table table) {
+    return files.hasFile(table.name);
   }
 
   /** Returns whether {@code table} has no local copy and the disk budget has space for one. */
   public boolean canDownloadTable(Table table) {
-    return !files.hasFile(table.name) && files.hasSpaceFor(table.byteCount);
+    return !hasLocalCopy(table) && files.hasSpaceFor(table.byteCount);
   }
 
-  /** Copies {@code table} to the local disk; returns false after an I/O error of that disk. */
-  public boolean downloadTable(Table table) throws IOException {
-    byte[] bytes = readRemoteRange(table, 0, table.byteCount);
-    // A concurrent download of the same table may have ended first.
-    return files.hasFile(table.name) || files.writeFile(table.name, bytes, bytes.length);
+  /**
+   * Reads {@code range} with one request, and copies its {@code tables} to the local disk if they
+   * fit. Returns a reader for only those tables, which sends no request.
+   */
+  public TableReader downloadRange(TableRange range, List<Table> tables) throws IOException {
+    byte[] bytes = objects.getRange(range.objectName(), range.offset(), range.length());
+    RangeSource copy =
+        (_, offset, length) -> {
+          int start = Math.toIntExact(offset - range.offset());
+          return length == bytes.length ? bytes : Arrays.copyOfRange(bytes, start, start + length);
+        };
+    TableReader reader = new TableReader(copy, files, cache, _ -> {});
+    for (Table table : tables) {
+      if (canDownloadTable(table)) {
+        files.writeFile(
+            table.name, reader.readRemoteRange(table, 0, table.byteCount), table.byteCount);
+      }
+    }
+    return reader;
   }
 }

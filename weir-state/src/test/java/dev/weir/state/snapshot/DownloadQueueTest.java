@@ -1,82 +1,95 @@
 package dev.weir.state.snapshot;
 
+import static dev.weir.state.snapshot.DownloadQueue.MIN_RANGE_BYTES;
+import static dev.weir.state.snapshot.DownloadQueue.REQUEST_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.state.DownloadPacing;
-import dev.weir.state.DownloadPause;
-import java.time.Duration;
-import java.util.ArrayDeque;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class DownloadQueueTest {
-  private final Queue<Runnable> actions = new ArrayDeque<>();
-  private final List<Long> startMillis = new ArrayList<>();
-  private Duration now = Duration.ZERO;
+  private final DownloadQueue queue = new DownloadQueue(Runnable::run);
+  private final List<TestTable> copiedTables = new ArrayList<>();
+  private long readBytes;
 
-  @ParameterizedTest
-  @CsvSource({"1, 100, 500", "2, 100, 250", "5, 100, 100", "32, 100, 100", "1, 60000, 70000"})
-  void limitsDownloadsToAFifthOfTheCores(int coreCount, long downloadMillis, long periodMillis) {
-    DownloadQueue queue = createQueue(coreCount);
-    for (int index = 0; index < 3; index++) queue.submitDownload(createDownload(downloadMillis));
-    runActions();
-    assertThat(startMillis).containsExactly(0L, periodMillis, 2 * periodMillis);
+  private final class TestTable implements DownloadQueue.MissingTable {
+    final byte[] content;
+    boolean isUsed = true;
+    boolean isReadable = true;
+
+    TestTable(int byteCount) {
+      content = new byte[byteCount];
+      new SplittableRandom(byteCount).nextBytes(content);
+    }
+
+    @Override
+    public int getByteCount() {
+      return content.length;
+    }
+
+    @Override
+    public boolean canDownload() {
+      return isUsed;
+    }
+
+    @Override
+    public byte[] readRange(int offset, int length) throws IOException {
+      if (!isReadable) throw new IOException("Injected failure");
+      readBytes += length;
+      return Arrays.copyOfRange(content, offset, offset + length);
+    }
+
+    @Override
+    public void writeCopy(byte[] bytes) {
+      assertThat(bytes).isEqualTo(content);
+      copiedTables.add(this);
+    }
   }
 
   @Test
-  void startsNoDownloadUntilEveryPauseHasEnded() {
-    DownloadQueue queue = createQueue(1);
-    queue.submitDownload(createDownload(1));
-    queue.submitDownload(createDownload(1));
-    DownloadPause first = queue.pauseDownloads();
-    DownloadPause second = queue.pauseDownloads();
-    first.endPause();
-    first.endPause();
-    runActions();
-    assertThat(startMillis).as("only the download that had started").hasSize(1);
-    second.endPause();
-    runActions();
-    assertThat(startMillis).hasSize(2);
+  void spendsOnlyTheCreditOfRequestsAndReadsLargeTableInRanges() {
+    queue.recordRequest(Integer.MAX_VALUE); // An empty queue saves no credit.
+    TestTable table = new TestTable(3 * MIN_RANGE_BYTES + 5);
+    queue.addTables(List.of(table), 0);
+    for (long requestCount = 1; requestCount <= 49; requestCount++) {
+      assertThat(copiedTables).isEmpty();
+      queue.recordRequest(0);
+      assertThat(readBytes)
+          .isBetween(requestCount * REQUEST_BYTES - MIN_RANGE_BYTES, requestCount * REQUEST_BYTES);
+    }
+    assertThat(copiedTables).containsExactly(table);
   }
 
   @Test
-  void continuesAfterADownloadThrows() {
-    DownloadQueue queue = createQueue(1);
-    queue.submitDownload(
-        () -> {
-          throw new IllegalStateException("Injected failure");
-        });
-    queue.submitDownload(createDownload(1));
-    assertThatThrownBy(this::runActions).hasMessage("Injected failure");
-    runActions();
-    assertThat(startMillis).hasSize(1);
+  void downloadsTableWithMostReadsForEachByteFirst() {
+    TestTable unread = new TestTable(10);
+    TestTable large = new TestTable(1000);
+    TestTable small = new TestTable(100);
+    queue.addTables(List.of(unread, large, small), 0);
+    queue.addTables(List.of(large), 5);
+    queue.addTables(List.of(small), 1);
+    queue.recordRequest(3 * REQUEST_BYTES);
+    assertThat(copiedTables).containsExactly(small, large, unread);
   }
 
-  private DownloadQueue createQueue(int coreCount) {
-    return new DownloadQueue(
-        actions::add,
-        new DownloadPacing(
-            coreCount,
-            () -> now.toNanos(),
-            (delay, action) -> {
-              actions.add(() -> now = now.plus(delay));
-              actions.add(action);
-            }));
-  }
-
-  private Runnable createDownload(long millis) {
-    return () -> {
-      startMillis.add(now.toMillis());
-      now = now.plusMillis(millis);
-    };
-  }
-
-  private void runActions() {
-    while (!actions.isEmpty()) actions.remove().run();
+  @Test
+  void continuesAfterFailedUnusedAndRemovedTables() {
+    List<TestTable> tables =
+        List.of(
+            new TestTable(2 * MIN_RANGE_BYTES),
+            new TestTable(1),
+            new TestTable(2),
+            new TestTable(3));
+    queue.addTables(tables, 0);
+    queue.recordRequest(MIN_RANGE_BYTES);
+    queue.removeTables(tables.get(0)::equals);
+    tables.get(1).isUsed = false;
+    tables.get(2).isReadable = false;
+    queue.recordRequest(2 * REQUEST_BYTES);
+    assertThat(copiedTables).containsExactly(tables.get(3));
   }
 }

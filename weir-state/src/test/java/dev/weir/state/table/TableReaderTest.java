@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.state.MemoryObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -12,7 +13,7 @@ class TableReaderTest {
   @TempDir Path cacheDirectory;
 
   @Test
-  void reportsNoDiskErrorForTableThatWasUnpinned() throws IOException {
+  void servesDownloadedTableThatWasUnpinnedWithoutDiskError() throws IOException {
     MemoryObjectStore objects = new MemoryObjectStore();
     objects.putObject("table", new byte[10], 0, 10);
     Table table =
@@ -20,7 +21,12 @@ class TableReaderTest {
     DiskCache.JobFiles files = new DiskCache(cacheDirectory, 100).getJobFiles("job");
     TableReader reader = new TableReader(objects, files, new TableCache(0), _ -> {});
 
-    assertThat(reader.downloadTable(table)).isTrue();
+    TableReader downloadedReader =
+        reader.downloadRange(TableRange.coverTable(table), List.of(table));
+    objects.deleteObjects(List.of("table"));
+
+    assertThat(downloadedReader.readRemoteRange(table, 2, 3)).hasSize(3);
+    assertThat(files.writeFile("table", new byte[10], 10)).isTrue();
     assertThat(cacheDirectory).isEmptyDirectory();
   }
 }

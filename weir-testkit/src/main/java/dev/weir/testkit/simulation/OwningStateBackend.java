@@ -1,6 +1,5 @@
 package dev.weir.testkit.simulation;
 
-import dev.weir.state.DownloadPause;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StoreSpec;
@@ -52,11 +51,6 @@ final class OwningStateBackend implements StateBackend {
                 throw Objects.requireNonNull(exception.getCause());
               }
             });
-  }
-
-  @Override
-  public DownloadPause pauseDownloads() {
-    return backend.pauseDownloads();
   }
 
   @Override

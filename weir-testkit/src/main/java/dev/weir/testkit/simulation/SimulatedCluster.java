@@ -7,7 +7,6 @@ import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.platform.ProtocolObserver;
 import dev.weir.runtime.worker.Worker;
 import dev.weir.runtime.worker.WorkerSettings;
-import dev.weir.state.DownloadPacing;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StateSettings;
 import dev.weir.state.StoreSpec;
@@ -268,8 +267,7 @@ public final class SimulatedCluster implements AutoCloseable {
             new TieredStateBackend(
                 stateSettings,
                 process.getBlockingExecutor(),
-                new DownloadPacing(
-                    settings.coreCount(), process::getNanos, process::scheduleAction)));
+                /* restoreExecutor= */ Runnable::run));
     stateBackends.add(backend);
     node.stateBackend = backend;
     WorkerSettings workerSettings =

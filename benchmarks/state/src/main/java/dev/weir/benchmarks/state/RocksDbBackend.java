@@ -1,6 +1,5 @@
 package dev.weir.benchmarks.state;
 
-import dev.weir.state.DownloadPause;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StoreSpec;
@@ -64,11 +63,6 @@ final class RocksDbBackend implements StateBackend {
     } catch (RocksDBException e) {
       throw new IOException(e);
     }
-  }
-
-  @Override
-  public DownloadPause pauseDownloads() {
-    return () -> {};
   }
 
   @Override

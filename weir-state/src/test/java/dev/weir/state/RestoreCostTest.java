@@ -1,0 +1,112 @@
+package dev.weir.state;
+
+import static dev.weir.state.TestTask.createValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Bounds the requests of a restore, and the bytes of the refill that follows it. */
+class RestoreCostTest {
+  private static final long MIB = 1 << 20;
+  private static final int CHECKPOINT_COUNT = 4;
+  private static final int KEY_COUNT = 2000;
+
+  @TempDir Path cacheDirectory;
+
+  @Test
+  void rollsBackWithoutRequest() throws IOException {
+    try (TestStores stores = createStores()) {
+      writeCheckpoints(stores).writeValues(KEY_COUNT, 77);
+      stores.copySnapshot().uploadSnapshot(); // It is uploaded and never saved.
+      stores.objects.readCount.set(0);
+      for (int rollback = 0; rollback < 10; rollback++) {
+        checkValues(stores.restoreTask()).writeValues(KEY_COUNT, 78);
+        stores.copySnapshot().uploadSnapshot();
+      }
+      assertThat(stores.objects.readCount).hasValue(0);
+    }
+  }
+
+  @Test
+  void keepsRemoteIndexesAndBlocksThroughRollback() throws IOException {
+    try (TestStores stores = new TestStores(null, 256 * MIB, 0)) {
+      stores.restoreTask().writeHistory(5000, 1);
+      stores.takeCheckpoint();
+      checkHistory(stores.restoreTask(), 9);
+      stores.objects.readCount.set(0);
+      checkHistory(stores.restoreTask(), 9);
+      assertThat(stores.objects.readCount).hasValue(0);
+    }
+  }
+
+  @Test
+  void restoresOnEmptyDiskWithOneRequestForEachObjectAndKeepsTheTables() throws IOException {
+    try (TestStores stores = createStores()) {
+      writeCheckpoints(stores);
+      stores.backend.deleteLocalFiles("job");
+      assertThat(cacheDirectory).isEmptyDirectory();
+      stores.objects.readCount.set(0);
+      checkValues(stores.restoreTask());
+      stores.runBackgroundJobs();
+      assertThat(stores.objects.readCount)
+          .as("the root, and the rows and timers of each checkpoint together")
+          .hasValue(1 + CHECKPOINT_COUNT);
+
+      checkValues(stores.restoreTask());
+      assertThat(stores.objects.readCount).hasValue(1 + CHECKPOINT_COUNT);
+    }
+  }
+
+  @Test
+  void refillsEmptyDiskInProportionToCheckpoints() throws IOException {
+    try (TestStores stores = createStores()) {
+      stores.restoreTask().writeHistory(100_000, 1);
+      long historyBytes = stores.takeCheckpoint().stateByteCount();
+      stores.backend.deleteLocalFiles("job");
+      TestTask task = stores.restoreTask();
+      stores.objects.readBytes.set(0);
+      long requestBytes = 64 << 10;
+      for (int count = 1; count <= historyBytes / requestBytes + 1; count++) {
+        stores.takeCheckpoint();
+        assertThat(stores.objects.readBytes)
+            .as("the credit, and the collector's roots")
+            .hasValueLessThan(count * (requestBytes + 1024));
+      }
+      stores.objects.readCount.set(0);
+      checkHistory(task, 4000);
+      assertThat(stores.objects.readCount).hasValue(0);
+    }
+  }
+
+  private TestStores createStores() {
+    return new TestStores(cacheDirectory, 256 * MIB, 64 * MIB);
+  }
+
+  /** Each checkpoint adds its own keys, each with a value and a timer. */
+  private static TestTask writeCheckpoints(TestStores stores) throws IOException {
+    TestTask task = stores.restoreTask();
+    for (long key = 0; key < KEY_COUNT; key++) {
+      task.selectKey(key);
+      task.values().getFirst().setValue(createValue(key));
+      task.store().registerTimer(key);
+      if ((key + 1) % (KEY_COUNT / CHECKPOINT_COUNT) == 0) stores.takeCheckpoint();
+    }
+    return task;
+  }
+
+  private static TestTask checkValues(TestTask task) {
+    for (long key = 0; key < KEY_COUNT; key++) {
+      assertThat(task.store().selectDueTimer(Long.MAX_VALUE)).isTrue();
+      assertThat(task.values().getFirst().getValue()).isEqualTo(createValue(key));
+    }
+    return task;
+  }
+
+  private static void checkHistory(TestTask task, long key) {
+    task.selectKey(key);
+    assertThat(task.history().getValue(1)).isEqualTo(createValue(key));
+  }
+}
