@@ -8,9 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.testing.ProcessTest;
 import dev.weir.cli.testing.Weir;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.StagedPart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -38,15 +43,36 @@ class RunCommandTest extends ProcessTest {
 
     assertThat(weir.readJson("state inspect meter --directory state").get("verified").asBoolean())
         .isTrue();
-    try (Stream<Path> files = Files.walk(directory.resolve("state/snapshots"))) {
-      for (Path file :
-          files.filter(path -> path.getFileName().toString().contains("meters")).toList()) {
-        byte[] bytes = Files.readAllBytes(file);
-        bytes[bytes.length / 2] ^= 1;
-        Files.write(file, bytes);
+    corruptStateObjects();
+    weir.tryCommand("state inspect meter --directory state").assertFailure(1, "damaged");
+  }
+
+  /** Flips a bit in the middle of each bundle's state, which follows its staged output. */
+  private void corruptStateObjects() throws IOException {
+    Map<String, Integer> stateOffsets = new HashMap<>();
+    for (Path file : listSnapshotFiles("-manifest")) {
+      for (StagedPart part :
+          CheckpointManifest.FORMAT
+              .decodeDocument(file.toString(), Files.readAllBytes(file))
+              .output()) {
+        stateOffsets.merge(
+            Path.of(part.object()).getFileName().toString(),
+            part.offset() + part.length(),
+            Math::max);
       }
     }
-    weir.tryCommand("state inspect meter --directory state").assertFailure(1, "damaged");
+    for (Path file : listSnapshotFiles("-bundle")) {
+      byte[] bytes = Files.readAllBytes(file);
+      int stateOffset = stateOffsets.getOrDefault(file.getFileName().toString(), 0);
+      if (stateOffset < bytes.length) bytes[(stateOffset + bytes.length) / 2] ^= 1;
+      Files.write(file, bytes);
+    }
+  }
+
+  private List<Path> listSnapshotFiles(String namePart) throws IOException {
+    try (Stream<Path> files = Files.walk(directory.resolve("state/snapshots"))) {
+      return files.filter(path -> path.getFileName().toString().contains(namePart)).toList();
+    }
   }
 
   private long readFirstMeterId() throws IOException {
