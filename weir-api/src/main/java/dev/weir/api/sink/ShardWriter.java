@@ -1,6 +1,7 @@
 package dev.weir.api.sink;
 
 import java.io.IOException;
+import java.util.Map;
 
 /** Writes chunks within one transaction. */
 public interface ShardWriter extends AutoCloseable {
@@ -10,9 +11,29 @@ public interface ShardWriter extends AutoCloseable {
    */
   void writeShard(Shard shard, ChunkIterator chunks) throws IOException;
 
-  /** Returns how many threads may call {@link #writeShard} at once, for different shards. */
+  /** Is like {@link #writeShard} for several shards, which may share requests. */
+  default void writeShards(Map<Shard, ChunkIterator> chunksByShard) throws IOException {
+    for (Map.Entry<Shard, ChunkIterator> entry : chunksByShard.entrySet()) {
+      writeShard(entry.getKey(), entry.getValue());
+    }
+  }
+
+  /** Returns the total size up to which shards are passed to one call of {@link #writeShards}. */
+  default int getMaxGroupBytes() {
+    return 0;
+  }
+
+  /** Returns how many threads may write at once, to different shards. */
   default int getMaxConcurrency() {
     return 1;
+  }
+
+  /**
+   * Moves an idle writer of {@link Sink#openWriter} to a later transaction, so that it keeps its
+   * connections. If it returns false, the engine closes the writer and opens another.
+   */
+  default boolean joinTransaction(byte[] sharedHandle) throws IOException {
+    return false;
   }
 
   /** Releases the writer's resources. */

@@ -1,9 +1,14 @@
 package dev.weir.runtime.publish;
 
+import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.ShardWriter;
 import dev.weir.runtime.checkpoint.StagedPart;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -16,20 +21,35 @@ import org.jspecify.annotations.Nullable;
 /** Copies staged shards to a writer, on as many threads as the writer allows. */
 final class ShardCopier {
   private final ShardWriter writer;
-  private final StagedOutput stagedOutput;
-  private final Queue<List<StagedPart>> remainingShards;
+  private final Queue<Map<Shard, ChunkIterator>> remainingGroups = new ConcurrentLinkedQueue<>();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
 
   ShardCopier(ShardWriter writer, StagedOutput stagedOutput, List<StagedPart> parts) {
     this.writer = writer;
-    this.stagedOutput = stagedOutput;
-    remainingShards =
-        new ConcurrentLinkedQueue<>(
+    List<List<StagedPart>> shards =
+        new ArrayList<>(
             parts.stream()
                 .collect(
                     Collectors.groupingBy(
                         StagedPart::shard, LinkedHashMap::new, Collectors.toList()))
                 .values());
+    // The largest shards start first, and the small ones are adjacent, so that they share a group.
+    shards.sort(Comparator.comparingLong(shardParts -> -countBytes(shardParts)));
+    Map<Shard, ChunkIterator> group = new LinkedHashMap<>();
+    long groupBytes = 0;
+    for (List<StagedPart> shardParts : shards) {
+      groupBytes += countBytes(shardParts);
+      if (remainingGroups.isEmpty() || groupBytes > writer.getMaxGroupBytes()) {
+        group = new LinkedHashMap<>();
+        groupBytes = countBytes(shardParts);
+        remainingGroups.add(group);
+      }
+      group.put(shardParts.getFirst().shard(), stagedOutput.openChunks(shardParts));
+    }
+  }
+
+  private static long countBytes(List<StagedPart> parts) {
+    return parts.stream().mapToLong(StagedPart::length).sum();
   }
 
   /**
@@ -37,7 +57,7 @@ final class ShardCopier {
    * {@code completionHandler}.
    */
   void copyShards(Executor executor, Consumer<@Nullable Throwable> completionHandler) {
-    int threadCount = Math.clamp(remainingShards.size(), 1, writer.getMaxConcurrency());
+    int threadCount = Math.clamp(remainingGroups.size(), 1, writer.getMaxConcurrency());
     AtomicInteger runningCount = new AtomicInteger(threadCount);
     Runnable action =
         () -> {
@@ -49,11 +69,11 @@ final class ShardCopier {
   }
 
   private void copyRemainingShards() {
-    for (List<StagedPart> parts = remainingShards.poll();
-        parts != null && firstFailure.get() == null;
-        parts = remainingShards.poll()) {
+    for (Map<Shard, ChunkIterator> group = remainingGroups.poll();
+        group != null && firstFailure.get() == null;
+        group = remainingGroups.poll()) {
       try {
-        writer.writeShard(parts.getFirst().shard(), stagedOutput.openChunks(parts));
+        writer.writeShards(group);
       } catch (
           Throwable failure) { // Even an Error must reach the leader, which would wait forever.
         firstFailure.compareAndSet(null, failure);

@@ -54,6 +54,9 @@ public final class SinkPublisher implements SessionContext {
   private Optional<CommitRecord> lastCommit = Optional.empty();
   private @Nullable OpenTransaction open;
 
+  /** The writer that has last written to a shared transaction, while it is not in use. */
+  private @Nullable ShardWriter idleWriter;
+
   /**
    * The last checkpoint that an earlier attempt has saved, or that this one has tried to commit.
    */
@@ -129,12 +132,13 @@ public final class SinkPublisher implements SessionContext {
           ShardWriter writer =
               sharedHandle == null
                   ? getTransaction(command.tryNumber()).transaction()
-                  : graph.sink().openWriter(sharedHandle);
+                  : acquireWriter(sharedHandle);
           new ShardCopier(writer, stagedOutput, command.parts())
               .copyShards(
                   platform.scheduler().getBlockingExecutor(),
                   failure -> {
-                    if (sharedHandle != null) closeWriter(writer);
+                    if (sharedHandle != null)
+                      loop.execute(() -> releaseWriter(writer, failure == null));
                     if (failure == null) {
                       reporter.accept(
                           new Report.ShardsWritten(deployment.attempt(), command.tryNumber()));
@@ -160,11 +164,17 @@ public final class SinkPublisher implements SessionContext {
           reporter.accept(new Report.Published(deployment.attempt(), command.tryNumber()));
           current.transaction().close();
         });
+    runStep(
+        NO_TRY_NUMBER,
+        () -> {
+          if (session != null) session.prepareTransaction();
+        });
   }
 
   public void close() {
     isClosed = true;
     loop.execute(this::closeSession);
+    loop.execute(this::closeIdleWriter);
   }
 
   @Override
@@ -261,9 +271,25 @@ public final class SinkPublisher implements SessionContext {
             Failure.classifyFailure("publish to " + graph.sink().describeLocation(), thrown)));
   }
 
-  private void closeWriter(ShardWriter writer) {
-    try {
-      writer.close();
+  private ShardWriter acquireWriter(byte[] sharedHandle) throws IOException {
+    ShardWriter writer = idleWriter;
+    if (writer != null && writer.joinTransaction(sharedHandle)) {
+      idleWriter = null;
+      return writer;
+    }
+    closeIdleWriter();
+    return graph.sink().openWriter(sharedHandle);
+  }
+
+  private void releaseWriter(ShardWriter writer, boolean isReusable) {
+    closeIdleWriter();
+    idleWriter = writer;
+    if (isClosed || !isReusable) closeIdleWriter();
+  }
+
+  private void closeIdleWriter() {
+    try (ShardWriter _ = idleWriter) {
+      idleWriter = null;
     } catch (Throwable failure) {
       LOG.warn("Cannot close a sink writer of job {}", deployment.jobName(), failure);
     }

@@ -64,7 +64,9 @@ public final class KafkaSink implements Sink {
       throws IOException {
     try (RetryingClient client = createClient()) {
       OutputTopics outputTopics = new OutputTopics(settings.location(), client);
-      outputTopics.createMissingTopics(streams, settings.choosePartitionCount(parallelism));
+      int brokerCount = client.fetchMetadata(List.of()).brokers().size();
+      outputTopics.createMissingTopics(
+          streams, settings.choosePartitionCount(parallelism, brokerCount));
       Map<String, OutputTopic> topics =
           outputTopics.describeTopics(streams, ConfigurationException::new);
       topics.remove(OutputTopics.COMMITS);

@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,6 +71,7 @@ final class KafkaSinkSession implements SinkSession {
   private final Optional<CommitRecord> lastCommitAtOpening;
   private OutputState state;
   private boolean canBeginTransaction = true;
+  private boolean isEpochUsed;
 
   private KafkaSinkSession(
       RetryingClient client,
@@ -142,12 +144,22 @@ final class KafkaSinkSession implements SinkSession {
   }
 
   @Override
-  public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
-      throws IOException {
+  public void prepareTransaction() throws IOException {
     if (!canBeginTransaction) {
       throw new IOException(
           "The Kafka session is closed, or its previous transaction did not complete");
     }
+    if (!isEpochUsed) return;
+    canBeginTransaction = false;
+    writer.advanceEpoch();
+    isEpochUsed = false;
+    canBeginTransaction = true;
+  }
+
+  @Override
+  public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
+      throws IOException {
+    prepareTransaction();
     canBeginTransaction = false;
     Map<TopicPartition, Long> rowCountsByPartition = new HashMap<>();
     rowCounts.forEach((shard, rowCount) -> rowCountsByPartition.put(getPartition(shard), rowCount));
@@ -212,7 +224,9 @@ final class KafkaSinkSession implements SinkSession {
         ChunkBuilder.encodeValue(
             CommitRecordJson.encodeCommit(
                 commit, generator -> RowPosition.writePositions(positions, generator))));
-    long recordOffset = writer.writeChunks(COMMITS_SHARD, chunks::poll);
+    long recordOffset =
+        Objects.requireNonNull(
+            writer.writeChunks(Map.of(COMMITS_SHARD, chunks::poll)).get(COMMITS_SHARD));
     commitLog.checkNoCommitBetween(state.endOffset(), recordOffset);
     return recordOffset;
   }
@@ -236,16 +250,29 @@ final class KafkaSinkSession implements SinkSession {
 
     @Override
     public void writeShard(Shard shard, ChunkIterator chunks) throws IOException {
+      writeShards(Map.of(shard, chunks));
+    }
+
+    @Override
+    public void writeShards(Map<Shard, ChunkIterator> chunksByShard) throws IOException {
       incompleteCallCount.incrementAndGet();
-      if (!unwrittenShards.remove(shard)) {
-        throw new IllegalStateException(
-            shard + " is not an unwritten shard of checkpoint " + commit.checkpoint());
+      Map<Shard, ChunkIterator> missingChunks = new LinkedHashMap<>(chunksByShard);
+      for (Shard shard : chunksByShard.keySet()) {
+        if (!unwrittenShards.remove(shard)) {
+          throw new IllegalStateException(
+              shard + " is not an unwritten shard of checkpoint " + commit.checkpoint());
+        }
+        if (!plan.missingRowCounts().containsKey(getPartition(shard))) missingChunks.remove(shard);
       }
-      TopicPartition partition = getPartition(shard);
-      if (plan.missingRowCounts().containsKey(partition)) {
-        firstOffsets.put(partition, writer.writeChunks(shard, chunks));
-      }
+      writer
+          .writeChunks(missingChunks)
+          .forEach((shard, offset) -> firstOffsets.put(getPartition(shard), offset));
       incompleteCallCount.decrementAndGet();
+    }
+
+    @Override
+    public int getMaxGroupBytes() {
+      return writer.getMaxGroupBytes();
     }
 
     @Override
@@ -284,11 +311,10 @@ final class KafkaSinkSession implements SinkSession {
       boolean hasWrites = plan.hasCommitRecord() || !plan.missingRowCounts().isEmpty();
       if (hasWrites) writer.commitTransaction();
       // The coordinator's decision is not synced to disk; only the partitions can confirm it.
-      lossDetector.awaitMarkers();
       CommitEntry entry = commitLog.confirmCommit(recordOffset);
       entry = entry.withPositions(RowPosition.assignRowCounts(entry.positions(), plan.rowCounts()));
-      inspector.confirmRows(entry);
-      if (hasWrites) writer.advanceEpoch();
+      inspector.confirmRows(entry, lossDetector.getRowEndOffsets());
+      isEpochUsed = hasWrites;
       state =
           OutputState.createComplete(
               Math.max(state.endOffset(), recordOffset + OFFSETS_PER_COMMIT), entry);

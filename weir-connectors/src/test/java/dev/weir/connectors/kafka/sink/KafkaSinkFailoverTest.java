@@ -102,7 +102,10 @@ class KafkaSinkFailoverTest {
   void completesTransactionsWhileEachBrokerIsKilledInTurn() throws Exception {
     List<TestOutput> outputs =
         List.of(createOutput("direct", PASSWORD), createOutput("producer", PASSWORD));
-    for (TestOutput output : outputs) output.prepareStreams();
+    for (TestOutput output : outputs) {
+      output.prepareStreams();
+      output.limitBatchSize(admin);
+    }
     try (SinkSession directSession = outputs.getFirst().openSession(1);
         SinkSession producerSession = outputs.getLast().openSession(1);
         ExecutorService executor = Executors.newCachedThreadPool()) {

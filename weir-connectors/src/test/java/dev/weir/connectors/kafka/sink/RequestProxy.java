@@ -10,12 +10,15 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** A loopback proxy for a plaintext broker listener that loses or delays chosen requests. */
@@ -37,6 +40,7 @@ final class RequestProxy implements AutoCloseable {
   private final ServerSocket server = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
   private final AtomicReference<Rule> nextRule = new AtomicReference<>();
   private final Queue<Socket> heldClients = new ConcurrentLinkedQueue<>();
+  private final Queue<ApiKeys> requestKeys = new ConcurrentLinkedQueue<>();
   private volatile int brokerPort;
   private volatile boolean isDiscardingRequests;
 
@@ -97,6 +101,11 @@ final class RequestProxy implements AutoCloseable {
     for (Socket client; (client = heldClients.poll()) != null; ) client.close();
   }
 
+  /** Returns the types of the requests since the last call. */
+  List<ApiKeys> takeRequestKeys() {
+    return Stream.generate(requestKeys::poll).takeWhile(Objects::nonNull).toList();
+  }
+
   void setDiscardingRequests(boolean isDiscardingRequests) {
     this.isDiscardingRequests = isDiscardingRequests;
   }
@@ -119,6 +128,7 @@ final class RequestProxy implements AutoCloseable {
         Socket broker = new Socket(InetAddress.getLoopbackAddress(), brokerPort)) {
       while (true) {
         byte[] request = readFrame(client);
+        requestKeys.add(ApiKeys.forId(ByteBuffer.wrap(request).getShort()));
         Rule rule = nextRule.get();
         if (rule != null
             && rule.apiKey().id == ByteBuffer.wrap(request).getShort()

@@ -64,9 +64,7 @@ final class TestOutput {
   static final List<Shard> SHARDS =
       IntStream.range(0, SHARD_COUNT).mapToObj(index -> new Shard("rows", index)).toList();
 
-  /**
-   * The row counts of each shard's chunks: some are merged, and more are sent than fit in flight.
-   */
+  /** The row counts of each shard's chunks, which become one batch unless it is limited. */
   private static final List<Integer> CHUNK_ROW_COUNTS =
       List.of(1, 2, 150, 150, 150, 3, 150, 150, 150, 1);
 
@@ -203,6 +201,11 @@ final class TestOutput {
     return stageRows(checkpoint, generateRows(checkpoint, shardIndex));
   }
 
+  Map<Shard, ChunkIterator> stageShards(long checkpoint) {
+    return SHARDS.stream()
+        .collect(Collectors.toMap(shard -> shard, shard -> stageShard(checkpoint, shard.index())));
+  }
+
   ChunkIterator stageRows(long checkpoint, List<List<Row>> rowsByChunk) {
     ChunkEncoder<Row> encoder = createSink().createEncoder(STREAM, checkpoint);
     ArrayDeque<byte[]> chunks = new ArrayDeque<>();
@@ -280,6 +283,11 @@ final class TestOutput {
       records.sort(Comparator.comparingInt(VisibleRecord::partition));
       return records;
     }
+  }
+
+  /** Splits each shard into more batches than fit in flight. */
+  void limitBatchSize(Admin admin) throws Exception {
+    setTopicConfig(admin, "rows", "max.message.bytes", "16000");
   }
 
   void setTopicConfig(Admin admin, String streamName, String key, String value) throws Exception {

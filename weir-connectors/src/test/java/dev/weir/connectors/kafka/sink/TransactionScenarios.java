@@ -20,7 +20,9 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.TopicPartition;
@@ -157,8 +159,9 @@ abstract class TransactionScenarios {
   }
 
   @ForBothWriters
-  void repeatsNothingAfterLostResponses(String writer) throws IOException {
+  void repeatsNothingAfterLostResponses(String writer) throws Exception {
     TestOutput output = prepareOutput(writer);
+    output.limitBatchSize(getAdmin());
     try (SinkSession session = output.openSession(1)) {
       SinkTransaction transaction = output.writeCheckpoint(session, 1, 0);
       for (int index = 0; index < SHARD_COUNT; index++) {
@@ -177,6 +180,46 @@ abstract class TransactionScenarios {
       assertThat(List.of(endTransaction, epochIncrement)).allMatch(CompletableFuture::isDone);
     }
     output.assertPublished(1, 2, 3);
+  }
+
+  @Test
+  void repeatsNothingAfterLossOfAnyRequestOfSeveralShards() throws Exception {
+    TestOutput output = prepareOutput("direct");
+    output.limitBatchSize(getAdmin());
+    long checkpoint = 0;
+    try (SinkSession session = output.openSession(1)) {
+      for (Fault fault : List.of(Fault.DROP_REQUEST, Fault.DROP_RESPONSE)) {
+        for (int skipCount : List.of(0, 1, 3, 6)) {
+          SinkTransaction transaction = output.writeCheckpoint(session, ++checkpoint, 0);
+          Future<byte[]> request = getProxy().injectFault(ApiKeys.PRODUCE, fault, skipCount);
+          transaction.writeShards(output.stageShards(checkpoint));
+          assertThat(request).isDone();
+          transaction.commitTransaction();
+        }
+      }
+    }
+    output.assertPublished(LongStream.rangeClosed(1, checkpoint).toArray());
+  }
+
+  /** The only broker leads all partitions. */
+  @Test
+  void writesLaterTransactionWithOneRequestOnTheSameConnection() throws IOException {
+    TestOutput output = prepareOutput("direct");
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction first = output.writeCheckpoint(session, 1, 0);
+      try (ShardWriter writer =
+          output.createSink().openWriter(first.getSharedHandle().orElseThrow())) {
+        writer.writeShards(output.stageShards(1));
+        first.commitTransaction();
+        SinkTransaction second = output.writeCheckpoint(session, 2, 0);
+        assertThat(writer.joinTransaction(second.getSharedHandle().orElseThrow())).isTrue();
+        var _ = getProxy().takeRequestKeys();
+        writer.writeShards(output.stageShards(2));
+        assertThat(getProxy().takeRequestKeys()).containsExactly(ApiKeys.PRODUCE);
+        second.commitTransaction();
+      }
+    }
+    output.assertPublished(1, 2);
   }
 
   @ForBothWriters

@@ -110,9 +110,13 @@ public final class ChunkFormat {
     return chunk.length - BATCH_OFFSET;
   }
 
+  static int getUncompressedSize(byte[] chunk) {
+    return ByteBuffer.wrap(chunk).getInt(UNCOMPRESSED_SIZE_OFFSET);
+  }
+
   /** Returns a bound on the batch's size with any compression type, each of which may expand it. */
   static int getMaxRecompressedSize(byte[] chunk) {
-    int uncompressedSize = ByteBuffer.wrap(chunk).getInt(UNCOMPRESSED_SIZE_OFFSET);
+    int uncompressedSize = getUncompressedSize(chunk);
     return 2 * HEADER_BYTES + uncompressedSize + uncompressedSize / 5;
   }
 
@@ -140,7 +144,7 @@ public final class ChunkFormat {
 
   /** Returns the batch's records in their uncompressed wire format. */
   static byte[] decompressRecords(byte[] chunk) {
-    byte[] records = new byte[ByteBuffer.wrap(chunk).getInt(UNCOMPRESSED_SIZE_OFFSET)];
+    byte[] records = new byte[getUncompressedSize(chunk)];
     int offset = HEADER_BYTES;
     for (int length = 0; length < records.length; ) {
       int blockHeader = LittleEndian.getInt(chunk, offset);

@@ -4,6 +4,8 @@ import dev.weir.api.sink.ChunkIterator;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,17 +15,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChunkResizer implements ChunkIterator {
   /**
-   * Below this compressed size, recompressing costs less than a request; see
-   * journal/kafka-writer.md.
+   * Below this uncompressed size, recompressing takes less time than a replicated write; see
+   * journal/kafka-commit-path.md.
    */
-  private static final int SMALL_CHUNK_BYTES = 16 << 10;
+  private static final int SMALL_CHUNK_BYTES = 256 << 10;
 
-  private static final int MERGED_CHUNK_UNCOMPRESSED_BYTES = 512 << 10;
+  private static final int MAX_MERGED_UNCOMPRESSED_BYTES = 3 << 20;
 
   private final ChunkIterator input;
   private final OutputTopic topic;
   private final ChunkBuilder builder = new ChunkBuilder();
   private final ArrayDeque<byte[]> readyChunks = new ArrayDeque<>();
+  private final List<byte[]> smallChunks = new ArrayList<>();
+  private long smallChunkBytes;
+  private long smallChunkUncompressedBytes;
   private boolean isInputFinished;
 
   public ChunkResizer(ChunkIterator input, OutputTopic topic) {
@@ -37,7 +42,7 @@ public final class ChunkResizer implements ChunkIterator {
       byte[] chunk = input.readChunk();
       if (chunk == null) {
         isInputFinished = true;
-        flushBuilder();
+        mergeSmallChunks();
       } else {
         addInputChunk(chunk);
       }
@@ -47,13 +52,32 @@ public final class ChunkResizer implements ChunkIterator {
 
   private void addInputChunk(byte[] chunk) {
     ChunkFormat.checkVersion(chunk);
-    if (chunk.length < SMALL_CHUNK_BYTES) {
-      builder.copyRecords(chunk, 0, ChunkFormat.getRecordCount(chunk));
-      if (builder.getByteCount() >= MERGED_CHUNK_UNCOMPRESSED_BYTES) flushBuilder();
-    } else {
-      flushBuilder();
+    int uncompressedSize = ChunkFormat.getUncompressedSize(chunk);
+    if (uncompressedSize >= SMALL_CHUNK_BYTES) {
+      mergeSmallChunks();
       enqueueWithinLimit(chunk);
+      return;
     }
+    if (smallChunkBytes + chunk.length > topic.maxMessageBytes()
+        || smallChunkUncompressedBytes + uncompressedSize > MAX_MERGED_UNCOMPRESSED_BYTES) {
+      mergeSmallChunks();
+    }
+    smallChunks.add(chunk);
+    smallChunkBytes += chunk.length;
+    smallChunkUncompressedBytes += uncompressedSize;
+  }
+
+  private void mergeSmallChunks() {
+    if (smallChunks.size() == 1) {
+      enqueueWithinLimit(smallChunks.getFirst());
+    } else {
+      smallChunks.forEach(
+          chunk -> builder.copyRecords(chunk, 0, ChunkFormat.getRecordCount(chunk)));
+      flushBuilder();
+    }
+    smallChunks.clear();
+    smallChunkBytes = 0;
+    smallChunkUncompressedBytes = 0;
   }
 
   private void flushBuilder() {

@@ -38,8 +38,10 @@ public final class CommittedRecordReader {
   private static final short MAX_FETCH_VERSION = 12;
 
   private static final int MAX_FETCH_BYTES = 1 << 20;
-  private static final int MAX_MARKER_BYTES = 128;
-  private static final int MAX_FETCH_WAIT_MILLIS = 100;
+  private static final int MAX_FETCH_WAIT_MILLIS = 500;
+
+  /** The size of a control batch with a transaction marker. */
+  private static final int MARKER_BYTES = 78;
 
   /** A condition on a batch; {@code isVisible} says whether a consumer returns its records. */
   @FunctionalInterface
@@ -132,37 +134,43 @@ public final class CommittedRecordReader {
   /**
    * Returns the transaction marker at each of {@code offsets}, with one request to each broker. It
    * omits the partitions that have another batch there, none, or an error.
+   *
+   * @param awaitsMarkers whether a broker waits briefly until all of its partitions have ended the
+   *     transactions before {@code offsets}. The partitions that have not are omitted.
    */
-  public Map<TopicPartition, RecordBatch> readMarkers(Map<TopicPartition, Long> offsets)
-      throws IOException {
-    return client.executeWithRetries(
-        "read transaction markers",
-        () -> {
-          Map<TopicPartition, RecordBatch> markers = new HashMap<>();
-          for (var group : client.groupByLeader(List.copyOf(offsets.keySet())).entrySet()) {
-            Map<TopicPartition, FetchRequest.PartitionData> positions = new HashMap<>();
-            for (TopicPartition partition : group.getValue()) {
-              positions.put(
-                  partition,
-                  createPosition(Objects.requireNonNull(offsets.get(partition)), MAX_MARKER_BYTES));
-            }
-            FetchResponse response =
-                client
-                    .getBrokerClient()
-                    .executeRequest(
-                        group.getKey(),
-                        FetchRequest.Builder.forConsumer(MAX_FETCH_VERSION, 0, 0, positions),
-                        FetchResponse.class,
-                        RetryingClient.REQUEST_TIMEOUT);
-            for (var fetched : response.responseData(Map.of(), MAX_FETCH_VERSION).entrySet()) {
-              var batches = FetchResponse.recordsOrFail(fetched.getValue()).batchIterator();
-              if (batches.hasNext() && batches.peek().isControlBatch()) {
-                markers.put(fetched.getKey(), batches.next());
-              }
-            }
-          }
-          return markers;
-        });
+  public Map<TopicPartition, RecordBatch> readMarkers(
+      Map<TopicPartition, Long> offsets, boolean awaitsMarkers) throws IOException {
+    Map<TopicPartition, RecordBatch> markers = new HashMap<>();
+    for (FetchResponse response :
+        client.executeWithRetries(
+            "read transaction markers",
+            () ->
+                client.executeOnLeaders(
+                    offsets.keySet(),
+                    group -> createMarkerFetch(group, offsets, awaitsMarkers),
+                    FetchResponse.class))) {
+      for (var fetched : response.responseData(Map.of(), MAX_FETCH_VERSION).entrySet()) {
+        var batches = FetchResponse.recordsOrFail(fetched.getValue()).batchIterator();
+        if (batches.hasNext() && batches.peek().isControlBatch()) {
+          markers.put(fetched.getKey(), batches.next());
+        }
+      }
+    }
+    return markers;
+  }
+
+  private static FetchRequest.Builder createMarkerFetch(
+      List<TopicPartition> partitions, Map<TopicPartition, Long> offsets, boolean awaitsMarkers) {
+    Map<TopicPartition, FetchRequest.PartitionData> positions = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      positions.put(
+          partition,
+          createPosition(Objects.requireNonNull(offsets.get(partition)), 2 * MARKER_BYTES));
+    }
+    if (!awaitsMarkers) return FetchRequest.Builder.forConsumer(MAX_FETCH_VERSION, 0, 0, positions);
+    return FetchRequest.Builder.forConsumer(
+            MAX_FETCH_VERSION, MAX_FETCH_WAIT_MILLIS, partitions.size() * MARKER_BYTES, positions)
+        .isolationLevel(IsolationLevel.READ_COMMITTED);
   }
 
   /** Compaction can leave a control batch without its marker. */
@@ -330,31 +338,33 @@ public final class CommittedRecordReader {
         "list the offsets of " + partitions.getFirst().topic(),
         () -> {
           Map<TopicPartition, ListOffsetsPartitionResponse> offsets = new HashMap<>();
-          for (var group : client.groupByLeader(partitions).entrySet()) {
-            Map<TopicPartition, ListOffsetsPartition> queries = new HashMap<>();
-            for (TopicPartition partition : group.getValue()) {
-              queries.put(
-                  partition,
-                  new ListOffsetsPartition()
-                      .setPartitionIndex(partition.partition())
-                      .setTimestamp(timestamp));
-            }
-            ListOffsetsRequest.Builder request =
-                ListOffsetsRequest.Builder.forConsumer(false, isolation)
-                    .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(queries));
-            for (var topic :
-                client
-                    .executeRequest(group.getKey(), request, ListOffsetsResponse.class)
-                    .topics()) {
-              topic
-                  .partitions()
-                  .forEach(
-                      result ->
-                          offsets.put(
-                              new TopicPartition(topic.name(), result.partitionIndex()), result));
+          for (ListOffsetsResponse response :
+              client.executeOnLeaders(
+                  partitions,
+                  group -> createOffsetQuery(group, timestamp, isolation),
+                  ListOffsetsResponse.class)) {
+            KafkaErrors.checkResponse(response);
+            for (var topic : response.topics()) {
+              for (var result : topic.partitions()) {
+                offsets.put(new TopicPartition(topic.name(), result.partitionIndex()), result);
+              }
             }
           }
           return offsets;
         });
+  }
+
+  private static ListOffsetsRequest.Builder createOffsetQuery(
+      List<TopicPartition> partitions, long timestamp, IsolationLevel isolation) {
+    Map<TopicPartition, ListOffsetsPartition> queries = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      queries.put(
+          partition,
+          new ListOffsetsPartition()
+              .setPartitionIndex(partition.partition())
+              .setTimestamp(timestamp));
+    }
+    return ListOffsetsRequest.Builder.forConsumer(false, isolation)
+        .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(queries));
   }
 }

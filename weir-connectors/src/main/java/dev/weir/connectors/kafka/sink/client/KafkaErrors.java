@@ -34,7 +34,7 @@ public final class KafkaErrors {
   }
 
   /** Throws the library's exception for one of the errors in {@code response}, if it has any. */
-  static void checkResponse(AbstractResponse response) {
+  public static void checkResponse(AbstractResponse response) {
     for (Errors error : response.errorCounts().keySet()) {
       // This code marks the entries that were skipped because of another entry's error.
       if (error != Errors.OPERATION_NOT_ATTEMPTED) error.maybeThrow();

@@ -3,13 +3,16 @@ package dev.weir.connectors.kafka.sink.client;
 import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.PendingResponse;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -101,6 +104,27 @@ public final class RetryingClient implements AutoCloseable {
     return response;
   }
 
+  /**
+   * Sends one request to each leader of {@code partitions}, all at once, and returns the responses.
+   * It is called within an {@link Attempt}. The error codes are not checked.
+   */
+  public <R extends AbstractResponse> List<R> executeOnLeaders(
+      Collection<TopicPartition> partitions,
+      Function<List<TopicPartition>, AbstractRequest.Builder<?>> requestFactory,
+      Class<R> responseType)
+      throws IOException {
+    List<PendingResponse<R>> requests = new ArrayList<>();
+    groupByLeader(partitions)
+        .forEach(
+            (leader, group) ->
+                requests.add(
+                    client.sendRequest(
+                        leader, requestFactory.apply(group), responseType, REQUEST_TIMEOUT)));
+    List<R> responses = new ArrayList<>();
+    for (PendingResponse<R> request : requests) responses.add(client.awaitResponse(request));
+    return responses;
+  }
+
   /** Looks up topics once and caches their leaders. The error codes are not checked. */
   public MetadataResponse fetchMetadata(List<String> topicNames) throws IOException {
     MetadataResponse metadata = client.fetchMetadata(topicNames, REQUEST_TIMEOUT);
@@ -126,7 +150,7 @@ public final class RetryingClient implements AutoCloseable {
   }
 
   /** Groups {@code partitions} by their leaders. It is called within an {@link Attempt}. */
-  public Map<Node, List<TopicPartition>> groupByLeader(List<TopicPartition> partitions)
+  public Map<Node, List<TopicPartition>> groupByLeader(Collection<TopicPartition> partitions)
       throws IOException {
     Map<Node, List<TopicPartition>> partitionsByLeader = new HashMap<>();
     for (TopicPartition partition : partitions) {

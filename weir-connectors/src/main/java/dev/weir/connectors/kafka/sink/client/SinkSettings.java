@@ -63,10 +63,18 @@ public record SinkSettings(
     return OutputTopics.getTopicName(location, OutputTopics.COMMITS);
   }
 
-  /** Returns the partition count of a stream's topic that does not exist yet. */
-  public int choosePartitionCount(int parallelism) {
+  /**
+   * Returns the partition count of a stream's topic that does not exist yet. Each partition costs
+   * every commit a replicated write and a marker, and about two for each broker balance the load.
+   */
+  public int choosePartitionCount(int parallelism, int brokerCount) {
+    int balancedCount =
+        Math.max(2 * MIN_DEFAULT_PARTITION_COUNT, Integer.highestOneBit(4 * brokerCount - 1));
     return partitionCount.orElse(
-        Math.clamp(parallelism, MIN_DEFAULT_PARTITION_COUNT, MAX_DEFAULT_PARTITION_COUNT));
+        Math.clamp(
+            Math.min(parallelism, balancedCount),
+            MIN_DEFAULT_PARTITION_COUNT,
+            MAX_DEFAULT_PARTITION_COUNT));
   }
 
   private static WriterType parseWriterType(String text) {

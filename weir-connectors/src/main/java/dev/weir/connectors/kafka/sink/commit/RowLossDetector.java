@@ -101,12 +101,8 @@ public final class RowLossDetector {
     return positions;
   }
 
-  /** Returns when every partition has ended the transaction of {@link #prepareCommit}. */
-  public void awaitMarkers() throws IOException {
-    reader.awaitStableOffsets(getRowEndOffsets());
-  }
-
-  private Map<TopicPartition, Long> getRowEndOffsets() {
+  /** Returns the partitions' ends at the last {@link #checkCommit} or {@link #prepareCommit}. */
+  public Map<TopicPartition, Long> getRowEndOffsets() {
     return partitions.stream()
         .collect(
             Collectors.toMap(

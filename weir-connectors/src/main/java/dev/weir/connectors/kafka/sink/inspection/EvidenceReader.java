@@ -43,7 +43,8 @@ final class EvidenceReader {
    */
   PublicationEvidence readCommitEvidence(CommitEntry entry, IsolationLevel isolation)
       throws IOException {
-    List<TopicPartition> unconfirmedPartitions = listPartitionsWithoutMarker(entry);
+    List<TopicPartition> unconfirmedPartitions =
+        listPartitionsWithoutMarker(entry, /* awaitsMarkers= */ false);
     if (unconfirmedPartitions.isEmpty()) return PublicationEvidence.EMPTY;
     Optional<CommitEntry> previous = commitLog.findLastCommit(entry.offset());
     return readEvidence(
@@ -51,6 +52,20 @@ final class EvidenceReader {
         commitLog.listEntries(entry.commit().jobId(), getEndOffset(previous), entry.offset()),
         Optional.of(entry),
         reader.readEndOffsets(unconfirmedPartitions, isolation));
+  }
+
+  /**
+   * Is like {@link #readCommitEvidence}, for a transaction whose markers may be on their way.
+   *
+   * @param rowEndOffsets the ends of the transaction's rows
+   */
+  PublicationEvidence awaitCommitEvidence(
+      CommitEntry entry, Map<TopicPartition, Long> rowEndOffsets) throws IOException {
+    if (listPartitionsWithoutMarker(entry, /* awaitsMarkers= */ true).isEmpty()) {
+      return PublicationEvidence.EMPTY;
+    }
+    reader.awaitStableOffsets(rowEndOffsets);
+    return readCommitEvidence(entry, IsolationLevel.READ_COMMITTED);
   }
 
   /**
@@ -71,7 +86,8 @@ final class EvidenceReader {
         endOffsets);
   }
 
-  private List<TopicPartition> listPartitionsWithoutMarker(CommitEntry entry) throws IOException {
+  private List<TopicPartition> listPartitionsWithoutMarker(CommitEntry entry, boolean awaitsMarkers)
+      throws IOException {
     List<TopicPartition> partitionsWithRows = new ArrayList<>();
     Map<TopicPartition, Long> markerOffsets = new HashMap<>();
     for (TopicPartition partition : partitions) {
@@ -80,7 +96,7 @@ final class EvidenceReader {
       if (position.hasMarker()) markerOffsets.put(partition, position.rowEndOffset());
       if (position.hasMarker() || position.rowCount() > 0) partitionsWithRows.add(partition);
     }
-    Map<TopicPartition, RecordBatch> markers = reader.readMarkers(markerOffsets);
+    Map<TopicPartition, RecordBatch> markers = reader.readMarkers(markerOffsets, awaitsMarkers);
     partitionsWithRows.removeIf(
         partition -> {
           RecordBatch marker = markers.get(partition);

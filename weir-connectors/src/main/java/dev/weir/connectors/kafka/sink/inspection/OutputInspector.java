@@ -58,20 +58,28 @@ public final class OutputInspector {
         evidenceReader.readNextEvidence(jobId, lastEntry, endOffset, endOffsets));
   }
 
-  /** Throws {@link IOException} unless every partition has committed its rows of {@code entry}. */
-  public void confirmRows(CommitEntry entry) throws IOException {
-    checkVerdicts(entry, Set.of(Verdict.PRESENT));
+  /**
+   * Waits for the transaction whose rows end at {@code rowEndOffsets}, and throws {@link
+   * IOException} unless every partition has committed its rows of {@code entry}.
+   */
+  public void confirmRows(CommitEntry entry, Map<TopicPartition, Long> rowEndOffsets)
+      throws IOException {
+    checkVerdicts(
+        entry, evidenceReader.awaitCommitEvidence(entry, rowEndOffsets), Set.of(Verdict.PRESENT));
   }
 
-  /** Is like {@link #confirmRows}, for rows that were confirmed and may since have expired. */
+  /** Checks the rows of a commit that was confirmed. They may since have expired. */
   public void checkPublishedRows(CommitEntry entry) throws IOException {
-    checkVerdicts(entry, OutputState.PUBLISHED_VERDICTS);
+    // The session's own open transaction may follow the rows.
+    checkVerdicts(
+        entry,
+        evidenceReader.readCommitEvidence(entry, IsolationLevel.READ_COMMITTED),
+        OutputState.PUBLISHED_VERDICTS);
   }
 
-  private void checkVerdicts(CommitEntry entry, Set<Verdict> acceptedVerdicts) throws IOException {
-    // The session's own open transaction may follow the rows.
-    PublicationEvidence evidence =
-        evidenceReader.readCommitEvidence(entry, IsolationLevel.READ_COMMITTED);
+  private static void checkVerdicts(
+      CommitEntry entry, PublicationEvidence evidence, Set<Verdict> acceptedVerdicts)
+      throws IOException {
     for (var decision : evidence.decideVisibleEntry().entrySet()) {
       if (!acceptedVerdicts.contains(decision.getValue().verdict())) {
         throw new IOException(

@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.sink.transaction;
 
+import dev.weir.connectors.kafka.sink.client.KafkaErrors;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import java.io.IOException;
@@ -49,21 +50,10 @@ record PartitionProducer(TopicPartition partition, ProducerState state) {
   private static List<PartitionProducer> requestProducers(
       RetryingClient client, List<TopicPartition> partitions) throws IOException {
     List<PartitionProducer> producers = new ArrayList<>();
-    for (var group : client.groupByLeader(partitions).entrySet()) {
-      DescribeProducersRequestData request = new DescribeProducersRequestData();
-      for (TopicPartition partition : group.getValue()) {
-        request
-            .topics()
-            .add(
-                new TopicRequest()
-                    .setName(partition.topic())
-                    .setPartitionIndexes(List.of(partition.partition())));
-      }
-      DescribeProducersResponse response =
-          client.executeRequest(
-              group.getKey(),
-              new DescribeProducersRequest.Builder(request),
-              DescribeProducersResponse.class);
+    for (DescribeProducersResponse response :
+        client.executeOnLeaders(
+            partitions, PartitionProducer::createRequest, DescribeProducersResponse.class)) {
+      KafkaErrors.checkResponse(response);
       for (var topic : response.data().topics()) {
         for (var result : topic.partitions()) {
           TopicPartition partition = new TopicPartition(topic.name(), result.partitionIndex());
@@ -74,5 +64,18 @@ record PartitionProducer(TopicPartition partition, ProducerState state) {
       }
     }
     return producers;
+  }
+
+  private static DescribeProducersRequest.Builder createRequest(List<TopicPartition> partitions) {
+    DescribeProducersRequestData request = new DescribeProducersRequestData();
+    for (TopicPartition partition : partitions) {
+      request
+          .topics()
+          .add(
+              new TopicRequest()
+                  .setName(partition.topic())
+                  .setPartitionIndexes(List.of(partition.partition())));
+    }
+    return new DescribeProducersRequest.Builder(request);
   }
 }

@@ -4,12 +4,11 @@ import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
-import dev.weir.connectors.kafka.sink.chunk.ChunkResizer;
-import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -18,6 +17,9 @@ import java.util.Set;
  */
 public final class BatchSender implements AutoCloseable {
   static final int MAX_CONCURRENCY = 8;
+
+  /** A larger shard needs several requests, so it gets a connection of its own. */
+  static final int MAX_GROUP_BYTES = 1 << 20;
 
   private final KafkaLocation location;
   private final KafkaClientConfig config;
@@ -31,13 +33,11 @@ public final class BatchSender implements AutoCloseable {
   }
 
   /** Implements {@link TransactionalWriter#writeChunks} for {@code transaction}. */
-  long writeChunks(TransactionHandle transaction, Shard shard, ChunkIterator chunks)
-      throws IOException {
-    OutputTopic topic = transaction.getTopic(shard);
+  Map<Shard, Long> writeChunks(
+      TransactionHandle transaction, Map<Shard, ChunkIterator> chunksByShard) throws IOException {
     RetryingClient client = acquireClient();
     try {
-      return new PartitionPipeline(client, transaction, topic.getPartition(shard.index()))
-          .writeChunks(new ChunkResizer(chunks, topic));
+      return new ProducePipeline(client, transaction, chunksByShard).writeChunks();
     } finally {
       releaseClient(client);
     }

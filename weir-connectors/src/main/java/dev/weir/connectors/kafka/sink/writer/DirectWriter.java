@@ -34,8 +34,13 @@ public final class DirectWriter implements TransactionalWriter {
   }
 
   @Override
-  public long writeChunks(Shard shard, ChunkIterator chunks) throws IOException {
-    return sender.writeChunks(getHandle(), shard, chunks);
+  public Map<Shard, Long> writeChunks(Map<Shard, ChunkIterator> chunksByShard) throws IOException {
+    return sender.writeChunks(getHandle(), chunksByShard);
+  }
+
+  @Override
+  public int getMaxGroupBytes() {
+    return BatchSender.MAX_GROUP_BYTES;
   }
 
   @Override

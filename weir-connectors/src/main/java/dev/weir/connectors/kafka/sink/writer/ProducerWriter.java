@@ -14,6 +14,7 @@ import dev.weir.connectors.kafka.sink.transaction.TransactionCoordinatorClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -83,7 +84,21 @@ public final class ProducerWriter implements TransactionalWriter {
   }
 
   @Override
-  public long writeChunks(Shard shard, ChunkIterator chunks) throws IOException {
+  public Map<Shard, Long> writeChunks(Map<Shard, ChunkIterator> chunksByShard) throws IOException {
+    Map<Shard, Long> firstOffsets = new HashMap<>();
+    for (Map.Entry<Shard, ChunkIterator> entry : chunksByShard.entrySet()) {
+      firstOffsets.put(entry.getKey(), writeShard(entry.getKey(), entry.getValue()));
+    }
+    return firstOffsets;
+  }
+
+  /** The producer itself combines the shards of concurrent calls. */
+  @Override
+  public int getMaxGroupBytes() {
+    return 0;
+  }
+
+  private long writeShard(Shard shard, ChunkIterator chunks) throws IOException {
     OutputTopic topic = Objects.requireNonNull(topicsByStream.get(shard.stream()), shard.stream());
     // The resizer detects a row above the topic's limit, with the same message for both writers.
     ChunkIterator checkedChunks = new ChunkResizer(chunks, topic);

@@ -4,13 +4,37 @@ import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.ShardWriter;
 import java.io.IOException;
+import java.util.Map;
 
-/** Writes a worker's shards to a transaction that the primary worker has begun. */
-public record SharedTransactionWriter(BatchSender sender, TransactionHandle transaction)
-    implements ShardWriter {
+/** Writes a worker's shards to the transactions that the primary worker begins. */
+public final class SharedTransactionWriter implements ShardWriter {
+  private final BatchSender sender;
+  private volatile TransactionHandle transaction;
+
+  public SharedTransactionWriter(BatchSender sender, TransactionHandle transaction) {
+    this.sender = sender;
+    this.transaction = transaction;
+  }
+
+  @Override
+  public boolean joinTransaction(byte[] sharedHandle) throws IOException {
+    transaction = TransactionHandle.decodeHandle(sharedHandle);
+    return true;
+  }
+
   @Override
   public void writeShard(Shard shard, ChunkIterator chunks) throws IOException {
-    sender.writeChunks(transaction, shard, chunks);
+    writeShards(Map.of(shard, chunks));
+  }
+
+  @Override
+  public void writeShards(Map<Shard, ChunkIterator> chunksByShard) throws IOException {
+    sender.writeChunks(transaction, chunksByShard);
+  }
+
+  @Override
+  public int getMaxGroupBytes() {
+    return BatchSender.MAX_GROUP_BYTES;
   }
 
   @Override

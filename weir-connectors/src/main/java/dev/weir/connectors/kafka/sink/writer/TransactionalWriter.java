@@ -2,9 +2,11 @@ package dev.weir.connectors.kafka.sink.writer;
 
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
+import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.Sink;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -18,10 +20,13 @@ public interface TransactionalWriter extends AutoCloseable {
   void beginTransaction(List<Shard> shards) throws IOException;
 
   /**
-   * Writes all of the transaction's chunks of {@code shard}, and returns the offset of the first
-   * record, or -1 if there is none. Thread-safe for different shards.
+   * Writes all of the transaction's chunks of some shards, and returns the offset of each one's
+   * first record, or -1 if there is none. Thread-safe for different shards.
    */
-  long writeChunks(Shard shard, ChunkIterator chunks) throws IOException;
+  Map<Shard, Long> writeChunks(Map<Shard, ChunkIterator> chunksByShard) throws IOException;
+
+  /** Implements {@link ShardWriter#getMaxGroupBytes}. */
+  int getMaxGroupBytes();
 
   int getMaxConcurrency();
 

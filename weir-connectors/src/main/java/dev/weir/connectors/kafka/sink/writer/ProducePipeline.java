@@ -1,0 +1,195 @@
+package dev.weir.connectors.kafka.sink.writer;
+
+import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.Shard;
+import dev.weir.connectors.kafka.BrokerClient;
+import dev.weir.connectors.kafka.PendingResponse;
+import dev.weir.connectors.kafka.sink.chunk.ChunkFormat;
+import dev.weir.connectors.kafka.sink.chunk.ChunkResizer;
+import dev.weir.connectors.kafka.sink.client.KafkaErrors;
+import dev.weir.connectors.kafka.sink.client.OutputTopic;
+import dev.weir.connectors.kafka.sink.client.RetryingClient;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
+
+/**
+ * Sends one transaction's batches to some partitions. A request carries one batch for each of a
+ * broker's partitions, and several requests are in flight.
+ *
+ * <p>Invariants: sequence numbers start at 0, because the producer epoch is new. A batch keeps its
+ * sequence number when it is sent again, and no more batches of a partition are unacknowledged than
+ * a broker deduplicates, so a retry on any leader neither repeats nor reorders records.
+ */
+final class ProducePipeline {
+  private static final short ACKS_ALL = -1;
+
+  private final RetryingClient client;
+  private final TransactionHandle transaction;
+  private final Map<TopicPartition, PartitionQueue> queues = new LinkedHashMap<>();
+  private final ArrayDeque<PendingResponse<ProduceResponse>> requests = new ArrayDeque<>();
+
+  /** The batches of one partition. */
+  private final class PartitionQueue {
+    final Shard shard;
+    final ChunkIterator chunks;
+
+    /** Sealed chunks, oldest first. The first {@link #sentCount} are in flight. */
+    final List<byte[]> unacknowledgedChunks = new ArrayList<>();
+
+    int sentCount;
+    int sequence;
+    long firstOffset = -1;
+    boolean isAcknowledged;
+
+    PartitionQueue(Shard shard, ChunkIterator chunks) {
+      this.shard = shard;
+      this.chunks = chunks;
+    }
+
+    void readChunks() throws IOException {
+      // A broker that has no state for a producer accepts any sequence number, so it would accept
+      // the second batch after refusing the first. The first batch therefore travels alone.
+      int maxCount = isAcknowledged ? BrokerClient.MAX_IN_FLIGHT_REQUEST_COUNT : 1;
+      while (unacknowledgedChunks.size() < maxCount) {
+        byte[] chunk = chunks.readChunk();
+        if (chunk == null) return;
+        ChunkFormat.sealBatch(chunk, transaction.producer(), sequence, System.currentTimeMillis());
+        sequence =
+            DefaultRecordBatch.incrementSequence(sequence, ChunkFormat.getRecordCount(chunk));
+        unacknowledgedChunks.add(chunk);
+      }
+    }
+
+    void recordAcknowledgement(long baseOffset) {
+      if (!isAcknowledged) firstOffset = baseOffset;
+      isAcknowledged = true;
+      unacknowledgedChunks.removeFirst();
+      sentCount--;
+    }
+  }
+
+  ProducePipeline(
+      RetryingClient client,
+      TransactionHandle transaction,
+      Map<Shard, ChunkIterator> chunksByShard) {
+    this.client = client;
+    this.transaction = transaction;
+    chunksByShard.forEach(
+        (shard, chunks) -> {
+          OutputTopic topic = transaction.getTopic(shard);
+          queues.put(
+              topic.getPartition(shard.index()),
+              new PartitionQueue(shard, new ChunkResizer(chunks, topic)));
+        });
+  }
+
+  /**
+   * Returns the offset of each shard's first record, or -1, once all in-sync replicas have all
+   * records.
+   */
+  Map<Shard, Long> writeChunks() throws IOException {
+    while (true) {
+      for (PartitionQueue queue : queues.values()) queue.readChunks();
+      List<TopicPartition> partitions =
+          listPartitions(queue -> !queue.unacknowledgedChunks.isEmpty());
+      if (partitions.isEmpty()) break;
+      client.executeWithRetries("write to " + partitions, this::awaitOldestRequest);
+    }
+    Map<Shard, Long> firstOffsets = new HashMap<>();
+    queues.values().forEach(queue -> firstOffsets.put(queue.shard, queue.firstOffset));
+    return firstOffsets;
+  }
+
+  /** Sends the unsent batches, and waits for the oldest request. */
+  private ProduceResponse awaitOldestRequest() throws IOException {
+    try {
+      sendBatches();
+      ProduceResponse response = client.getBrokerClient().awaitResponse(requests.remove());
+      PartitionProduceResponse refusal = null;
+      for (var topic : response.data().responses()) {
+        for (PartitionProduceResponse result : topic.partitionResponses()) {
+          if (result.errorCode() == Errors.NONE.code()) {
+            getQueue(new TopicPartition(topic.name(), result.index()))
+                .recordAcknowledgement(result.baseOffset());
+          } else {
+            refusal = result;
+          }
+        }
+      }
+      if (refusal != null) KafkaErrors.checkErrorCode(refusal.errorCode(), refusal.errorMessage());
+      return response;
+    } catch (IOException | KafkaException exception) {
+      // The next attempt sends all unacknowledged batches again.
+      requests.clear();
+      queues.values().forEach(queue -> queue.sentCount = 0);
+      throw exception;
+    }
+  }
+
+  private void sendBatches() throws IOException {
+    while (true) {
+      List<TopicPartition> partitions =
+          listPartitions(queue -> queue.sentCount < queue.unacknowledgedChunks.size());
+      if (partitions.isEmpty()) return;
+      client.groupByLeader(partitions).forEach(this::sendRequest);
+    }
+  }
+
+  private void sendRequest(Node leader, List<TopicPartition> partitions) {
+    Map<String, List<PartitionProduceData>> batchesByTopic = new LinkedHashMap<>();
+    for (TopicPartition partition : partitions) {
+      PartitionQueue queue = getQueue(partition);
+      batchesByTopic
+          .computeIfAbsent(partition.topic(), _ -> new ArrayList<>())
+          .add(
+              new PartitionProduceData()
+                  .setIndex(partition.partition())
+                  .setRecords(
+                      ChunkFormat.getBatch(queue.unacknowledgedChunks.get(queue.sentCount++))));
+    }
+    ProduceRequestData request =
+        new ProduceRequestData()
+            .setTransactionalId(transaction.transactionalId())
+            .setAcks(ACKS_ALL)
+            .setTimeoutMs((int) RetryingClient.REQUEST_TIMEOUT.toMillis());
+    batchesByTopic.forEach(
+        (topic, batches) ->
+            request
+                .topicData()
+                .add(new TopicProduceData().setName(topic).setPartitionData(batches)));
+    requests.add(
+        client
+            .getBrokerClient()
+            .sendRequest(
+                leader,
+                ProduceRequest.builder(request, /* useTransactionV1Version= */ true),
+                ProduceResponse.class,
+                RetryingClient.REQUEST_TIMEOUT));
+  }
+
+  private List<TopicPartition> listPartitions(Predicate<PartitionQueue> filter) {
+    return queues.keySet().stream().filter(partition -> filter.test(getQueue(partition))).toList();
+  }
+
+  private PartitionQueue getQueue(TopicPartition partition) {
+    return Objects.requireNonNull(queues.get(partition));
+  }
+}
