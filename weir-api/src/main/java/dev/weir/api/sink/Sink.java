@@ -68,6 +68,14 @@ public interface Sink {
   SinkSession openSession(SessionContext context) throws IOException;
 
   /**
+   * Returns whether transactions usually have a {@link SinkTransaction#getSharedHandle}. It decides
+   * to which workers the engine sends chunks while their checkpoint is being saved.
+   */
+  default boolean hasSharedTransactions() {
+    return false;
+  }
+
+  /**
    * Opens a writer, on another worker, for the transaction of {@link
    * SinkTransaction#getSharedHandle}.
    */

@@ -22,7 +22,8 @@ public interface SinkSession extends AutoCloseable {
 
   /**
    * Begins the transaction that publishes {@code commit}. It must commit only if no other session
-   * has committed since this one opened.
+   * has committed since this one opened. The checkpoint may not be saved yet, so nothing of it may
+   * become visible here. Shards are written only after the save.
    *
    * @param rowCounts the number of rows of each shard that has chunks. If the server may lose
    *     accepted rows, the commit must fail unless all of them are there.

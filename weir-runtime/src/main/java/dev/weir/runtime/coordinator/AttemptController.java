@@ -190,6 +190,7 @@ final class AttemptController {
     job.leader().observeStep(ProtocolStep.CHECKPOINT_ACKNOWLEDGED);
     CheckpointManifest manifest =
         checkpoint.buildManifest(Objects.requireNonNull(savedManifest), placement.getParallelism());
+    publication.beginEarly(manifest);
     loop.runBlocking(
         () ->
             retrier.uploadObject(

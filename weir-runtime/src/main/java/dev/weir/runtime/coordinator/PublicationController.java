@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * Publishes a job's saved checkpoints, one at a time and in order, through the workers of one
  * attempt.
  *
- * <p>Invariant: only a checkpoint that the durable record lists as unpublished is begun, and it is
- * committed only after every writer of the same try has succeeded.
+ * <p>Invariant: rows are written only for the oldest checkpoint that the durable record lists as
+ * unpublished, and it is committed only after every writer of the same try has succeeded.
  */
 final class PublicationController {
   private static final Logger LOG = LoggerFactory.getLogger(PublicationController.class);
@@ -43,6 +43,8 @@ final class PublicationController {
     IDLE,
     WAITING,
     BEGINNING,
+    /** The transaction is open, and its checkpoint may not be saved yet. */
+    BEGUN,
     WRITING,
     COMMITTING
   }
@@ -58,6 +60,8 @@ final class PublicationController {
   private Phase phase = Phase.IDLE;
   private long tryNumber;
   private int failureCount;
+  private boolean hasPublished;
+  private byte @Nullable [] sharedHandle;
   private @Nullable CheckpointManifest manifest;
   private @Nullable String outage;
 
@@ -82,31 +86,48 @@ final class PublicationController {
     return Optional.ofNullable(outage);
   }
 
-  /** Begins the oldest unpublished checkpoint, unless one is in progress. */
+  /**
+   * Begins the transaction of the next checkpoint while it is being saved, if all earlier ones are
+   * published. An attempt's first publication waits for the save, because it examines the output.
+   */
+  void beginEarly(CheckpointManifest acknowledged) {
+    CheckpointLog log = job.getRecord().checkpoints();
+    if (phase == Phase.IDLE
+        && hasPublished
+        && log.unpublished().isEmpty()
+        && log.nextCheckpoint() == acknowledged.checkpoint()) {
+      beginTransaction(acknowledged, log);
+    }
+  }
+
+  /** Begins or continues the publication of the oldest unpublished checkpoint, if there is one. */
   void publishNext() {
     CheckpointLog log = job.getRecord().checkpoints();
-    if (phase != Phase.IDLE || log.unpublished().isEmpty()) return;
+    if (log.unpublished().isEmpty()) return;
+    if (phase == Phase.BEGUN) assignShards();
+    if (phase != Phase.IDLE) return;
     phase = Phase.WAITING;
     job.manifests()
         .loadManifest(
             log.unpublished().getFirst(),
             loop,
             retrier,
-            loaded -> {
-              manifest = loaded;
-              phase = Phase.BEGINNING;
-
-              workers
-                  .getFirst()
-                  .sendCommand(
-                      new Command.BeginPublication(
-                          attempt,
-                          ++tryNumber,
-                          loaded.createCommitRecord(attempt.epoch()),
-                          log,
-                          countRows(loaded)));
-            },
+            loaded -> beginTransaction(loaded, log),
             listener::handleFailure);
+  }
+
+  private void beginTransaction(CheckpointManifest next, CheckpointLog log) {
+    manifest = next;
+    phase = Phase.BEGINNING;
+    workers
+        .getFirst()
+        .sendCommand(
+            new Command.BeginPublication(
+                attempt,
+                ++tryNumber,
+                next.createCommitRecord(attempt.epoch()),
+                log,
+                countRows(next)));
   }
 
   private static List<Command.ShardRows> countRows(CheckpointManifest manifest) {
@@ -120,7 +141,11 @@ final class PublicationController {
   void handleReport(int workerIndex, Report.PublicationReport report) {
     if (report.tryNumber() != tryNumber || phase == Phase.IDLE || phase == Phase.WAITING) return;
     switch (report) {
-      case Report.PublicationBegun begun -> assignShards(begun.sharedHandle());
+      case Report.PublicationBegun begun -> {
+        sharedHandle = begun.sharedHandle();
+        phase = Phase.BEGUN;
+        publishNext();
+      }
       case Report.ShardsWritten _ -> {
         busyWriters.clear(workerIndex);
         commitIfWritten();
@@ -133,20 +158,17 @@ final class PublicationController {
     }
   }
 
-  /**
-   * Gives each shard to the worker whose tasks staged most of it, since shards and tasks divide the
-   * key hashes in the same way.
-   */
-  private void assignShards(byte @Nullable [] sharedHandle) {
+  private void assignShards() {
     CheckpointManifest current = Objects.requireNonNull(manifest);
     SortedMap<Integer, List<StagedPart>> partsByWorker = new TreeMap<>();
     for (StagedPart part : current.output()) {
       int shardCount =
           Objects.requireNonNull(current.shape().shardCounts().get(part.shard().stream()));
-      int middleTask = placement.findTask(2 * part.shard().index() + 1, 2 * shardCount);
       partsByWorker
           .computeIfAbsent(
-              sharedHandle == null ? 0 : placement.taskOwners().get(middleTask),
+              sharedHandle == null
+                  ? 0
+                  : placement.findShardWriter(part.shard().index(), shardCount),
               _ -> new ArrayList<>())
           .add(part);
     }
@@ -173,6 +195,7 @@ final class PublicationController {
   private void recordPublished() {
     job.leader().observeStep(ProtocolStep.PUBLICATION_REPORTED);
     phase = Phase.WAITING;
+    hasPublished = true;
     failureCount = 0;
     outage = null;
     CheckpointRef published = job.getRecord().checkpoints().unpublished().getFirst();

@@ -27,6 +27,7 @@ public final class PeerLinks implements ConnectionListener {
   private static final byte HELLO = 1;
   private static final byte DATA = 2;
   private static final byte ACKNOWLEDGEMENT = 3;
+  private static final byte OUTPUT = 4;
   private static final int HEADER_BYTES = 1 + Long.BYTES;
   private static final int ACKNOWLEDGEMENT_TICKS = Timeouts.CONNECTION_TICKS / 2;
   private static final int UNUSED_TICKS = Timeouts.countTicks(Duration.ofMinutes(10));
@@ -36,6 +37,9 @@ public final class PeerLinks implements ConnectionListener {
     void handleLinkUp();
 
     void handleFrame(String peerId, FrameCodec.Frame frame);
+
+    /** Receives the body of {@link #sendOutput}, which starts at {@code offset}. */
+    void handleOutput(byte[] frame, int offset);
 
     void handleLinkDown(String peerId, String cause);
   }
@@ -71,6 +75,12 @@ public final class PeerLinks implements ConnectionListener {
     return link != null;
   }
 
+  /** Sends a copy of staged output, unless there is no link. */
+  public void sendOutput(String peerId, List<ByteBuffer> body) {
+    Link link = linksByPeerId.get(peerId);
+    if (link != null) link.sendFrame(OUTPUT, body);
+  }
+
   /**
    * Sends overdue acknowledgements, and closes links that are dead or that no attempt has used for
    * long.
@@ -100,12 +110,13 @@ public final class PeerLinks implements ConnectionListener {
       return;
     }
     Link link = linksByConnection.get(connection);
-    if (link == null || (frame[0] != DATA && frame[0] != ACKNOWLEDGEMENT)) {
+    if (link == null || frame[0] < DATA || frame[0] > OUTPUT) {
       throw new IllegalArgumentException("Unexpected frame type " + frame[0]);
     }
     link.recordFrame(frame);
     if (frame[0] == DATA)
       listener.handleFrame(link.peerId, FrameCodec.decodeFrame(frame, HEADER_BYTES));
+    if (frame[0] == OUTPUT) listener.handleOutput(frame, HEADER_BYTES);
   }
 
   @Override

@@ -108,8 +108,8 @@ public sealed interface Command {
   record CheckInput(AttemptId attempt, List<SourceSnapshot> sources) implements AttemptCommand {}
 
   /**
-   * Begins the sink transaction of the oldest unpublished one of {@code checkpoints}. {@code
-   * tryNumber} increases with each such command.
+   * Begins the sink transaction of the checkpoint that follows the published one of {@code
+   * checkpoints}. {@code tryNumber} increases with each such command.
    */
   record BeginPublication(
       AttemptId attempt,

@@ -133,9 +133,9 @@ public final class SinkPublisher implements SessionContext {
               sharedHandle == null
                   ? getTransaction(command.tryNumber()).transaction()
                   : acquireWriter(sharedHandle);
-          new ShardCopier(writer, stagedOutput, command.parts())
+          new ShardCopier(
+                  writer, stagedOutput, command.parts(), platform.scheduler().getBlockingExecutor())
               .copyShards(
-                  platform.scheduler().getBlockingExecutor(),
                   failure -> {
                     if (sharedHandle != null)
                       loop.execute(() -> releaseWriter(writer, failure == null));

@@ -8,22 +8,26 @@ import dev.weir.runtime.spill.BufferBudget;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.storage.UploadNames;
 import dev.weir.state.table.Checksums;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Packs one worker's chunks into objects, and reads them back for publication: from memory if this
- * worker packed them and had room for a copy. Thread-safe.
+ * worker packed or received them and had room for a copy. Thread-safe.
  *
  * <p>Invariant: copies are kept only while they and the rows that are not stored yet fit into the
  * job's heap limit.
@@ -52,15 +56,24 @@ public final class StagedOutput {
     String writeObject(byte[] bytes) throws IOException;
   }
 
+  /** Is told of an object's output before it is stored. It must not change {@code bytes}. */
+  @FunctionalInterface
+  public interface PackListener {
+    void handlePacked(String firstName, byte[] bytes, List<StagedPart> parts);
+  }
+
   private final ObjectStore objects;
   private final Retrier retrier;
   private final BufferBudget budget;
   private final Object packingLock = new Object();
-  private final Map<String, byte[]> copiesByName = new HashMap<>();
+  private final PackListener packListener;
+  private final SequencedMap<String, OutputCopy> copiesByName = new LinkedHashMap<>();
   private long copyBytes;
   private long heldBytes;
 
-  public StagedOutput(ObjectStore objects, Retrier retrier, BufferBudget budget) {
+  public StagedOutput(
+      ObjectStore objects, Retrier retrier, BufferBudget budget, PackListener packListener) {
+    this.packListener = packListener;
     this.objects = objects;
     this.retrier = retrier;
     this.budget = budget;
@@ -76,23 +89,33 @@ public final class StagedOutput {
     return heldBytes > budget.getLimitBytes();
   }
 
-  /** Drops all copies if the limit has no room for them. The store has them too. */
+  /** Drops the oldest copies until the limit has room for the others. The store has them too. */
   public synchronized void releaseCopiesAboveLimit() {
-    if (heldBytes + copyBytes <= budget.getLimitBytes()) return;
-    copiesByName.clear();
-    copyBytes = 0;
+    while (!copiesByName.isEmpty() && heldBytes + copyBytes > budget.getLimitBytes()) {
+      copyBytes -= copiesByName.pollFirstEntry().getValue().bytes().length;
+    }
+  }
+
+  public synchronized void addCopy(OutputCopy copy) {
+    if (copiesByName.putIfAbsent(copy.firstName(), copy) == null) copyBytes += copy.bytes().length;
+    releaseCopiesAboveLimit();
   }
 
   public synchronized void releasePublished(long publishedCheckpoint) {
     copiesByName
         .keySet()
         .removeIf(name -> ObjectNames.parseCheckpoint(name).orElseThrow() <= publishedCheckpoint);
-    copyBytes = copiesByName.values().stream().mapToLong(bytes -> bytes.length).sum();
+    copyBytes = copiesByName.values().stream().mapToLong(copy -> copy.bytes().length).sum();
+  }
+
+  /** Returns the size at which an object's output is complete. */
+  long getObjectBytes() {
+    return Math.min(budget.getLimitBytes() / MIN_OBJECTS_PER_LIMIT, MAX_OBJECT_BYTES);
   }
 
   /** Divides chunks into the contents of objects. Each shard's chunks keep their order. */
   public List<List<Chunk>> groupChunks(List<Chunk> chunks) {
-    long objectBytes = Math.min(budget.getLimitBytes() / MIN_OBJECTS_PER_LIMIT, MAX_OBJECT_BYTES);
+    long objectBytes = getObjectBytes();
     List<List<Chunk>> groups = new ArrayList<>();
     long groupBytes = objectBytes;
     for (Chunk chunk : chunks.stream().sorted(SHARD_ORDER).toList()) {
@@ -106,15 +129,22 @@ public final class StagedOutput {
     return groups;
   }
 
-  /** Stores and empties one group of chunks, and subtracts them from the held bytes. Blocks. */
-  public List<StagedPart> uploadObject(ObjectWriter writer, List<Chunk> group) throws IOException {
+  /**
+   * Stores and empties one group of chunks, and subtracts them from the held bytes. Blocks.
+   *
+   * @param firstName the name of the first try of {@code writer}
+   */
+  public List<StagedPart> uploadObject(String firstName, ObjectWriter writer, List<Chunk> group)
+      throws IOException {
     long chunkBytes = Chunk.countBytes(group);
     PackedObject packed = packChunks(group);
+    packListener.handlePacked(firstName, packed.bytes(), packed.parts());
     List<StagedPart> parts = packed.listParts(writer.writeObject(packed.bytes()));
+    Map<Integer, Integer> indexesByOffset =
+        parts.stream().collect(Collectors.toMap(StagedPart::offset, StagedPart::offset));
     synchronized (this) {
-      copiesByName.put(parts.getFirst().object(), packed.bytes());
-      copyBytes += packed.bytes().length;
-      addHeldBytes(-chunkBytes);
+      heldBytes -= chunkBytes;
+      addCopy(new OutputCopy(firstName, packed.bytes(), indexesByOffset));
     }
     return parts;
   }
@@ -161,8 +191,11 @@ public final class StagedOutput {
     return packed.listParts(retrier.uploadObject(objects, firstName, packed.bytes()));
   }
 
-  /** Returns the chunks of {@code parts}, which are loaded one part at a time. */
-  ChunkIterator openChunks(List<StagedPart> parts) {
+  /**
+   * Returns the chunks of {@code parts}. Each part is removed from {@code loadedParts}, or else
+   * loaded when it is reached.
+   */
+  ChunkIterator openChunks(List<StagedPart> parts, Map<StagedPart, ByteBuffer> loadedParts) {
     Iterator<StagedPart> remainingParts = parts.iterator();
     return new ChunkIterator() {
       private ByteBuffer buffer = ByteBuffer.allocate(0);
@@ -173,7 +206,8 @@ public final class StagedOutput {
           if (!remainingParts.hasNext()) return null;
           StagedPart part = remainingParts.next();
           buffer = ByteBuffer.allocate(0); // The previous part is garbage while the next one loads.
-          buffer = retrier.callUntilSuccess("read staged output", () -> loadPart(part));
+          ByteBuffer loaded = loadedParts.remove(part);
+          buffer = loaded == null ? loadPart(part) : loaded;
         }
         byte[] chunk = new byte[buffer.getInt()];
         buffer.get(chunk);
@@ -182,14 +216,17 @@ public final class StagedOutput {
     };
   }
 
-  private ByteBuffer loadPart(StagedPart part) throws IOException {
-    byte[] object;
-    synchronized (this) {
-      object = copiesByName.get(part.object());
-    }
-    return object == null
-        ? readPart(objects, part)
-        : ByteBuffer.wrap(object, part.offset(), part.length());
+  /** Blocks if there is no copy. */
+  ByteBuffer loadPart(StagedPart part) throws IOException {
+    Optional<ByteBuffer> copied = findCopy(part).flatMap(copy -> copy.findPart(part));
+    if (copied.isPresent()) return copied.get();
+    return retrier.callUntilSuccess("read staged output", () -> readPart(objects, part));
+  }
+
+  /** Returns a copy that has {@code part}. Its checksum is not verified. */
+  synchronized Optional<OutputCopy> findCopy(StagedPart part) {
+    return Optional.ofNullable(copiesByName.get(UploadNames.getFirstName(part.object())))
+        .filter(copy -> copy.indexesByOffset().containsKey(part.offset()));
   }
 
   /** Reads a part from the store and verifies its checksum. */

@@ -199,7 +199,8 @@ final class CheckpointUploader {
           return name;
         };
     if (!chunks.isEmpty())
-      return new StoredBundle(environment.stagedOutput().uploadObject(writer, chunks), handles);
+      return new StoredBundle(
+          environment.stagedOutput().uploadObject(firstName, writer, chunks), handles);
     writer.writeObject(new byte[0]);
     return new StoredBundle(List.of(), handles);
   }

@@ -17,6 +17,7 @@ import dev.weir.runtime.protocol.StaleWriteCounter;
 import dev.weir.runtime.protocol.StoreProbe;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
+import dev.weir.runtime.publish.OutputCopy;
 import dev.weir.state.StateBackend;
 import java.util.List;
 import java.util.Map;
@@ -244,6 +245,12 @@ public final class Worker implements AutoCloseable {
           .ifPresentOrElse(
               attempt -> attempt.receiveFrame(peerId, frame),
               () -> context.staleWrites().countRefusal(StaleWriteCounter.Boundary.FRAME));
+    }
+
+    @Override
+    public void handleOutput(byte[] frame, int offset) {
+      OutputCopy.Message message = OutputCopy.decodeMessage(frame, offset);
+      findAttempt(message.attempt()).ifPresent(attempt -> attempt.receiveOutput(message.copy()));
     }
 
     @Override

@@ -21,6 +21,8 @@ import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import dev.weir.runtime.publish.OutputCheck;
+import dev.weir.runtime.publish.OutputCopy;
+import dev.weir.runtime.publish.OutputSender;
 import dev.weir.runtime.publish.SinkPublisher;
 import dev.weir.runtime.publish.StagedOutput;
 import dev.weir.runtime.spill.BufferBudget;
@@ -96,7 +98,15 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
         new ObjectTracker(
             context.platform().objects().withPrefix(JobRecord.getPrefix(getId().jobId())));
     budget = new BufferBudget(context.settings().stagedOutputLimitBytes());
-    stagedOutput = new StagedOutput(objects, retrier, budget);
+    stagedOutput =
+        new StagedOutput(
+            objects,
+            retrier,
+            budget,
+            new OutputSender(
+                deployment,
+                () -> getParts().environment().plan().getGraph().sink().hasSharedTransactions(),
+                context.links()::sendOutput));
     gate = new IntakeGate(context.settings().stagedOutputLimitBytes(), this::handleIntakeChange);
     peers = new ArrayList<>(deployment.placement().workers());
     peers.remove(deployment.workerIndex());
@@ -303,6 +313,11 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   /** Delivers a frame of this attempt. Called on network threads. */
   void receiveFrame(String peerId, FrameCodec.Frame frame) {
     getParts().environment().exchange().receiveFrame(peerId, frame);
+  }
+
+  /** Keeps another worker's rows for this one's shards. Called on network threads. */
+  void receiveOutput(OutputCopy copy) {
+    stagedOutput.addCopy(copy);
   }
 
   AttemptMetrics measureTasks() {

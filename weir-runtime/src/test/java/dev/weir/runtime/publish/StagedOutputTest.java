@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,12 +25,15 @@ class StagedOutputTest {
     try (ThreadScheduler scheduler = new ThreadScheduler(1);
         DirectoryObjectStore objects = new DirectoryObjectStore(directory)) {
       BufferBudget budget = new BufferBudget(1000);
-      StagedOutput output = new StagedOutput(objects, new Retrier(scheduler), budget);
+      StagedOutput output =
+          new StagedOutput(objects, new Retrier(scheduler), budget, (_, _, _) -> {});
       byte[] rows = {1, 2, 3, 4};
       output.addHeldBytes(rows.length);
+      String name = ObjectNames.createName(1, 1, "rows");
       List<StagedPart> parts =
           output.uploadObject(
-              bytes -> objects.uploadObject(() -> ObjectNames.createName(1, 1, "rows"), bytes),
+              name,
+              bytes -> objects.uploadObject(() -> name, bytes),
               new ArrayList<>(List.of(new Chunk(new Shard("rows", 0), rows, 1))));
       StagedPart part = parts.getFirst();
       // A corrupt object shows which copy is read.
@@ -37,10 +41,11 @@ class StagedOutputTest {
 
       budget.setLimitBytes(part.length());
       output.releaseCopiesAboveLimit();
-      assertThat(output.openChunks(parts).readChunk()).isEqualTo(rows);
+      assertThat(output.openChunks(parts, new HashMap<>()).readChunk()).isEqualTo(rows);
       budget.setLimitBytes(part.length() - 1);
       output.releaseCopiesAboveLimit();
-      assertThatThrownBy(output.openChunks(parts)::readChunk).hasMessageContaining("checksum");
+      assertThatThrownBy(output.openChunks(parts, new HashMap<>())::readChunk)
+          .hasMessageContaining("checksum");
     }
   }
 }

@@ -31,6 +31,11 @@ public final class UploadNames implements Supplier<String> {
    * protects every try of its upload, and the name of a confirmed try protects no failed one.
    */
   public static boolean containsAnyTry(Set<String> names, String name) {
-    return names.contains(name) || names.contains(TRY_SUFFIX.matcher(name).replaceFirst(""));
+    return names.contains(name) || names.contains(getFirstName(name));
+  }
+
+  /** Returns the name of the first try of the upload that has used {@code name}. */
+  public static String getFirstName(String name) {
+    return TRY_SUFFIX.matcher(name).replaceFirst("");
   }
 }

@@ -34,6 +34,7 @@ import java.util.function.ObjLongConsumer;
  * shard that is written twice has its rows twice.
  */
 public final class SimulatedSink implements Sink {
+  private static final int MAX_GROUP_BYTES = 256;
   private static final Comparator<Shard> SHARD_ORDER =
       Comparator.comparing(Shard::stream).thenComparingInt(Shard::index);
 
@@ -53,6 +54,7 @@ public final class SimulatedSink implements Sink {
   private final List<Publication> publications = new ArrayList<>();
   private Consumer<Publication> publicationObserver = _ -> {};
   private ObjLongConsumer<CommitRecord> transactionObserver = (_, _) -> {};
+  private Consumer<CommitRecord> writeObserver = _ -> {};
   private int sessionCount;
   private boolean refusesCommits;
   private boolean abortsNextRows;
@@ -74,6 +76,11 @@ public final class SimulatedSink implements Sink {
    */
   public void setTransactionObserver(ObjLongConsumer<CommitRecord> observer) {
     transactionObserver = observer;
+  }
+
+  /** Sets who is told whenever rows of a transaction are sent, even if they are refused. */
+  public void setWriteObserver(Consumer<CommitRecord> observer) {
+    writeObserver = observer;
   }
 
   /** Makes the next commit fail after exposing its commit record without its rows. */
@@ -140,9 +147,48 @@ public final class SimulatedSink implements Sink {
   }
 
   @Override
+  public boolean hasSharedTransactions() {
+    return settings.hasSharedTransactions();
+  }
+
+  @Override
   public ShardWriter openWriter(byte[] sharedHandle) throws IOException {
-    int index = new ByteArrayInput(sharedHandle).readInt();
-    return service.callServer("open writer", index, () -> transactions.get(index));
+    ShardWriter writer = new SharedWriter();
+    return service.callServer("open writer", writer.joinTransaction(sharedHandle), () -> writer);
+  }
+
+  private final class SharedWriter implements ShardWriter {
+    private int transactionIndex;
+    private int activeWriteCount;
+
+    @Override
+    public boolean joinTransaction(byte[] sharedHandle) {
+      if (activeWriteCount > 0) {
+        loop.failSimulation(new AssertionError("A writer that is in use joined a transaction"));
+      }
+      transactionIndex = new ByteArrayInput(sharedHandle).readInt();
+      return true;
+    }
+
+    @Override
+    public int getMaxConcurrency() {
+      return settings.shardCount();
+    }
+
+    @Override
+    public int getMaxGroupBytes() {
+      return MAX_GROUP_BYTES;
+    }
+
+    @Override
+    public void writeShard(Shard shard, ChunkIterator chunks) throws IOException {
+      activeWriteCount++;
+      try {
+        transactions.get(transactionIndex).writeShard(shard, chunks);
+      } finally {
+        activeWriteCount--;
+      }
+    }
   }
 
   private final class Session implements SinkSession {
@@ -247,6 +293,7 @@ public final class SimulatedSink implements Sink {
             "write",
             shard,
             () -> {
+              writeObserver.accept(commit);
               checkOpen();
               return rowsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).addAll(rows);
             });

@@ -42,6 +42,7 @@ final class MonitoredJob {
     storageChecker = new StorageChecker(cluster.getStoredObjects());
     protocolChecker = new ProtocolChecker(cluster, name, storageChecker);
     sink.setTransactionObserver(protocolChecker::checkTransaction);
+    sink.setWriteObserver(protocolChecker::checkWrite);
     sink.setPublicationObserver(this::checkPublication);
   }
 

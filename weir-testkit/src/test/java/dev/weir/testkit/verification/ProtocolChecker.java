@@ -238,6 +238,16 @@ final class ProtocolChecker {
     publishedCheckpoint = commit.checkpoint();
   }
 
+  /** A transaction may begin before its checkpoint is saved, but it gets no row until then. */
+  void checkWrite(CommitRecord commit) {
+    checkThat(
+        commit.checkpoint() <= publishedCheckpoint
+            || unpublished.stream()
+                .anyMatch(saved -> saved.createCommitRecord(commit.epoch()).equals(commit)),
+        "P2: rows of %s were sent to the sink before the checkpoint was saved",
+        commit);
+  }
+
   /** Checks that a session that has fenced a later epoch's session writes nothing. */
   void checkTransaction(CommitRecord commit, long sessionOpenNanos) {
     Attempt successor = attemptsByEpoch.get(commit.epoch() + 1);

@@ -156,6 +156,11 @@ public final class KafkaSink implements Sink {
   }
 
   @Override
+  public boolean hasSharedTransactions() {
+    return settings.writerType() == SinkSettings.WriterType.DIRECT;
+  }
+
+  @Override
   public ShardWriter openWriter(byte[] sharedHandle) throws IOException {
     return new SharedTransactionWriter(
         new BatchSender(settings.location(), settings.clientConfig()),
