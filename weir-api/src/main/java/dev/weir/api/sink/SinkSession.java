@@ -31,12 +31,6 @@ public interface SinkSession extends AutoCloseable {
   SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
       throws IOException;
 
-  /**
-   * Does the work for the next transaction that does not depend on its checkpoint. The engine calls
-   * it after it has reported a commit, so that this work delays no output.
-   */
-  default void prepareTransaction() throws IOException {}
-
   /** Releases the session. An open transaction never becomes visible. */
   @Override
   void close();

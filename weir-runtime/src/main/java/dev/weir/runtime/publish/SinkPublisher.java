@@ -164,11 +164,6 @@ public final class SinkPublisher implements SessionContext {
           reporter.accept(new Report.Published(deployment.attempt(), command.tryNumber()));
           current.transaction().close();
         });
-    runStep(
-        NO_TRY_NUMBER,
-        () -> {
-          if (session != null) session.prepareTransaction();
-        });
   }
 
   public void close() {

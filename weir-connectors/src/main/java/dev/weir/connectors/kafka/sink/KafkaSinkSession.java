@@ -71,7 +71,6 @@ final class KafkaSinkSession implements SinkSession {
   private final Optional<CommitRecord> lastCommitAtOpening;
   private OutputState state;
   private boolean canBeginTransaction = true;
-  private boolean isEpochUsed;
 
   private KafkaSinkSession(
       RetryingClient client,
@@ -144,22 +143,12 @@ final class KafkaSinkSession implements SinkSession {
   }
 
   @Override
-  public void prepareTransaction() throws IOException {
+  public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
+      throws IOException {
     if (!canBeginTransaction) {
       throw new IOException(
           "The Kafka session is closed, or its previous transaction did not complete");
     }
-    if (!isEpochUsed) return;
-    canBeginTransaction = false;
-    writer.advanceEpoch();
-    isEpochUsed = false;
-    canBeginTransaction = true;
-  }
-
-  @Override
-  public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
-      throws IOException {
-    prepareTransaction();
     canBeginTransaction = false;
     Map<TopicPartition, Long> rowCountsByPartition = new HashMap<>();
     rowCounts.forEach((shard, rowCount) -> rowCountsByPartition.put(getPartition(shard), rowCount));
@@ -314,7 +303,7 @@ final class KafkaSinkSession implements SinkSession {
       CommitEntry entry = commitLog.confirmCommit(recordOffset);
       entry = entry.withPositions(RowPosition.assignRowCounts(entry.positions(), plan.rowCounts()));
       inspector.confirmRows(entry, lossDetector.getRowEndOffsets());
-      isEpochUsed = hasWrites;
+      if (hasWrites) writer.advanceEpoch();
       state =
           OutputState.createComplete(
               Math.max(state.endOffset(), recordOffset + OFFSETS_PER_COMMIT), entry);
