@@ -145,7 +145,8 @@ final class Operator {
   }
 
   private int drawParallelism() {
-    return random.nextInt(1, ScenarioSettings.MAX_PARALLELISM + 1);
+    return random.nextInt(
+        1, Math.max(ScenarioSettings.MAX_PARALLELISM, settings.parallelism()) + 1);
   }
 
   /** Returns the result of a request, unless it was refused or its outcome is unknown. */

@@ -35,6 +35,12 @@ final class Scenario {
 
   private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(1);
 
+  /** A large cluster is slow to simulate, so only one in this many seeds has one. */
+  private static final int LARGE_CLUSTER_PERIOD = 100;
+
+  /** This seed and all higher ones have a large cluster. */
+  private static final long FIRST_LARGE_CLUSTER_SEED = 1_000_000_000;
+
   private final EventLoop loop;
   private final SeededRandom random;
   private final ScenarioSettings settings;
@@ -55,6 +61,11 @@ final class Scenario {
   static Trace runSeed(long seed, boolean isTracePrinted) {
     EventLoop loop = new EventLoop(seed, isTracePrinted);
     ScenarioSettings settings = ScenarioSettings.drawSettings(loop.getRandom());
+    if (seed % LARGE_CLUSTER_PERIOD == LARGE_CLUSTER_PERIOD - 1
+        || seed >= FIRST_LARGE_CLUSTER_SEED) {
+      settings = settings.drawLargeCluster(loop.getRandom());
+      loop.getTrace().countEvent("large cluster", settings.cluster());
+    }
     loop.getTrace().logEvent("%s", settings);
     try (SimulatedCluster cluster = new SimulatedCluster(loop, settings.cluster())) {
       loop.runScenario(new Scenario(cluster, settings)::runPhases);

@@ -53,6 +53,35 @@ record ScenarioSettings(
     return cluster.memoryBudgetBytes() < LARGE_MEMORY_BYTES;
   }
 
+  /** Returns these settings with 32 to 40 workers, and at least one task for each. */
+  ScenarioSettings drawLargeCluster(SeededRandom random) {
+    int workerCount = random.nextInt(32, 41);
+    return new ScenarioSettings(
+        new ClusterSettings(
+            cluster.coordinatorCount(),
+            workerCount,
+            cluster.coreCount(),
+            cluster.memoryBudgetBytes(),
+            cluster.diskBudgetBytes(),
+            cluster.stagedOutputLimitBytes()),
+        job,
+        workerCount + random.nextInt(8),
+        minWorkerCount,
+        Math.max(checkpointIntervalMillis, 1000),
+        duration,
+        isBounded,
+        sourceCount,
+        random.nextInt(1, 13),
+        addedPartitionCount,
+        entryCount,
+        accountCount,
+        sink,
+        hasClockJumps,
+        hasSecondJob,
+        hasFaults,
+        hasOperations);
+  }
+
   static ScenarioSettings drawSettings(SeededRandom random) {
     int workerCount = random.drawElement(List.of(1, 2, 2, 2, 3, 3, 3, 4));
     boolean isBounded = random.drawChance(0.3);

@@ -41,6 +41,7 @@ final class SimulationTest {
             "permanent cut from a server",
             "permanent cut of a coordinator",
             "split",
+            "large cluster",
             "spilled-output",
             "spilled-upserts",
             "spilled-batches",
