@@ -5,6 +5,7 @@ import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.LittleEndian;
 import dev.weir.runtime.exchange.ExchangeMessage.Batch;
 import dev.weir.runtime.exchange.ExchangeMessage.Credit;
+import dev.weir.runtime.exchange.ExchangeMessage.CreditRequest;
 import dev.weir.runtime.exchange.ExchangeMessage.Progress;
 import dev.weir.runtime.protocol.AttemptId;
 import java.nio.ByteBuffer;
@@ -21,9 +22,13 @@ public final class FrameCodec {
   private static final int BATCH = 0;
   private static final int CREDIT = 1;
   private static final int PROGRESS = 2;
+  private static final int CREDIT_REQUEST = 3;
+
+  /** A message on {@code hop} of the shuffle to {@code stage}. A credit travels backwards. */
+  public record Envelope(int stage, int hop, ExchangeMessage message) {}
 
   /** A decoded frame. Its batches share the frame's array. */
-  public record Frame(AttemptId attempt, long sequenceNumber, List<ExchangeMessage> messages) {}
+  public record Frame(AttemptId attempt, long sequenceNumber, List<Envelope> envelopes) {}
 
   private FrameCodec() {}
 
@@ -34,26 +39,28 @@ public final class FrameCodec {
     headers.writeVarLong(frame.attempt().epoch());
     headers.writeVarLong(frame.sequenceNumber());
     List<ByteBuffer> parts = new ArrayList<>();
-    for (ExchangeMessage message : frame.messages()) {
-      switch (message) {
+    for (Envelope envelope : frame.envelopes()) {
+      headers.writeVarLong(envelope.stage());
+      headers.writeVarLong(envelope.hop());
+      switch (envelope.message()) {
         case Batch batch -> {
-          writeChannel(headers, BATCH, batch.channel(), batch.requestsCredit());
-          headers.writeVarLong(batch.checkpoint());
-          headers.writeVarLong(batch.sentByteCount());
+          headers.writeByte(BATCH);
+          headers.writeVarLong(batch.receiverTask());
           headers.writeVarLong(batch.length());
           parts.add(ByteBuffer.wrap(batch.bytes(), batch.offset(), batch.length()));
         }
+        case CreditRequest _ -> headers.writeByte(CREDIT_REQUEST);
         case Credit credit -> {
-          writeChannel(headers, CREDIT, credit.channel(), credit.wasHeld());
-          headers.writeVarLong(credit.processedByteCount());
-          headers.writeVarLong(credit.residenceNanos());
+          headers.writeByte(CREDIT);
+          headers.writeVarLong(credit.queueNanos());
+          headers.writeVarLong(credit.slowestTask());
         }
         case Progress progress -> {
           headers.writeByte(PROGRESS);
-          headers.writeVarLong(progress.receiverStage());
           headers.writeVarLong(progress.barrier());
           headers.writeLong(progress.watermark());
           headers.writeLong(progress.paceWatermark());
+          headers.writeVarLong(progress.lastWorkerIndex());
         }
       }
     }
@@ -71,45 +78,24 @@ public final class FrameCodec {
     int headersEnd = offset + input.readInt();
     AttemptId attempt = new AttemptId(readShortString(input), input.readVarLong());
     long sequenceNumber = input.readVarLong();
-    List<ExchangeMessage> messages = new ArrayList<>();
+    List<Envelope> envelopes = new ArrayList<>();
     int contentOffset = headersEnd;
     while (input.getPosition() < headersEnd) {
-      int type = input.readByte();
-      switch (type) {
-        case BATCH -> {
-          Channel channel = readChannel(input);
-          boolean requestsCredit = input.readByte() != 0;
-          Batch batch =
-              new Batch(
-                  channel,
-                  input.readVarLong(),
-                  input.readVarLong(),
-                  requestsCredit,
-                  bytes,
-                  contentOffset,
-                  readIndex(input));
-          contentOffset =
-              Objects.checkFromIndexSize(contentOffset, batch.length(), bytes.length)
-                  + batch.length();
-          messages.add(batch);
-        }
-        case CREDIT -> {
-          Channel channel = readChannel(input);
-          boolean wasHeld = input.readByte() != 0;
-          messages.add(new Credit(channel, input.readVarLong(), wasHeld, input.readVarLong()));
-        }
-        case PROGRESS ->
-            messages.add(
-                new Progress(
-                    readIndex(input), input.readVarLong(), input.readLong(), input.readLong(), 0));
-        default -> throw new IllegalArgumentException("Unknown exchange message type " + type);
+      Envelope envelope =
+          new Envelope(
+              readIndex(input), readIndex(input), readMessage(input, bytes, contentOffset));
+      if (envelope.message() instanceof Batch batch) {
+        contentOffset =
+            Objects.checkFromIndexSize(contentOffset, batch.length(), bytes.length)
+                + batch.length();
       }
+      envelopes.add(envelope);
     }
     if (contentOffset != bytes.length) {
       throw new IllegalArgumentException(
           "The frame has %d bytes, expected %d".formatted(bytes.length, contentOffset));
     }
-    return new Frame(attempt, sequenceNumber, messages);
+    return new Frame(attempt, sequenceNumber, envelopes);
   }
 
   /**
@@ -122,18 +108,17 @@ public final class FrameCodec {
     return new String(text, StandardCharsets.UTF_8);
   }
 
-  private static void writeChannel(
-      ByteArrayOutput output, int type, Channel channel, boolean flag) {
-    output.writeByte(type);
-    output.writeVarLong(channel.senderStage());
-    output.writeVarLong(channel.senderTask());
-    output.writeVarLong(channel.receiverStage());
-    output.writeVarLong(channel.receiverTask());
-    output.writeByte(flag ? 1 : 0);
-  }
-
-  private static Channel readChannel(ByteArrayInput input) {
-    return new Channel(readIndex(input), readIndex(input), readIndex(input), readIndex(input));
+  private static ExchangeMessage readMessage(
+      ByteArrayInput input, byte[] bytes, int contentOffset) {
+    int type = input.readByte();
+    return switch (type) {
+      case BATCH -> new Batch(readIndex(input), bytes, contentOffset, readIndex(input));
+      case CREDIT_REQUEST -> new CreditRequest();
+      case CREDIT -> new Credit(input.readVarLong(), readIndex(input));
+      case PROGRESS ->
+          new Progress(input.readVarLong(), input.readLong(), input.readLong(), readIndex(input));
+      default -> throw new IllegalArgumentException("Unknown exchange message type " + type);
+    };
   }
 
   private static int readIndex(ByteArrayInput input) {

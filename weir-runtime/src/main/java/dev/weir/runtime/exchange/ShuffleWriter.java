@@ -3,9 +3,13 @@ package dev.weir.runtime.exchange;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.Partitioning;
+import dev.weir.runtime.exchange.ExchangeMessage.Batch;
+import dev.weir.runtime.exchange.ExchangeMessage.Progress;
 import dev.weir.runtime.spill.SpillStore;
 import dev.weir.state.KeyGroups;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -15,39 +19,31 @@ import org.jspecify.annotations.Nullable;
  * Sends one task's records to the tasks of one keyed stage. A record is always accepted; the task
  * stops while {@link #isBlocked}.
  *
- * <p>Invariant: while there is a backlog, the channel of its first batch is out of credit, and all
- * messages join the backlog.
+ * <p>Invariant: while there is a backlog, all messages join it.
  */
 public final class ShuffleWriter<K, T> {
-
   private final Exchange exchange;
+  private final Shuffle shuffle;
+  private final SendAccount account;
   private final SpillStore spills;
   private final int senderStage;
   private final int senderTask;
   private final int receiverStage;
+  private final int input;
   private final Function<? super T, ? extends K> keySelector;
   private final @Nullable ToLongFunction<? super T> longKeySelector;
   private final Codec<K> keyCodec;
   private final Codec<T> recordCodec;
   private final RecordPosition position;
   private final ByteArrayOutput key = new ByteArrayOutput(16);
-  private final @Nullable OutputChannel[] channels;
-  private final BitSet blockedTasks = new BitSet();
+  private final @Nullable BatchWriter[] openBatches;
+  private final BitSet openTasks = new BitSet();
+  private final int[] previousLengths;
   private @Nullable ShuffleBacklog backlog;
   private long checkpoint;
-
-  private static final class OutputChannel {
-    final Channel channel;
-    final CreditWindow window;
-    @Nullable BatchWriter batch;
-    int batchBytes;
-    int previousLength;
-
-    OutputChannel(Channel channel, CreditWindow window) {
-      this.channel = channel;
-      this.window = window;
-    }
-  }
+  private long finishedByteCount;
+  private int openByteCount;
+  private int maxOpenByteCount;
 
   public ShuffleWriter(
       Exchange exchange,
@@ -56,8 +52,7 @@ public final class ShuffleWriter<K, T> {
       int senderTask,
       int receiverStage,
       Partitioning<K, T> partitioning,
-      RecordPosition position,
-      long firstCheckpoint) {
+      RecordPosition position) {
     this.exchange = exchange;
     this.spills = spills;
     spills.getBudget().registerBuffer();
@@ -65,12 +60,16 @@ public final class ShuffleWriter<K, T> {
     this.senderTask = senderTask;
     this.receiverStage = receiverStage;
     this.position = position;
+    shuffle = exchange.getShuffle(receiverStage);
+    account = shuffle.getAccount();
+    input = shuffle.findInput(senderStage, senderTask);
     keySelector = partitioning.keySelector();
     longKeySelector = partitioning.findLongKeySelector().orElse(null);
     keyCodec = partitioning.keyCodec();
     recordCodec = partitioning.recordCodec();
-    channels = new OutputChannel[exchange.getParallelism()];
-    checkpoint = firstCheckpoint;
+    openBatches = new BatchWriter[exchange.getLayout().placement().getParallelism()];
+    previousLengths = new int[openBatches.length];
+    checkpoint = exchange.getLayout().firstCheckpoint();
   }
 
   public void writeRecord(T record) {
@@ -85,128 +84,122 @@ public final class ShuffleWriter<K, T> {
       longKey = longKeySelector.applyAsLong(record);
       keyHash = KeyGroups.hashLongKey(longKey);
     }
-    int receiverTask = KeyGroups.getOwnerIndex(keyHash, channels.length);
-    OutputChannel channel = channels[receiverTask];
-    if (channel == null) channel = openChannel(receiverTask);
-    BatchWriter batch = channel.batch;
-    if (batch == null) batch = startBatch(channel);
+    int receiverTask = KeyGroups.getOwnerIndex(keyHash, openBatches.length);
+    BatchWriter batch = openBatches[receiverTask];
+    if (batch == null) batch = openBatch(receiverTask);
+    int previousLength = batch.getLength();
     if (longKeySelector == null) {
       batch.appendRecord(position, key, record, recordCodec);
     } else {
       batch.appendRecord(position, longKey, record, recordCodec);
     }
-    if (batch.getLength() >= channel.batchBytes) finishBatch(channel);
+    openByteCount += batch.getLength() - previousLength;
+    if (batch.getLength() >= BatchArrayPool.MAX_BATCH_BYTES) {
+      sendBatches(List.of(finishBatch(receiverTask)));
+    } else if (openByteCount >= maxOpenByteCount) {
+      sendBatches(finishBatches());
+    }
   }
 
   /**
    * Sends all buffered records, with or without credit, and then the watermarks and an optional
    * barrier. They follow the backlog, if there is one.
    */
-  public void sendProgress(long barrier, long watermark, long paceWatermark, boolean isUrgent) {
-    for (OutputChannel channel : channels) {
-      if (channel != null) finishBatch(channel);
-    }
-    var progress =
-        new ExchangeMessage.Progress(receiverStage, barrier, watermark, paceWatermark, 0);
-    if (backlog == null) {
-      sendProgress(progress, isUrgent);
+  public void sendProgress(long barrier, long watermark, long paceWatermark) {
+    List<Batch> batches = finishBatches();
+    Progress progress =
+        new Progress(barrier, watermark, paceWatermark, exchange.getLayout().workerIndex());
+    ShuffleBacklog current = findBacklog(batches);
+    if (current == null) {
+      sendProgress(batches, progress);
     } else {
-      backlog.addProgress(progress, isUrgent);
+      batches.forEach(current::addBatch);
+      current.addProgress(progress);
     }
   }
 
-  private void sendProgress(ExchangeMessage.Progress progress, boolean isUrgent) {
-    if (progress.barrier() != ExchangeMessage.Progress.NO_BARRIER)
-      checkpoint = progress.barrier() + 1;
-    exchange.sendProgress(senderStage, senderTask, progress, isUrgent);
+  private void sendProgress(List<Batch> batches, Progress progress) {
+    if (progress.isBarrier()) checkpoint = progress.barrier() + 1;
+    exchange.sendProgress(shuffle, input, batches, progress);
   }
 
-  public void handleCredit(ExchangeMessage.Credit credit) {
-    int receiverTask = credit.channel().receiverTask();
-    OutputChannel channel = Objects.requireNonNull(channels[receiverTask]);
-    channel.window.recordCredit(credit, exchange.getNanos());
-    channel.batchBytes = Math.min(channel.batchBytes, channel.window.getBatchBytes());
-    blockedTasks.set(receiverTask, channel.window.isExhausted());
-    if (backlog != null) drainBacklog(backlog);
-  }
-
-  private void drainBacklog(ShuffleBacklog current) {
-    ShuffleBacklog.QueuedBatch batch;
-    while ((batch = current.peekBatch()) != null) {
-      OutputChannel channel = Objects.requireNonNull(channels[batch.receiverTask()]);
-      if (channel.window.isExhausted()) return;
-      current.removeBatch();
-      sendBatch(channel, batch.bytes(), batch.bytes().length);
+  /** Sends as much of the backlog as the credit allows. May block for the snapshot store. */
+  public void drainBacklog() {
+    ShuffleBacklog current = backlog;
+    if (current == null) return;
+    while (current.hasBatches()) {
+      if (account.isBlocked(checkpoint)) return;
+      exchange.sendBatches(shuffle, input, List.of(current.removeBatch()));
     }
     backlog = null;
-    current.getProgresses().forEach(queued -> sendProgress(queued.progress(), queued.isUrgent()));
+    current.getProgresses().forEach(progress -> sendProgress(List.of(), progress));
   }
 
-  public int getReceiverStage() {
-    return receiverStage;
-  }
-
+  /** Returns whether the task must stop. It is woken up when that may have changed. */
   public boolean isBlocked() {
-    return !blockedTasks.isEmpty();
+    return backlog != null || account.isBlocked(checkpoint);
   }
 
-  /** Returns whether some channel has far more in flight than its window allows. */
-  public boolean isOverdrawn() {
-    return isBlocked()
-        && blockedTasks.stream()
-            .anyMatch(task -> Objects.requireNonNull(channels[task]).window.isOverdrawn());
+  /** Returns the channel to the task that delayed the latest credit. */
+  public Channel getSlowestChannel() {
+    return new Channel(senderStage, senderTask, receiverStage, account.getSlowestTask());
   }
 
-  /** Returns a channel that is out of credit, provided that {@link #isBlocked}. */
-  public Channel getBlockedChannel() {
-    return Objects.requireNonNull(channels[blockedTasks.nextSetBit(0)]).channel;
+  /** Returns the lowest watermark of a partition that feeds this shuffle and has a backlog. */
+  public long getPaceWatermark() {
+    return shuffle.getPaceWatermark();
   }
 
-  private OutputChannel openChannel(int receiverTask) {
-    OutputChannel channel =
-        new OutputChannel(
-            new Channel(senderStage, senderTask, receiverStage, receiverTask),
-            new CreditWindow(
-                exchange.getMaxWindowBytes(receiverTask, spills.getBudget().getLimitBytes()),
-                exchange.getExtraQueueTime()));
-    channels[receiverTask] = channel;
-    return channel;
+  public long getWrittenByteCount() {
+    return finishedByteCount + openByteCount;
   }
 
-  private BatchWriter startBatch(OutputChannel channel) {
-    channel.batchBytes = channel.window.getBatchBytes();
+  /** Returns how many bytes the task should write at most before it checks {@link #isBlocked}. */
+  public int getStepBytes() {
+    return account.getTaskBufferBytes();
+  }
+
+  private BatchWriter openBatch(int receiverTask) {
+    maxOpenByteCount = account.getTaskBufferBytes();
     BatchWriter batch =
         new BatchWriter(
-            exchange.acquireArray(Math.min(channel.batchBytes, 4 * channel.previousLength)));
-    channel.batch = batch;
+            exchange.acquireArray(
+                Math.min(BatchArrayPool.MAX_BATCH_BYTES, 2 * previousLengths[receiverTask])));
+    openBatches[receiverTask] = batch;
+    openTasks.set(receiverTask);
     return batch;
   }
 
-  private void finishBatch(OutputChannel channel) {
-    if (channel.batch == null) return;
-    BatchWriter output = channel.batch;
-    channel.batch = null;
-    channel.previousLength = output.getLength();
-    if (backlog == null && channel.window.isFull())
-      backlog = new ShuffleBacklog(spills, checkpoint);
-    if (backlog == null) {
-      sendBatch(channel, output.getArray(), output.getLength());
+  private List<Batch> finishBatches() {
+    List<Batch> batches = new ArrayList<>(openTasks.cardinality());
+    for (int task = openTasks.nextSetBit(0); task >= 0; task = openTasks.nextSetBit(task))
+      batches.add(finishBatch(task));
+    return batches;
+  }
+
+  private Batch finishBatch(int receiverTask) {
+    BatchWriter batch = Objects.requireNonNull(openBatches[receiverTask]);
+    openBatches[receiverTask] = null;
+    openTasks.clear(receiverTask);
+    previousLengths[receiverTask] = batch.getLength();
+    openByteCount -= batch.getLength();
+    finishedByteCount += batch.getLength();
+    return new Batch(receiverTask, batch.getArray(), 0, batch.getLength());
+  }
+
+  private void sendBatches(List<Batch> batches) {
+    ShuffleBacklog current = findBacklog(batches);
+    if (current == null) {
+      exchange.sendBatches(shuffle, input, batches);
     } else {
-      backlog.addBatch(channel.channel.receiverTask(), output.getArray(), output.getLength());
+      batches.forEach(current::addBatch);
     }
   }
 
-  private void sendBatch(OutputChannel channel, byte[] bytes, int length) {
-    boolean requestsCredit = channel.window.recordBatch(length, exchange.getNanos());
-    blockedTasks.set(channel.channel.receiverTask(), channel.window.isExhausted());
-    exchange.sendBatch(
-        new ExchangeMessage.Batch(
-            channel.channel,
-            checkpoint,
-            channel.window.getSentByteCount(),
-            requestsCredit,
-            bytes,
-            0,
-            length));
+  /** Returns the backlog that {@code batches} must join, or null if they may be sent. */
+  private @Nullable ShuffleBacklog findBacklog(List<Batch> batches) {
+    if (backlog == null && !batches.isEmpty() && account.isFull(checkpoint))
+      backlog = new ShuffleBacklog(spills, checkpoint);
+    return backlog;
   }
 }

@@ -39,7 +39,6 @@ public final class KeyedTask<K, T, R> extends Task {
       String slowestChannel) {}
 
   private final KeyedStore store;
-  private final AlignedInput input;
   private final BatchReader reader = new BatchReader();
   private final DeferredRecords<T> deferred = new DeferredRecords<>(this::wakeUp);
   private final KeyedOperator<K, T, R> operator;
@@ -59,18 +58,9 @@ public final class KeyedTask<K, T, R> extends Task {
       long restoredWatermark) {
     super(environment, stage, task);
     this.store = store;
-    input = new AlignedInput(checkpoint, environment.exchange().getExtraQueueTime());
     operator =
         new KeyedOperator<>(chain, environment.plan().getNodeIndex(stage), node, store, deferred);
     watermark = restoredWatermark;
-  }
-
-  @Override
-  void acceptInput(ExchangeMessage message) {
-    long nowNanos = getNanos();
-    input.addMessage(message, nowNanos);
-    if (message instanceof Batch added && input.isCongested(nowNanos))
-      environment.exchange().signalCongestion(added);
   }
 
   @Override
@@ -93,7 +83,7 @@ public final class KeyedTask<K, T, R> extends Task {
   }
 
   private boolean pollInput() {
-    ExchangeMessage message = input.pollMessage();
+    ExchangeMessage message = inbox.poll();
     if (message instanceof Batch next) {
       batch = next;
       reader.openBatch(next);
@@ -101,6 +91,8 @@ public final class KeyedTask<K, T, R> extends Task {
     } else if (message instanceof Progress next) {
       progress = next;
       phase = Phase.FIRING_TIMERS;
+    } else if (message instanceof ExchangeMessage.CreditRequest) {
+      environment.exchange().returnCredit(stage, task);
     }
     return message != null;
   }
@@ -108,9 +100,7 @@ public final class KeyedTask<K, T, R> extends Task {
   private boolean processBatch(Batch current) {
     recordCount += operator.processGroup(reader);
     if (!reader.hasRecords()) {
-      environment
-          .exchange()
-          .returnCredit(current, input.wasHeld(), getNanos() - input.getReadyNanos());
+      environment.exchange().releaseBatch(current);
       batch = null;
       phase = Phase.POLLING;
     }
@@ -123,7 +113,7 @@ public final class KeyedTask<K, T, R> extends Task {
     watermark = targetWatermark;
     store.advanceWatermark(watermark);
     phase = Phase.POLLING;
-    if (current.barrier() == Progress.NO_BARRIER) return true;
+    if (!current.isBarrier()) return true;
     alignedNanos = getNanos();
     phase = Phase.RUNNING_CALLBACKS;
     chain.beginBarrier();
@@ -136,13 +126,18 @@ public final class KeyedTask<K, T, R> extends Task {
           "Barrier %d arrived, expected %d".formatted(barrier.barrier(), checkpoint));
     }
     if (!operator.runCheckpointCallbacks(watermark)) return true;
-    chain.sendProgress(checkpoint, watermark, Long.MAX_VALUE, true);
+    chain.sendProgress(checkpoint, watermark, Long.MAX_VALUE);
     operator.beginSnapshot(checkpoint);
     environment.platform().observer().observeStep(ProtocolStep.SNAPSHOT_FROZEN);
     String channel =
         "%s to %s[%d]"
             .formatted(
-                environment.deployment().placement().workers().get(barrier.lastInputIndex()).name(),
+                environment
+                    .deployment()
+                    .placement()
+                    .workers()
+                    .get(barrier.lastWorkerIndex())
+                    .name(),
                 environment.plan().getStageName(stage),
                 task);
     frozen =
@@ -153,7 +148,6 @@ public final class KeyedTask<K, T, R> extends Task {
             alignedNanos,
             getNanos(),
             channel);
-    input.passBarrier(getNanos());
     phase = Phase.POLLING;
     return true;
   }
@@ -177,7 +171,7 @@ public final class KeyedTask<K, T, R> extends Task {
 
   @Override
   void flushProgress() {
-    chain.sendProgress(Progress.NO_BARRIER, watermark, Long.MAX_VALUE, false);
+    chain.sendProgress(Progress.NO_BARRIER, watermark, Long.MAX_VALUE);
   }
 
   @Override

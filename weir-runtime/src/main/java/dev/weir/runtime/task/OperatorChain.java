@@ -80,44 +80,54 @@ final class OperatorChain {
     };
   }
 
-  /** Returns a channel that is out of credit, or null. */
+  boolean isBlocked() {
+    for (ShuffleWriter<?, ?> writer : writers) {
+      if (writer.isBlocked()) return true;
+    }
+    return false;
+  }
+
+  /** Returns the slowest channel of a shuffle that is out of credit, or null. */
   @Nullable Channel findBlockedChannel() {
     for (ShuffleWriter<?, ?> writer : writers) {
-      if (writer.isBlocked()) return writer.getBlockedChannel();
+      if (writer.isBlocked()) return writer.getSlowestChannel();
     }
     return null;
   }
 
-  boolean isOverdrawn() {
-    for (ShuffleWriter<?, ?> writer : writers) {
-      if (writer.isOverdrawn()) return true;
-    }
-    return false;
+  /** Returns the bytes of all records that were written to shuffles. */
+  long countShuffledBytes() {
+    long byteCount = 0;
+    for (ShuffleWriter<?, ?> writer : writers) byteCount += writer.getWrittenByteCount();
+    return byteCount;
+  }
+
+  /** Returns how many bytes one step of the task should write to shuffles at most. */
+  int getStepBytes() {
+    int byteCount = Integer.MAX_VALUE;
+    for (ShuffleWriter<?, ?> writer : writers)
+      byteCount = Math.min(byteCount, writer.getStepBytes());
+    return byteCount;
   }
 
   /** Returns the lowest pace watermark of the stages that this task sends to. */
   long getPaceWatermark() {
     long paceWatermark = Long.MAX_VALUE;
     for (ShuffleWriter<?, ?> writer : writers) {
-      paceWatermark =
-          Math.min(
-              paceWatermark, environment.exchange().getPaceWatermark(writer.getReceiverStage()));
+      paceWatermark = Math.min(paceWatermark, writer.getPaceWatermark());
     }
     return paceWatermark;
   }
 
-  void handleCredit(ExchangeMessage.Credit credit) {
-    for (ShuffleWriter<?, ?> writer : writers) {
-      if (writer.getReceiverStage() == credit.channel().receiverStage())
-        writer.handleCredit(credit);
-    }
+  void drainBacklogs() {
+    for (ShuffleWriter<?, ?> writer : writers) writer.drainBacklog();
   }
 
   /** Sends all that is buffered, and then the watermarks and an optional barrier. */
-  void sendProgress(long barrier, long watermark, long paceWatermark, boolean isUrgent) {
+  void sendProgress(long barrier, long watermark, long paceWatermark) {
     groupingsByNode.values().forEach(GroupingOperator::flushGroups);
     for (ShuffleWriter<?, ?> writer : writers)
-      writer.sendProgress(barrier, watermark, paceWatermark, isUrgent);
+      writer.sendProgress(barrier, watermark, paceWatermark);
     if (barrier != ExchangeMessage.Progress.NO_BARRIER) stagers.forEach(OutputStager::closeRows);
   }
 
@@ -195,8 +205,7 @@ final class OperatorChain {
             task,
             environment.plan().getStage(nodeIndex),
             node.partitioning(),
-            position,
-            environment.deployment().firstCheckpoint());
+            position);
     writers.add(writer);
     return record -> {
       try {

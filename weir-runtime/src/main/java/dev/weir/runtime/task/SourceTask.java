@@ -26,15 +26,18 @@ import org.jspecify.annotations.Nullable;
  * task is back-pressured.
  */
 public final class SourceTask<T> extends Task {
+  private static final int MAX_READ_RECORD_COUNT = 2048;
+  private static final long MAX_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final Source<T> source;
   private final DriftLimit driftLimit;
   private final List<PartitionCursor<T>> cursors = new ArrayList<>();
-  private final ReadLimit readLimit = new ReadLimit();
   private final CatchUpTracker catchUp;
   private volatile @Nullable SourceReader<T> reader;
   private volatile boolean isCaughtUp;
   private volatile boolean isFinished;
   private int nextCursorIndex;
+  private int readRecordCount = 16;
   private long sentPaceWatermark = Long.MAX_VALUE;
 
   public SourceTask(TaskEnvironment environment, int stage, int task, SourceNode<T> node) {
@@ -109,11 +112,6 @@ public final class SourceTask<T> extends Task {
   }
 
   @Override
-  void acceptInput(ExchangeMessage message) {
-    throw new IllegalStateException("A source task received " + message);
-  }
-
-  @Override
   boolean runStep() throws IOException {
     if (environment.gate().isTriggered(checkpoint)) injectBarrier();
     SourceReader<T> openReader = reader;
@@ -142,10 +140,11 @@ public final class SourceTask<T> extends Task {
     PartitionCursor<T> cursor = cursors.get(index);
     long previousPace = cursor.getPaceWatermark();
     long startNanos = getNanos();
-    int count = cursor.readRecords(openReader, readLimit.getRecordCount());
+    long startByteCount = chain.countShuffledBytes();
+    int count = cursor.readRecords(openReader, readRecordCount);
     recordCount += count;
-    readLimit.recordRead(
-        count, getNanos() - startNanos, chain.findBlockedChannel() != null, chain.isOverdrawn());
+    if (count > 0)
+      resizeReads(count, getNanos() - startNanos, chain.countShuffledBytes() - startByteCount);
     if (cursor.getHaltMessage() != null) environment.gate().requestCheckpoint(checkpoint);
     if (!cursor.hasBacklog()) catchUp.recordCaughtUp(index, getNanos());
     if (!cursor.isReadable()) {
@@ -153,6 +152,15 @@ public final class SourceTask<T> extends Task {
       updateIntake();
     }
     return count > 0 || cursor.isAvailable() || cursor.getPaceWatermark() > previousPace;
+  }
+
+  /** Credit and triggers are checked only between reads, so one read must be small and short. */
+  private void resizeReads(int count, long durationNanos, long byteCount) {
+    long fittingCount = count * MAX_READ_NANOS / Math.max(1, durationNanos);
+    if (byteCount > 0)
+      fittingCount = Math.min(fittingCount, (long) count * chain.getStepBytes() / byteCount);
+    readRecordCount =
+        Math.clamp(fittingCount, 1, Math.min(2 * readRecordCount, MAX_READ_RECORD_COUNT));
   }
 
   /**
@@ -163,13 +171,13 @@ public final class SourceTask<T> extends Task {
     long paceWatermark = computePaceWatermark();
     if ((paceWatermark == PartitionCursor.UNKNOWN_PACE)
         != (sentPaceWatermark == PartitionCursor.UNKNOWN_PACE)) {
-      sendProgress(ExchangeMessage.Progress.NO_BARRIER, true);
+      sendProgress(ExchangeMessage.Progress.NO_BARRIER);
     } else if (sentPaceWatermark == Long.MAX_VALUE) {
       sentPaceWatermark = paceWatermark;
     } else if (paceWatermark != Long.MAX_VALUE
         && paceWatermark - sentPaceWatermark
             > driftLimit.computeReportStep(sentPaceWatermark, !isCaughtUp)) {
-      sendProgress(ExchangeMessage.Progress.NO_BARRIER, true);
+      sendProgress(ExchangeMessage.Progress.NO_BARRIER);
     }
   }
 
@@ -178,7 +186,7 @@ public final class SourceTask<T> extends Task {
     isFinished = cursors.stream().allMatch(PartitionCursor::isFinished);
     isCaughtUp = catchUp.isCaughtUp(getNanos());
     if (isFinished || isCaughtUp != wasCaughtUp) {
-      sendProgress(ExchangeMessage.Progress.NO_BARRIER, isFinished);
+      sendProgress(ExchangeMessage.Progress.NO_BARRIER);
       environment.listener().handleIntakeChange();
     }
   }
@@ -202,7 +210,7 @@ public final class SourceTask<T> extends Task {
             .flatMap(cursor -> Stream.ofNullable(cursor.getHaltMessage()))
             .findFirst()
             .orElse(null);
-    sendProgress(checkpoint, true);
+    sendProgress(checkpoint);
     completeCheckpoint(
         checkpoint++,
         new TaskSnapshot.SourceState(partitions, haltMessage),
@@ -211,15 +219,15 @@ public final class SourceTask<T> extends Task {
 
   @Override
   void flushProgress() {
-    sendProgress(ExchangeMessage.Progress.NO_BARRIER, false);
+    sendProgress(ExchangeMessage.Progress.NO_BARRIER);
   }
 
-  private void sendProgress(long barrier, boolean isUrgent) {
+  private void sendProgress(long barrier) {
     long watermark = Long.MAX_VALUE;
     for (PartitionCursor<T> cursor : cursors)
       watermark = Math.min(watermark, cursor.getWatermark());
     sentPaceWatermark = computePaceWatermark();
-    chain.sendProgress(barrier, watermark, sentPaceWatermark, isUrgent);
+    chain.sendProgress(barrier, watermark, sentPaceWatermark);
   }
 
   private long computePaceWatermark() {

@@ -34,7 +34,9 @@ public abstract sealed class Task permits SourceTask, KeyedTask {
 
   long recordCount;
 
-  private final Queue<ExchangeMessage> inbox = new ConcurrentLinkedQueue<>();
+  /** The aligned input of a keyed task. */
+  final Queue<ExchangeMessage> inbox = new ConcurrentLinkedQueue<>();
+
   private final TaskMeter meter;
   private final SerialRunner runner;
   private volatile boolean isStarted;
@@ -52,9 +54,6 @@ public abstract sealed class Task permits SourceTask, KeyedTask {
     checkpoint = environment.deployment().firstCheckpoint();
     runner = new SerialRunner(environment.platform().scheduler().getTaskExecutor(), this::runSlice);
   }
-
-  /** Takes a batch or the progress of upstream tasks. */
-  abstract void acceptInput(ExchangeMessage message);
 
   /**
    * Does a bounded amount of work, and returns false if there is none to do until the next wake-up.
@@ -104,8 +103,7 @@ public abstract sealed class Task permits SourceTask, KeyedTask {
 
   /** Returns whether the task must not produce records at present. */
   final boolean isBackPressured(boolean isStateFull) {
-    return chain.findBlockedChannel() != null
-        || environment.gate().isClosed(checkpoint, isStateFull);
+    return chain.isBlocked() || environment.gate().isClosed(checkpoint, isStateFull);
   }
 
   /** Hands the task's state and output to the worker, after the barrier was sent. */
@@ -133,7 +131,7 @@ public abstract sealed class Task permits SourceTask, KeyedTask {
       for (int step = 0;
           step < MAX_STEPS_PER_SLICE && getNanos() - startNanos < SLICE_NANOS;
           step++) {
-        drainInbox();
+        sendPendingOutput();
         if (!runStep()) return false;
       }
       return true;
@@ -146,14 +144,8 @@ public abstract sealed class Task permits SourceTask, KeyedTask {
     }
   }
 
-  private void drainInbox() {
-    for (ExchangeMessage message = inbox.poll(); message != null; message = inbox.poll()) {
-      if (message instanceof ExchangeMessage.Credit credit) {
-        chain.handleCredit(credit);
-      } else {
-        acceptInput(message);
-      }
-    }
+  private void sendPendingOutput() {
+    chain.drainBacklogs();
     if (isFlushDue) {
       isFlushDue = false;
       flushProgress();

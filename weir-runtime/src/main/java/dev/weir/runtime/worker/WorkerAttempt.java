@@ -11,6 +11,7 @@ import dev.weir.runtime.collection.ObjectTracker;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.exchange.Exchange;
+import dev.weir.runtime.exchange.ExchangeLayout;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.FrameCodec;
 import dev.weir.runtime.protocol.AttemptId;
@@ -51,12 +52,6 @@ import org.slf4j.LoggerFactory;
 final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerAttempt.class);
 
-  /** A sparse channel buffers records for this long, and a slow task then gets them all at once. */
-  private static final int MIN_FLUSH_TICKS = 2;
-
-  /** Each flush costs a frame for each peer, so a large cluster flushes less often. */
-  private static final int PEERS_PER_FLUSH_TICK = 12;
-
   private enum Phase {
     RESTORING,
     RESTORED,
@@ -85,7 +80,6 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   /** Why the last input check failed. No task reports that if this worker reads no partition. */
   private volatile @Nullable String inputCheckOutage;
 
-  private int tickCount;
   private int missingLinkCount = Integer.MAX_VALUE;
   private int linkWaitTickCount;
 
@@ -146,8 +140,13 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private void restoreTasks(ExecutionPlan plan) {
     Exchange exchange =
         new Exchange(
-            deployment,
-            plan.getUpstreamStages(),
+            new ExchangeLayout(
+                getId(),
+                deployment.placement(),
+                deployment.workerIndex(),
+                deployment.firstCheckpoint(),
+                plan.getUpstreamStages()),
+            budget,
             context.links(),
             context.platform().scheduler(),
             this);
@@ -232,6 +231,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private void startTasks() {
     phase = Phase.RUNNING;
     getParts().tasks().getTasks().forEach(Task::start);
+    getParts().environment().exchange().startTimers();
     reportIntake();
   }
 
@@ -294,13 +294,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   void handleTick() {
     linkWaitTickCount++;
     checkLinks();
-    // A restore may wait for the input without end, while other jobs need its stores' memory.
-    if (parts != null && (phase == Phase.RESTORING || phase == Phase.RESTORED))
-      getParts().tasks().getTasks().forEach(Task::wakeUp);
-    if (phase != Phase.RUNNING) return;
-    int flushPhase = tickCount++ % Math.max(MIN_FLUSH_TICKS, peers.size() / PEERS_PER_FLUSH_TICK);
-    if (flushPhase == 0) getParts().tasks().getTasks().forEach(Task::requestFlush);
-    if (flushPhase == 1) getParts().environment().exchange().flushOutboxes();
+    // A task may be idle, or wait for a restore, without end, while others need its store's memory.
+    if (parts != null && phase != Phase.ENDED) getParts().tasks().getTasks().forEach(Task::wakeUp);
   }
 
   void handleLinkDown(String peerId, String cause) {
@@ -351,6 +346,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     retrier.cancelCalls();
     Parts current = parts;
     if (current == null) return;
+    current.environment().exchange().stopTimers();
     current.tasks().getTasks().forEach(Task::cancel);
     current.publisher().close();
   }
@@ -373,6 +369,16 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   @Override
   public void deliverMessage(int stage, int task, ExchangeMessage message) {
     getParts().tasks().getTask(stage, task).postMessage(message);
+  }
+
+  @Override
+  public void wakeUpTask(int stage, int task) {
+    getParts().tasks().getTask(stage, task).wakeUp();
+  }
+
+  @Override
+  public void requestFlush(int stage, int task) {
+    getParts().tasks().getTask(stage, task).requestFlush();
   }
 
   @Override

@@ -84,7 +84,7 @@ class BatchFormatTest {
     int length = writer.getLength();
     byte[] frame = new byte[length + 10];
     System.arraycopy(writer.getArray(), 0, frame, 5, length);
-    return new ExchangeMessage.Batch(new Channel(0, 0, 1, 0), 1, length, false, frame, 5, length);
+    return new ExchangeMessage.Batch(0, frame, 5, length);
   }
 
   private static List<Entry> readEntries(BatchReader reader) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.runtime.exchange.ExchangeMessage.Batch;
 import dev.weir.runtime.exchange.ExchangeMessage.Credit;
 import dev.weir.runtime.exchange.ExchangeMessage.Progress;
+import dev.weir.runtime.exchange.FrameCodec.Envelope;
 import dev.weir.runtime.exchange.FrameCodec.Frame;
 import dev.weir.runtime.protocol.AttemptId;
 import java.nio.ByteBuffer;
@@ -51,8 +52,8 @@ class FrameCodecTest {
     } catch (RuntimeException _) {
       return; // The transport closes the connection. An Error would fail the test.
     }
-    for (ExchangeMessage message : decoded.messages()) {
-      if (message instanceof Batch batch) {
+    for (Envelope envelope : decoded.envelopes()) {
+      if (envelope.message() instanceof Batch batch) {
         assertThat(batch.offset()).isGreaterThan(PREFIX_BYTES);
         assertThat(batch.length()).isBetween(0, bytes.length - batch.offset());
       }
@@ -63,29 +64,21 @@ class FrameCodecTest {
     return new Frame(
         new AttemptId("job-" + random.nextInt(), createCount(random)),
         createCount(random),
-        Stream.generate(() -> createMessage(random)).limit(random.nextInt(6)).toList());
+        Stream.generate(
+                () -> new Envelope(random.nextInt(4), random.nextInt(2), createMessage(random)))
+            .limit(random.nextInt(6))
+            .toList());
   }
 
   private static ExchangeMessage createMessage(SplittableRandom random) {
-    Channel channel =
-        new Channel(
-            random.nextInt(4), random.nextInt(4096), random.nextInt(4), random.nextInt(4096));
+    int task = random.nextInt(4096);
     byte[] bytes = new byte[60];
     random.nextBytes(bytes);
-    return switch (random.nextInt(3)) {
-      case 0 ->
-          new Batch(
-              channel,
-              createCount(random),
-              createCount(random),
-              random.nextBoolean(),
-              bytes,
-              random.nextInt(30),
-              random.nextInt(30));
-      case 1 -> new Credit(channel, createCount(random), random.nextBoolean(), createCount(random));
-      default ->
-          new Progress(
-              random.nextInt(4), createCount(random), random.nextLong(), random.nextLong(), 0);
+    return switch (random.nextInt(4)) {
+      case 0 -> new Batch(task, bytes, random.nextInt(30), random.nextInt(30));
+      case 1 -> new Credit(createCount(random), task);
+      case 2 -> new ExchangeMessage.CreditRequest();
+      default -> new Progress(createCount(random), random.nextLong(), random.nextLong(), task);
     };
   }
 
@@ -104,17 +97,16 @@ class FrameCodecTest {
 
   /** Replaces each batch with a value that compares its content, not its array. */
   private static List<Object> describeMessages(Frame frame) {
-    return frame.messages().stream()
+    return frame.envelopes().stream()
         .<Object>map(
-            message ->
-                message instanceof Batch batch
+            envelope ->
+                envelope.message() instanceof Batch batch
                     ? List.of(
-                        batch.channel(),
-                        batch.checkpoint(),
-                        batch.sentByteCount(),
-                        batch.requestsCredit(),
+                        envelope.stage(),
+                        envelope.hop(),
+                        batch.receiverTask(),
                         ByteBuffer.wrap(batch.bytes(), batch.offset(), batch.length()))
-                    : message)
+                    : envelope)
         .toList();
   }
 }

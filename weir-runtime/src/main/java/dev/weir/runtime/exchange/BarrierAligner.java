@@ -1,0 +1,103 @@
+package dev.weir.runtime.exchange;
+
+import dev.weir.runtime.exchange.ExchangeMessage.Batch;
+import dev.weir.runtime.exchange.ExchangeMessage.Progress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Merges several ordered inputs into one sequence.
+ *
+ * <p>Invariant: the merged barrier follows all that any input sent before its barrier, and precedes
+ * all that any input sent after it.
+ */
+final class BarrierAligner {
+  /** Receives the merged sequence. A {@link Progress} holds the minimum over all inputs. */
+  @FunctionalInterface
+  interface Output {
+    void acceptMessage(int input, ExchangeMessage message);
+  }
+
+  private final Output output;
+  private final long[] watermarks;
+  private final long[] paceWatermarks;
+  private final BitSet inputsAtBarrier = new BitSet();
+  private final List<Queue<ExchangeMessage>> heldMessages = new ArrayList<>();
+  private long checkpoint;
+  private long heldByteCount;
+
+  BarrierAligner(int inputCount, long firstCheckpoint, Output output) {
+    this.output = output;
+    checkpoint = firstCheckpoint;
+    watermarks = new long[inputCount];
+    Arrays.fill(watermarks, Long.MIN_VALUE);
+    paceWatermarks = new long[inputCount];
+    Arrays.fill(paceWatermarks, Long.MAX_VALUE);
+    for (int input = 0; input < inputCount; input++) heldMessages.add(new ArrayDeque<>(2));
+  }
+
+  /** Returns the checkpoint whose barrier is merged next. */
+  long getCheckpoint() {
+    return checkpoint;
+  }
+
+  long getHeldByteCount() {
+    return heldByteCount;
+  }
+
+  void acceptMessage(int input, ExchangeMessage message) {
+    if (inputsAtBarrier.get(input)) {
+      heldMessages.get(input).add(message);
+      if (message instanceof Batch batch) heldByteCount += batch.length();
+    } else if (message instanceof Progress progress) {
+      acceptProgress(input, progress);
+    } else {
+      output.acceptMessage(input, message);
+    }
+  }
+
+  private void acceptProgress(int input, Progress progress) {
+    watermarks[input] = progress.watermark();
+    paceWatermarks[input] = progress.paceWatermark();
+    if (progress.isBarrier()) {
+      if (progress.barrier() != checkpoint) {
+        throw new IllegalStateException(
+            "Input %d sent barrier %d, expected %d"
+                .formatted(input, progress.barrier(), checkpoint));
+      }
+      inputsAtBarrier.set(input);
+      if (inputsAtBarrier.cardinality() < watermarks.length) return;
+      checkpoint++;
+    }
+    output.acceptMessage(
+        input,
+        new Progress(
+            progress.barrier(),
+            findMinimum(watermarks),
+            findMinimum(paceWatermarks),
+            progress.lastWorkerIndex()));
+    if (progress.isBarrier()) releaseInputs();
+  }
+
+  private void releaseInputs() {
+    inputsAtBarrier.clear();
+    for (int input = 0; input < watermarks.length; input++) {
+      Queue<ExchangeMessage> messages = heldMessages.get(input);
+      while (!messages.isEmpty() && !inputsAtBarrier.get(input)) {
+        ExchangeMessage message = messages.remove();
+        if (message instanceof Batch batch) heldByteCount -= batch.length();
+        acceptMessage(input, message);
+      }
+    }
+  }
+
+  private static long findMinimum(long[] values) {
+    long minimum = Long.MAX_VALUE;
+    for (long value : values) minimum = Math.min(minimum, value);
+    return minimum;
+  }
+}

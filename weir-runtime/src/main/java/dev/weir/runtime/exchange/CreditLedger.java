@@ -1,0 +1,154 @@
+package dev.weir.runtime.exchange;
+
+import dev.weir.runtime.exchange.ExchangeMessage.Credit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes that a junction has sent on each output and that may not be processed yet.
+ *
+ * <p>Invariant: requests complete in order, so a completed one covers all bytes before it. The
+ * delay of a request is therefore that of the slowest receiver, as the delay of a barrier is.
+ */
+final class CreditLedger {
+  /** One credit request, which goes to each output that had bytes since the previous one. */
+  static final class Request {
+    final long sentNanos;
+
+    /** The bytes that were in flight when it was sent, and those that no earlier one covered. */
+    final long inFlightByteCount;
+
+    final long byteCount;
+
+    /** The inputs that get a credit when it completes, once for each of their own requests. */
+    final List<Integer> inputs;
+
+    final BitSet pendingOutputs = new BitSet();
+    private final long[] byteCounts;
+    Credit slowestCredit = new Credit(0, 0);
+
+    private Request(CreditLedger ledger, long nowNanos) {
+      sentNanos = nowNanos;
+      inFlightByteCount = ledger.inFlightByteCount;
+      byteCount = ledger.unrequestedByteCount;
+      inputs = List.copyOf(ledger.waitingInputs);
+      byteCounts = ledger.unrequestedByteCounts.clone();
+      for (int output = 0; output < byteCounts.length; output++)
+        pendingOutputs.set(output, byteCounts[output] > 0);
+    }
+
+    private void mergeCredit(Credit credit) {
+      if (credit.queueNanos() >= slowestCredit.queueNanos()) slowestCredit = credit;
+    }
+  }
+
+  private final long[] inFlightByteCounts;
+  private final long[] unrequestedByteCounts;
+  private final List<Integer> waitingInputs = new ArrayList<>();
+  private final Deque<Request> requests = new ArrayDeque<>();
+  private long inFlightByteCount;
+  private long unrequestedByteCount;
+
+  CreditLedger(int outputCount) {
+    inFlightByteCounts = new long[outputCount];
+    unrequestedByteCounts = new long[outputCount];
+  }
+
+  void addBytes(int output, int byteCount) {
+    inFlightByteCounts[output] += byteCount;
+    unrequestedByteCounts[output] += byteCount;
+    inFlightByteCount += byteCount;
+    unrequestedByteCount += byteCount;
+  }
+
+  void addWaitingInput(int input) {
+    waitingInputs.add(input);
+  }
+
+  boolean hasWaitingInputs() {
+    return !waitingInputs.isEmpty();
+  }
+
+  long getInFlightByteCount() {
+    return inFlightByteCount;
+  }
+
+  long getUnrequestedByteCount() {
+    return unrequestedByteCount;
+  }
+
+  /** Returns the in-flight bytes of the output that has most. */
+  long findMaxInFlightByteCount() {
+    return findMaximum(inFlightByteCounts);
+  }
+
+  /** Returns the unrequested bytes of the output that has most. */
+  long findMaxUnrequestedByteCount() {
+    return findMaximum(unrequestedByteCounts);
+  }
+
+  /** Returns the age of the oldest incomplete request, or 0. */
+  long measureWaitNanos(long nowNanos) {
+    return requests.isEmpty() ? 0 : nowNanos - requests.getFirst().sentNanos;
+  }
+
+  /** Starts a request for all unrequested bytes and waiting inputs, and returns its outputs. */
+  BitSet openRequest(long nowNanos) {
+    Request request = new Request(this, nowNanos);
+    requests.addLast(request);
+    waitingInputs.clear();
+    Arrays.fill(unrequestedByteCounts, 0);
+    unrequestedByteCount = 0;
+    return (BitSet) request.pendingOutputs.clone();
+  }
+
+  /** Stops counting the unrequested bytes. */
+  void forgetUnrequestedBytes() {
+    subtractBytes(unrequestedByteCounts);
+    Arrays.fill(unrequestedByteCounts, 0);
+    unrequestedByteCount = 0;
+  }
+
+  /** Returns the oldest request that {@code output} has not answered. */
+  Request findPendingRequest(int output) {
+    for (Request request : requests) {
+      if (request.pendingOutputs.get(output)) return request;
+    }
+    throw new IllegalStateException("Output " + output + " has no pending credit request");
+  }
+
+  void recordCredit(int output, Credit credit) {
+    Request request = findPendingRequest(output);
+    request.pendingOutputs.clear(output);
+    request.mergeCredit(credit);
+  }
+
+  /** Removes and returns the oldest request if all of its outputs have answered. */
+  @Nullable Request pollCompletedRequest() {
+    if (requests.isEmpty() || !requests.getFirst().pendingOutputs.isEmpty()) return null;
+    Request request = requests.removeFirst();
+    subtractBytes(request.byteCounts);
+    Request next = requests.peekFirst();
+    // If the next one has waited only for this one, this one's queue was the cause.
+    if (next != null && next.pendingOutputs.isEmpty()) next.mergeCredit(request.slowestCredit);
+    return request;
+  }
+
+  private void subtractBytes(long[] byteCounts) {
+    for (int output = 0; output < byteCounts.length; output++) {
+      inFlightByteCounts[output] -= byteCounts[output];
+      inFlightByteCount -= byteCounts[output];
+    }
+  }
+
+  private static long findMaximum(long[] values) {
+    long maximum = 0;
+    for (long value : values) maximum = Math.max(maximum, value);
+    return maximum;
+  }
+}

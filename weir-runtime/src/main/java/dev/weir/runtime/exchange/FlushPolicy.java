@@ -1,0 +1,33 @@
+package dev.weir.runtime.exchange;
+
+import java.time.Duration;
+
+/**
+ * The delays of the exchange. A frame costs about 0.2 ms of CPU time whatever its size, so they all
+ * grow with the number of links on which a worker sends. Barriers never wait.
+ */
+record FlushPolicy(int linkCount) {
+  private static final Duration COALESCING_DELAY_PER_LINK = Duration.ofNanos(1_500_000);
+  private static final Duration BASE_QUEUE_TIME = Duration.ofMillis(100);
+  private static final Duration BASE_FLUSH_PERIOD = Duration.ofMillis(250);
+
+  /** A credit request and its credit each take up to two hops. */
+  private static final int DELAYS_PER_ROUND_TRIP = 4;
+
+  private static final int DELAYS_PER_FLUSH_PERIOD = 25;
+
+  /** Returns how long credits, their requests and watermarks are collected for one frame. */
+  Duration getCoalescingDelay() {
+    return COALESCING_DELAY_PER_LINK.multipliedBy(linkCount);
+  }
+
+  /** Returns the time in which the queue of the slowest receiver should drain. */
+  Duration getTargetQueueTime() {
+    return BASE_QUEUE_TIME.plus(getCoalescingDelay().multipliedBy(DELAYS_PER_ROUND_TRIP));
+  }
+
+  /** Returns the time without a barrier after which tasks send their records and watermarks. */
+  Duration getFlushPeriod() {
+    return BASE_FLUSH_PERIOD.plus(getCoalescingDelay().multipliedBy(DELAYS_PER_FLUSH_PERIOD));
+  }
+}

@@ -1,0 +1,78 @@
+package dev.weir.runtime.exchange;
+
+import java.time.Duration;
+
+/**
+ * The bytes that one worker may have in flight in one shuffle: what the slowest receiver drains in
+ * the target queue time plus a round trip. It starts small, so the first barrier after a restore is
+ * bounded by time too. It never exceeds what the shuffle has recently carried in that time, so no
+ * unused credit floods a receiver that suddenly slows down (journal/exchange.md).
+ */
+final class SendWindow {
+  /** A queue on a link looks like a longer round trip, so only this much counts as one. */
+  private static final long MAX_ROUND_TRIP_NANOS = Duration.ofMillis(400).toNanos();
+
+  /** A few records for each task, so that the tasks of a slow function still run in parallel. */
+  private static final int MIN_BYTES_PER_TASK = 512;
+
+  private static final int INITIAL_BYTES_PER_TASK = 4 << 10;
+
+  /** A frame costs about as much CPU time as this many bytes, so a low rate may buffer them. */
+  private static final int EFFICIENT_FRAME_BYTES = 16 << 10;
+
+  private static final int MAX_GROWTH_FACTOR = 4;
+
+  private final long targetNanos;
+  private final long minBytes;
+  private final long efficientBytes;
+  private long windowBytes;
+  private long sampleStartNanos;
+  private long sampleByteCount;
+
+  SendWindow(int localTaskCount, int linkCount, Duration targetQueueTime, long nowNanos) {
+    targetNanos = targetQueueTime.toNanos();
+    minBytes = (long) MIN_BYTES_PER_TASK * localTaskCount;
+    efficientBytes = (long) EFFICIENT_FRAME_BYTES * Math.max(1, linkCount);
+    windowBytes = (long) INITIAL_BYTES_PER_TASK * localTaskCount;
+    sampleStartNanos = nowNanos;
+  }
+
+  long getWindowBytes() {
+    return windowBytes;
+  }
+
+  /** Returns the age of a credit request at which the senders stop, whatever its size. */
+  long getMaxWaitNanos() {
+    return computeBudgetNanos(MAX_ROUND_TRIP_NANOS);
+  }
+
+  /** Adapts the window to a completed request, unless it was sent before the last adaptation. */
+  void recordCredit(CreditLedger.Request request, long nowNanos) {
+    sampleByteCount += request.byteCount;
+    if (request.sentNanos - sampleStartNanos < 0) return;
+    long delayNanos = Math.max(1, nowNanos - request.sentNanos);
+    long roundTripNanos =
+        Math.clamp(delayNanos - request.slowestCredit.queueNanos(), 0, MAX_ROUND_TRIP_NANOS);
+    double budgetNanos = (double) computeBudgetNanos(roundTripNanos);
+
+    double delayLimit = request.inFlightByteCount * budgetNanos / delayNanos;
+    if (delayNanos < budgetNanos) {
+      boolean isUsed = request.inFlightByteCount >= windowBytes / 2;
+      boolean hasQueue = delayNanos - roundTripNanos >= targetNanos / 2;
+      delayLimit =
+          isUsed ? Math.max(delayLimit, (double) windowBytes * (hasQueue ? 1 : 2)) : windowBytes;
+    }
+    double rateLimit = sampleByteCount * budgetNanos / Math.max(1, nowNanos - sampleStartNanos);
+    long limit = (long) Math.min(delayLimit, Math.max(rateLimit, (double) efficientBytes));
+    // One pause, of the sender or of any receiver, at most halves the window.
+    windowBytes =
+        Math.clamp(limit, Math.max(minBytes, windowBytes / 2), windowBytes * MAX_GROWTH_FACTOR);
+    sampleStartNanos = nowNanos;
+    sampleByteCount = 0;
+  }
+
+  /** The extra part of the round trip lets the window of a long link grow quickly. */
+  private long computeBudgetNanos(long roundTripNanos) {
+    return targetNanos + roundTripNanos + roundTripNanos / 3;
+  }
+}

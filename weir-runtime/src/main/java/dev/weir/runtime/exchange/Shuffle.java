@@ -1,0 +1,231 @@
+package dev.weir.runtime.exchange;
+
+import dev.weir.runtime.exchange.ExchangeMessage.Batch;
+import dev.weir.runtime.exchange.ExchangeMessage.Credit;
+import dev.weir.runtime.exchange.ExchangeMessage.Progress;
+import dev.weir.runtime.exchange.FrameCodec.Envelope;
+import dev.weir.runtime.spill.BufferBudget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * One worker's junctions on the paths to one keyed stage. The first takes the records of the local
+ * sending tasks, and the last feeds the local receiving tasks. Hop {@code n} leads from junction
+ * {@code n} of one worker to junction {@code n + 1} of another worker, or of the same. Its methods
+ * need the lock of the exchange.
+ */
+final class Shuffle {
+  private final int stage;
+  private final int workerIndex;
+  private final List<Integer> senderStages;
+  private final int[] localTasks;
+  private final Outboxes outboxes;
+  private final LongSupplier clock;
+  private final Exchange.Listener listener;
+  private final List<Junction> junctions = new ArrayList<>();
+
+  /** For each hop, the workers behind the outputs of its first junction. */
+  private final int[][] receivers;
+
+  /** For each hop, the workers behind the inputs of its second junction. */
+  private final int[][] senders;
+
+  private final SendAccount account;
+  private final long flushPeriodNanos;
+  private long nextFlushNanos;
+  private volatile long paceWatermark = Long.MAX_VALUE;
+
+  Shuffle(
+      ExchangeLayout layout,
+      int stage,
+      Routes routes,
+      BufferBudget budget,
+      Outboxes outboxes,
+      LongSupplier clock,
+      Exchange.Listener listener) {
+    this.stage = stage;
+    this.outboxes = outboxes;
+    this.clock = clock;
+    this.listener = listener;
+    workerIndex = layout.workerIndex();
+    senderStages = layout.upstreamStages().get(stage);
+    localTasks =
+        layout.placement().listTasks(workerIndex).stream().mapToInt(task -> task).toArray();
+    receivers = new int[routes.countHops()][];
+    senders = new int[routes.countHops()][];
+    Arrays.setAll(receivers, hop -> routes.listReceivers(hop, workerIndex));
+    Arrays.setAll(senders, hop -> routes.listSenders(hop, workerIndex));
+    List<Integer> taskOwners = layout.placement().taskOwners();
+    for (int hop = 0; hop < receivers.length; hop++) {
+      int currentHop = hop;
+      addJunction(
+          layout,
+          receivers[hop],
+          task -> routes.findNextWorker(currentHop, workerIndex, taskOwners.get(task)));
+    }
+    addJunction(layout, localTasks, task -> task);
+
+    FlushPolicy policy = new FlushPolicy(routes.countLinks());
+    flushPeriodNanos = policy.getFlushPeriod().toNanos();
+    nextFlushNanos = clock.getAsLong();
+    SendWindow window =
+        new SendWindow(
+            localTasks.length, routes.countLinks(), policy.getTargetQueueTime(), clock.getAsLong());
+    account =
+        new SendAccount(junctions.getFirst(), window, budget, routes.workerCount(), countInputs(0));
+    account.updateLimits(clock.getAsLong());
+  }
+
+  private void addJunction(ExchangeLayout layout, int[] targets, IntUnaryOperator findTarget) {
+    int[] outputsByTask =
+        IntStream.range(0, layout.placement().getParallelism())
+            .map(task -> Arrays.binarySearch(targets, findTarget.applyAsInt(task)))
+            .toArray();
+    int index = junctions.size();
+    junctions.add(
+        new Junction(
+            countInputs(index),
+            targets.length,
+            outputsByTask,
+            layout.firstCheckpoint(),
+            clock,
+            new JunctionPorts(index)));
+  }
+
+  private int countInputs(int junctionIndex) {
+    return junctionIndex == 0
+        ? senderStages.size() * localTasks.length
+        : senders[junctionIndex - 1].length;
+  }
+
+  SendAccount getAccount() {
+    return account;
+  }
+
+  /** Needs no lock. */
+  long getPaceWatermark() {
+    return paceWatermark;
+  }
+
+  /** Returns the input of a local sending task. Needs no lock. */
+  int findInput(int senderStage, int senderTask) {
+    return senderStages.indexOf(senderStage) * localTasks.length
+        + Arrays.binarySearch(localTasks, senderTask);
+  }
+
+  void sendBatch(int input, Batch batch) {
+    junctions.getFirst().acceptMessage(input, batch);
+  }
+
+  void sendProgress(int input, Progress progress) {
+    Junction first = junctions.getFirst();
+    first.acceptMessage(input, progress);
+    // These frames are sent anyway, and their credit reveals a receiver that has become slow.
+    if (first.isFlushDue()) first.requestCredit();
+  }
+
+  /** Takes a message of {@code hop} from another worker, or from this one. */
+  void receiveMessage(int hop, int peerIndex, ExchangeMessage message) {
+    if (message instanceof Credit credit) {
+      junctions.get(hop).acceptCredit(Arrays.binarySearch(receivers[hop], peerIndex), credit);
+    } else {
+      junctions.get(hop + 1).acceptMessage(Arrays.binarySearch(senders[hop], peerIndex), message);
+    }
+  }
+
+  /** Records that the local {@code task} has reached its oldest credit request. */
+  void returnCredit(int task) {
+    Junction last = junctions.getLast();
+    int output = Arrays.binarySearch(localTasks, task);
+    long queueNanos = clock.getAsLong() - last.getLedger().findPendingRequest(output).sentNanos;
+    last.acceptCredit(output, new Credit(queueNanos, task));
+  }
+
+  /**
+   * Updates the senders' limits and flushes the junctions that are due; those that send to other
+   * workers only if {@code includesRemote}. Returns whether one remains due.
+   */
+  boolean flushJunctions(boolean includesRemote) {
+    updateLimits();
+    boolean isDue = false;
+    for (int index = 0; index < junctions.size(); index++) {
+      Junction junction = junctions.get(index);
+      boolean isLocal = index == receivers.length || receivers[index].length == 1;
+      if (junction.isFlushDue() && (includesRemote || isLocal)) junction.flushMessages();
+      isDue |= junction.isFlushDue();
+    }
+    return isDue;
+  }
+
+  /**
+   * Asks the senders to flush if they have not done so for a period, and returns the time until the
+   * next call.
+   */
+  long checkFlushPeriod() {
+    long nowNanos = clock.getAsLong();
+    if (nowNanos - nextFlushNanos >= 0) {
+      nextFlushNanos = nowNanos + flushPeriodNanos;
+      for (int senderStage : senderStages) {
+        for (int task : localTasks) listener.requestFlush(senderStage, task);
+      }
+    }
+    return nextFlushNanos - nowNanos;
+  }
+
+  private void updateLimits() {
+    if (!account.updateLimits(clock.getAsLong())) return;
+    for (int senderStage : senderStages) {
+      for (int task : localTasks) listener.wakeUpTask(senderStage, task);
+    }
+  }
+
+  private void sendToWorker(int hop, int peerIndex, ExchangeMessage message) {
+    if (peerIndex == workerIndex) {
+      receiveMessage(hop, peerIndex, message);
+    } else {
+      outboxes.addMessage(peerIndex, new Envelope(stage, hop, message));
+    }
+  }
+
+  private void deliverMessage(int task, ExchangeMessage message) {
+    listener.deliverMessage(stage, task, message);
+    if (!(message instanceof Progress progress)) return;
+    long previous = paceWatermark;
+    paceWatermark = progress.paceWatermark();
+    if (progress.paceWatermark() > previous) listener.handlePaceChange();
+  }
+
+  private final class JunctionPorts implements Junction.Ports {
+    private final int index;
+
+    JunctionPorts(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public void sendMessage(int output, ExchangeMessage message) {
+      if (index == receivers.length) {
+        deliverMessage(localTasks[output], message);
+        return;
+      }
+      // All workers are triggered together, so their flushes coincide and a relay can merge them.
+      if (index == 0 && message instanceof Progress progress && progress.isBarrier())
+        nextFlushNanos = clock.getAsLong() + flushPeriodNanos;
+      sendToWorker(index, receivers[index][output], message);
+    }
+
+    @Override
+    public void completeRequest(CreditLedger.Request request) {
+      if (index == 0) {
+        account.recordCredit(request, clock.getAsLong());
+        updateLimits();
+      }
+      for (int input : request.inputs)
+        sendToWorker(index - 1, senders[index - 1][input], request.slowestCredit);
+    }
+  }
+}
