@@ -84,6 +84,28 @@ class UploadCostTest {
     }
   }
 
+  @Test
+  void spreadsNestedRootsOverCheckpointsAfterARestore() throws IOException {
+    int keyCount = 5000;
+    int parallelism = 64;
+    restoreTasks(1);
+    for (long time = 1; time <= 5; time++) {
+      tasks.getFirst().writeHistory(keyCount, time);
+      takeCheckpoint();
+    }
+    restoreTasks(parallelism);
+    for (int step = 1; step <= 5; step++) {
+      objects.triedNames.clear();
+      takeCheckpoint();
+      assertThat(objects.triedNames.stream().filter(name -> name.endsWith("-packs")))
+          .hasSize(step <= 4 ? parallelism / 4 : 0);
+    }
+
+    restoreTasks(2);
+    for (long key = 0; key < keyCount; key += 7)
+      assertThat(selectKey(key).history().getValue(3)).isEqualTo(createValue(3 * key));
+  }
+
   /** Every key changes in each checkpoint, and a third of them close a window in every fourth. */
   @ParameterizedTest
   @ValueSource(ints = {1, 5, 16})

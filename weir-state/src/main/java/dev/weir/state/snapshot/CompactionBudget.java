@@ -61,8 +61,13 @@ final class CompactionBudget {
     while (tasksPerTurn > 1 && totalBytes / tasksPerTurn < Math.min(remainingBytes, tableBytes)) {
       tasksPerTurn = Math.ceilDiv(tasksPerTurn, 2);
     }
-    if (checkpoint % Math.ceilDiv(taskCount, tasksPerTurn) != taskIndex / tasksPerTurn) return 0;
+    if (!hasTurn(tasksPerTurn)) return 0;
     long turnBytes = totalBytes / tasksPerTurn;
     return remainingBytes <= turnBytes ? Long.MAX_VALUE : turnBytes;
+  }
+
+  /** Returns whether this checkpoint is the store's turn, if {@code tasksPerTurn} share a turn. */
+  boolean hasTurn(int tasksPerTurn) {
+    return checkpoint % Math.ceilDiv(taskCount, tasksPerTurn) == taskIndex / tasksPerTurn;
   }
 }

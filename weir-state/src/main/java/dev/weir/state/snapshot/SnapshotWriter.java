@@ -34,6 +34,12 @@ public final class SnapshotWriter {
   /** The number of packed runs from which they are listed in a nested root. */
   private static final int MIN_NESTED_RUN_COUNT = 4;
 
+  /**
+   * The stores of an operator that may write a nested root in one checkpoint. After a recovery or a
+   * window's expiry all need one, and each is a request that precedes the bundle's.
+   */
+  private static final int MAX_NESTING_STORE_COUNT = 16;
+
   /** Inline tables may take this fraction of a table; so a packed run is never inline. */
   private static final int INLINE_DIVISOR = 8;
 
@@ -237,13 +243,12 @@ public final class SnapshotWriter {
 
     /** Returns the root of {@code runs}, after it has stored the nested root if that changed. */
     private SnapshotRoot createRoot(List<Run> runs) throws IOException {
-      List<Run> packedRuns = runs.stream().filter(this::isPacked).toList();
-      boolean isNested = packedRuns.size() >= MIN_NESTED_RUN_COUNT;
-      if (!isNested) previousNestedRoot = null;
+      updateNestedRoot(runs.stream().filter(this::isPacked).toList());
+      StoredRoot nested = previousNestedRoot;
       return new SnapshotRoot(
           state.states(),
-          runs.stream().filter(run -> !isNested || !isPacked(run)).toList(),
-          isNested ? List.of(storeNestedRoot(packedRuns)) : List.of(),
+          runs.stream().filter(run -> nested == null || !isPacked(run)).toList(),
+          nested == null ? List.of() : List.of(nested.location().objectName()),
           compactions.listReservedNames(),
           state.rowCount(),
           state.rowBytes());
@@ -253,13 +258,14 @@ public final class SnapshotWriter {
       return run.isDense() && run.getObjectBytes() >= resources.tableSizes().getPackedRunBytes();
     }
 
-    private String storeNestedRoot(List<Run> runs) throws IOException {
+    /** Leaves a nested root that lists exactly {@code runs}, or none until the store's turn. */
+    private void updateNestedRoot(List<Run> runs) throws IOException {
       byte[] bytes = new SnapshotRoot(List.of(), runs, List.of(), List.of(), 0, 0).encodeRoot(0);
-      if (!StoredRoot.hasContent(previousNestedRoot, bytes)) {
-        TableLocation location = objects.storeObject(createName("packs"), bytes, bytes.length);
-        previousNestedRoot = new StoredRoot(location, bytes.length, bytes);
-      }
-      return Objects.requireNonNull(previousNestedRoot).location().objectName();
+      if (StoredRoot.hasContent(previousNestedRoot, bytes)) return;
+      previousNestedRoot = null;
+      if (runs.size() < MIN_NESTED_RUN_COUNT || !budget.hasTurn(MAX_NESTING_STORE_COUNT)) return;
+      TableLocation location = objects.storeObject(createName("packs"), bytes, bytes.length);
+      previousNestedRoot = new StoredRoot(location, bytes.length, bytes);
     }
 
     private StateHandle completeSnapshot(
