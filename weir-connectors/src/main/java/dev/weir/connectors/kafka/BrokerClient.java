@@ -255,6 +255,11 @@ public final class BrokerClient implements AutoCloseable {
     receiveBuffers.clear();
   }
 
+  /** Lets {@link #executeOnAnyBroker} try {@code brokers}, which another client has discovered. */
+  public void setKnownBrokers(List<Node> brokers) {
+    knownBrokers = brokers;
+  }
+
   /** Makes {@link #executeOnAnyBroker} start at a random broker, in case the last one is stale. */
   public void selectRandomBroker() {
     if (!knownBrokers.isEmpty()) {

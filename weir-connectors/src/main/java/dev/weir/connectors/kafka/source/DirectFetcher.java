@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.source;
 
+import java.util.concurrent.ThreadLocalRandom;
 import dev.weir.api.JobHaltedException;
 import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
@@ -33,8 +34,8 @@ final class DirectFetcher extends Fetcher {
   private static final long MIN_BACKOFF_MILLIS = 20;
   private static final long MAX_BACKOFF_MILLIS = 500;
 
-  /** Finds a new leader even if the old one is cut off from its cluster and reports no error. */
-  private static final long MAX_METADATA_AGE_MILLIS = 30_000;
+  /** Spreads the periodic refreshes, so that the first one serves all readers of the process. */
+  private static final long REFRESH_JITTER_MILLIS = 3_000;
 
   /** How long the socket collects a response that no task waits for, so that it takes few reads. */
   private static final long READ_DELAY_NANOS = 2_000_000;
@@ -162,13 +163,16 @@ final class DirectFetcher extends Fetcher {
   private void refreshLeaders() {
     Map<Integer, Leader> leadersByPartition = Map.of();
     String failure = "it has no leader";
+    long expiryMillis = getNowMillis() + MetadataCache.MAX_AGE_MILLIS;
     try {
-      leadersByPartition = inspector.verifyTopic(listUnfinishedPositions()).leadersByPartition();
+      MetadataCache.Entry entry = inspector.verifyTopicWithCache(listUnfinishedPositions());
+      leadersByPartition = entry.metadata().leadersByPartition();
+      expiryMillis = entry.expiryMillis();
       client.selectRandomBroker();
     } catch (IOException exception) {
       failure = exception.getMessage();
     }
-    nextRefreshMillis = getNowMillis() + MAX_METADATA_AGE_MILLIS;
+    nextRefreshMillis = expiryMillis + ThreadLocalRandom.current().nextLong(REFRESH_JITTER_MILLIS);
     for (PartitionFetchState partition : partitions) {
       if (!partition.position.isFinished()) {
         assignLeader(partition, leadersByPartition.get(partition.position.getPartition()), failure);

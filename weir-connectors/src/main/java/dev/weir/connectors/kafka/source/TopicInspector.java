@@ -63,6 +63,7 @@ final class TopicInspector {
   private final KafkaLocation location;
   private final String topicName;
   private final Map<Integer, Integer> verifiedEpochsByPartition = new HashMap<>();
+  private MetadataCache.@Nullable Entry usedEntry;
 
   TopicInspector(BrokerClient client, KafkaLocation location) {
     this.client = client;
@@ -96,7 +97,27 @@ final class TopicInspector {
    * below the end offset of a bounded position.
    */
   TopicMetadata verifyTopic(List<KafkaPosition> positions) throws IOException {
-    TopicMetadata metadata = describeTopic(positions);
+    return verifyEndOffsets(describeTopic(positions), positions);
+  }
+
+  /**
+   * Like {@link #verifyTopic}, but sends no metadata request if {@link MetadataCache} has an entry
+   * that this method has not returned before.
+   */
+  MetadataCache.Entry verifyTopicWithCache(List<KafkaPosition> positions) throws IOException {
+    long nowMillis = MonotonicTime.INSTANCE.milliseconds();
+    MetadataCache.Entry entry =
+        positions.isEmpty() ? null : MetadataCache.PROCESS.findEntry(location, positions.getFirst().topic(), nowMillis);
+    if (entry == null || entry.equals(usedEntry) || findMismatch(entry.metadata(), positions) != null) {
+      entry = MetadataCache.PROCESS.addEntry(location, describeTopic(positions), nowMillis);
+    }
+    usedEntry = entry;
+    client.setKnownBrokers(entry.metadata().brokers());
+    verifyEndOffsets(entry.metadata(), positions);
+    return entry;
+  }
+
+  private TopicMetadata verifyEndOffsets(TopicMetadata metadata, List<KafkaPosition> positions) throws IOException {
     for (KafkaPosition position : positions) {
       Leader leader = metadata.leadersByPartition().get(position.partition());
       int verifiedEpoch =
@@ -282,6 +303,7 @@ final class TopicInspector {
     return new TopicMetadata(
         new TopicIdentity(clusterId, topicName, topic.topicId()),
         topic.partitions().size(),
+List.copyOf(response.brokers()),
         leadersByPartition);
   }
 
