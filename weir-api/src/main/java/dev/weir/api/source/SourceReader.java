@@ -20,6 +20,12 @@ public interface SourceReader<T> extends AutoCloseable {
   /** Returns the position of the first record of {@code partition} that was not consumed. */
   PartitionPosition getPosition(int partition);
 
+  /**
+   * Tells the reader that a checkpoint has taken its positions. A reader that polls can time its
+   * requests by that, because only the last one before a checkpoint affects the lag.
+   */
+  default void recordBarrier() {}
+
   /** Returns why the reader cannot reach its input at present, if it cannot. */
   default Optional<String> findOutage() {
     return Optional.empty();

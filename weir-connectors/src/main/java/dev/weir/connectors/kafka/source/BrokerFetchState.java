@@ -26,9 +26,6 @@ final class BrokerFetchState {
   /** The first version that names topics by id. */
   private static final short MIN_FETCH_VERSION = 13;
 
-  /** Without a backlog, a leader is asked at this interval, so that live records come in bulk. */
-  private static final long LIVE_INTERVAL_MILLIS = 200;
-
   /** Long polls. The live one is short, because a silent leader is noticed only after its end. */
   private static final int LIVE_POLL_MILLIS = 500;
 
@@ -77,7 +74,7 @@ final class BrokerFetchState {
   }
 
   /** Sends a fetch if one is due, and returns the time at which this broker next needs a check. */
-  long sendFetchIfDue(BrokerClient client, long nowMillis) {
+  long sendFetchIfDue(BrokerClient client, FetchSchedule schedule, long nowMillis) {
     if (pending != null) {
       return pending.isDone() ? nowMillis : overdueMillis;
     }
@@ -92,8 +89,9 @@ final class BrokerFetchState {
     if (fetchablePartitions.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    if ((!hasBacklog || wasEmpty) && nowMillis < sendMillis + LIVE_INTERVAL_MILLIS) {
-      return sendMillis + LIVE_INTERVAL_MILLIS;
+    if (!hasBacklog || wasEmpty) {
+      long dueMillis = schedule.computeDueMillis(sendMillis);
+      if (nowMillis < dueMillis) return dueMillis;
     }
     // A long poll delays all later requests to its broker, so it must leave out no partition.
     int longPollMillis = 0;

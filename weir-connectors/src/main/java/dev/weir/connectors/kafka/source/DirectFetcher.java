@@ -1,6 +1,5 @@
 package dev.weir.connectors.kafka.source;
 
-import java.util.concurrent.ThreadLocalRandom;
 import dev.weir.api.JobHaltedException;
 import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
@@ -91,7 +91,7 @@ final class DirectFetcher extends Fetcher {
               wakeMillis,
               throttleMillis > 0
                   ? nowMillis + throttleMillis
-                  : broker.sendFetchIfDue(client, nowMillis));
+                  : broker.sendFetchIfDue(client, schedule, nowMillis));
     }
     try {
       client.pollNetwork(Math.min(wakeMillis, nextRefreshMillis) - nowMillis);

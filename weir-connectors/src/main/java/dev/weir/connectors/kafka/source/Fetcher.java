@@ -23,6 +23,7 @@ abstract class Fetcher {
   final int partitionFetchBytes;
 
   final List<PartitionQueue> queues;
+  final FetchSchedule schedule = new FetchSchedule();
 
   private final Runnable dataListener;
   private final Thread thread;

@@ -5,6 +5,7 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.SourceReader;
+import dev.weir.connectors.kafka.MonotonicTime;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -91,6 +92,11 @@ final class KafkaReader<T> implements SourceReader<T> {
   public PartitionPosition getPosition(int partition) {
     ReadPosition position = getQueue(partition).getReadPosition();
     return position.toPosition().encodePosition(position.isFinished());
+  }
+
+  @Override
+  public void recordBarrier() {
+    fetcher.schedule.recordBarrier(MonotonicTime.INSTANCE.milliseconds());
   }
 
   @Override

@@ -23,7 +23,8 @@ final class MetadataCache {
 
   private final Map<Key, Entry> entries = new HashMap<>();
 
-  synchronized @Nullable Entry findEntry(KafkaLocation location, TopicIdentity topic, long nowMillis) {
+  synchronized @Nullable Entry findEntry(
+      KafkaLocation location, TopicIdentity topic, long nowMillis) {
     entries.values().removeIf(entry -> entry.expiryMillis() <= nowMillis);
     return entries.get(new Key(location.toString(), topic));
   }

@@ -107,8 +107,12 @@ final class TopicInspector {
   MetadataCache.Entry verifyTopicWithCache(List<KafkaPosition> positions) throws IOException {
     long nowMillis = MonotonicTime.INSTANCE.milliseconds();
     MetadataCache.Entry entry =
-        positions.isEmpty() ? null : MetadataCache.PROCESS.findEntry(location, positions.getFirst().topic(), nowMillis);
-    if (entry == null || entry.equals(usedEntry) || findMismatch(entry.metadata(), positions) != null) {
+        positions.isEmpty()
+            ? null
+            : MetadataCache.PROCESS.findEntry(location, positions.getFirst().topic(), nowMillis);
+    if (entry == null
+        || entry.equals(usedEntry)
+        || findMismatch(entry.metadata(), positions) != null) {
       entry = MetadataCache.PROCESS.addEntry(location, describeTopic(positions), nowMillis);
     }
     usedEntry = entry;
@@ -117,7 +121,8 @@ final class TopicInspector {
     return entry;
   }
 
-  private TopicMetadata verifyEndOffsets(TopicMetadata metadata, List<KafkaPosition> positions) throws IOException {
+  private TopicMetadata verifyEndOffsets(TopicMetadata metadata, List<KafkaPosition> positions)
+      throws IOException {
     for (KafkaPosition position : positions) {
       Leader leader = metadata.leadersByPartition().get(position.partition());
       int verifiedEpoch =
@@ -303,7 +308,7 @@ final class TopicInspector {
     return new TopicMetadata(
         new TopicIdentity(clusterId, topicName, topic.topicId()),
         topic.partitions().size(),
-List.copyOf(response.brokers()),
+        List.copyOf(response.brokers()),
         leadersByPartition);
   }
 

@@ -6,6 +6,9 @@ import org.apache.kafka.common.Node;
 
 /** One broker's view of a topic. A partition without a leader is not in the map. */
 record TopicMetadata(
-    TopicIdentity identity, int partitionCount, List<Node> brokers, Map<Integer, Leader> leadersByPartition) {
+    TopicIdentity identity,
+    int partitionCount,
+    List<Node> brokers,
+    Map<Integer, Leader> leadersByPartition) {
   record Leader(Node broker, int epoch) {}
 }

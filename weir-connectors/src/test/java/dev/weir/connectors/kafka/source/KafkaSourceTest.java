@@ -9,6 +9,7 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.Source;
+import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -105,6 +106,31 @@ final class KafkaSourceTest {
             }
           });
       assertThat(driver.getCollector(0).records).isEqualTo(expectedRecords);
+    }
+  }
+
+  @Test
+  void reopensWithCachedMetadataAndReplacesItWhenItLacksAPartition() throws Exception {
+    List<String> expectedRecords =
+        topic.createTopic(1).appendValues(0, generateValues("first", 10));
+    Source<String> source = topic.createUnboundedSource("direct");
+    List<PartitionPosition> positions = source.discoverPartitions(List.of());
+    TopicIdentity identity = KafkaPosition.decodePosition(positions.getFirst()).topic();
+    KafkaLocation location = KafkaLocation.parseLocation(topic.getLocation());
+    List<MetadataCache.Entry> entries = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      try (ReaderDriver driver = new ReaderDriver(source, positions)) {
+        assertThat(driver.readToOffset(0, 10)).isEqualTo(expectedRecords);
+      }
+      entries.add(MetadataCache.PROCESS.findEntry(location, identity, Long.MIN_VALUE));
+    }
+    assertThat(entries).doesNotContainNull().containsOnly(entries.getFirst());
+
+    admin.createPartitions(Map.of(topic.name, NewPartitions.increaseTo(2))).all().get();
+    topic.waitForDescription(description -> description.partitions().size() == 2);
+    List<String> addedRecords = topic.appendValues(1, generateValues("second", 10));
+    try (ReaderDriver driver = new ReaderDriver(source, source.discoverPartitions(positions))) {
+      assertThat(driver.readToOffset(1, 10)).isEqualTo(addedRecords);
     }
   }
 

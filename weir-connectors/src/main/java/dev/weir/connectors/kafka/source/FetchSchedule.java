@@ -1,0 +1,49 @@
+package dev.weir.connectors.kafka.source;
+
+import java.util.ArrayDeque;
+import java.util.Collections;
+
+/**
+ * Times the fetches of a reader without a backlog. Output becomes visible only at checkpoints, so
+ * only the last fetch before a barrier affects the lag. Fetches are therefore rare early in an
+ * interval, and one comes shortly before the expected barrier. Thread-safe. See
+ * journal/kafka-reader.md.
+ *
+ * <p>Invariant: a fetch that follows a longer pause comes about halfway to the expected barrier, so
+ * its records have as much time to be processed as they took to arrive.
+ */
+final class FetchSchedule {
+  /** The time between fetches near a barrier, and while none is expected. */
+  static final long INTERVAL_MILLIS = 200;
+
+  /** Bounds the lag that an early barrier adds. */
+  static final long MAX_INTERVAL_MILLIS = 3 * INTERVAL_MILLIS;
+
+  /** The time for a fetch and for its records to pass the source task. */
+  static final long LEAD_MILLIS = INTERVAL_MILLIS / 2;
+
+  private static final int GAP_COUNT = 4;
+
+  private final ArrayDeque<Long> barrierGapsMillis = new ArrayDeque<>();
+  private boolean hasBarrier;
+  private long barrierMillis;
+
+  synchronized void recordBarrier(long nowMillis) {
+    if (hasBarrier) barrierGapsMillis.add(nowMillis - barrierMillis);
+    if (barrierGapsMillis.size() > GAP_COUNT) barrierGapsMillis.remove();
+    hasBarrier = true;
+    barrierMillis = nowMillis;
+  }
+
+  /** Returns the time of the fetch that follows one at {@code sendMillis}. */
+  synchronized long computeDueMillis(long sendMillis) {
+    if (barrierGapsMillis.isEmpty()) return sendMillis + INTERVAL_MILLIS;
+    long expectedMillis = barrierMillis + Collections.min(barrierGapsMillis);
+    long pauseMillis =
+        Math.clamp((expectedMillis - sendMillis) / 2, INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
+    // Rounds to the nearest time that is a whole number of intervals from the last fetch.
+    long latestMillis = sendMillis + pauseMillis + INTERVAL_MILLIS / 2;
+    return latestMillis
+        - Math.floorMod(latestMillis - (expectedMillis - LEAD_MILLIS), INTERVAL_MILLIS);
+  }
+}
