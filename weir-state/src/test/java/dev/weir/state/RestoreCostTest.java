@@ -70,11 +70,28 @@ class RestoreCostTest {
       stores.objects.readBytes.set(0);
       long requestBytes = 64 << 10;
       for (int count = 1; count <= historyBytes / requestBytes + 1; count++) {
+        task.writeValues(1, count);
         stores.takeCheckpoint();
         assertThat(stores.objects.readBytes)
             .as("the credit, and the collector's roots")
             .hasValueLessThan(count * (requestBytes + 1024));
       }
+      stores.objects.readCount.set(0);
+      checkHistory(task, 4000);
+      assertThat(stores.objects.readCount).hasValue(0);
+    }
+  }
+
+  @Test
+  void refillsWholeDiskAfterIdleInterval() throws IOException {
+    try (TestStores stores = createStores()) {
+      stores.restoreTask().writeHistory(100_000, 1);
+      stores.takeCheckpoint();
+      stores.backend.deleteLocalFiles("job");
+      TestTask task = stores.restoreTask();
+      stores.takeCheckpoint();
+      assertThat(cacheDirectory).isEmptyDirectory();
+      stores.takeCheckpoint();
       stores.objects.readCount.set(0);
       checkHistory(task, 4000);
       assertThat(stores.objects.readCount).hasValue(0);

@@ -205,6 +205,7 @@ public final class SourceTask<T> extends Task {
     long startDelayMillis = environment.gate().getMillisSinceTrigger(getNanos());
     List<PartitionState> partitions =
         cursors.stream().map(cursor -> cursor.captureState(reader)).toList();
+    Optional.ofNullable(reader).ifPresent(SourceReader::recordBarrier);
     String haltMessage =
         cursors.stream()
             .flatMap(cursor -> Stream.ofNullable(cursor.getHaltMessage()))

@@ -18,9 +18,9 @@ import org.slf4j.LoggerFactory;
  * each of its bytes comes first. Thread-safe. Nothing ever waits for a download: a read of a
  * missing table goes to the snapshot store at once.
  *
- * <p>Invariant: downloads spend only the credit that lookups and snapshots earn with their own
- * requests. So a refill at most doubles the load on the worker and on the store, however many
- * workers have an empty disk (journal/state-downloads.md).
+ * <p>Invariant: unless the worker is idle, downloads spend only the credit that lookups and
+ * snapshots earn with their own requests. So a refill at most doubles the load on a busy worker and
+ * on the store, however many workers have an empty disk (journal/state-downloads.md).
  */
 public final class DownloadQueue {
   private static final Logger LOG = LoggerFactory.getLogger(DownloadQueue.class);
@@ -67,6 +67,11 @@ public final class DownloadQueue {
   private @Nullable Download startedDownload;
 
   private long creditBytes;
+  private long requestCount;
+
+  /** Whether a whole checkpoint interval has passed without a request. */
+  private boolean isIdle;
+
   private boolean isReading;
 
   public DownloadQueue(Executor executor) {
@@ -88,10 +93,32 @@ public final class DownloadQueue {
 
   /** Adds the credit of one request that transferred {@code byteCount} bytes. */
   void recordRequest(long byteCount) {
+    synchronized (this) {
+      requestCount++;
+      isIdle = false;
+      if (!downloads.isEmpty()) creditBytes += Math.max(byteCount, REQUEST_BYTES);
+    }
+    startReading();
+  }
+
+  /**
+   * Records a snapshot, and returns the value of {@code previousRequestCount} for the next one of
+   * the same store.
+   */
+  long recordSnapshot(long uploadedBytes, long previousRequestCount) {
+    if (uploadedBytes > 0) recordRequest(uploadedBytes);
+    long currentRequestCount;
+    synchronized (this) {
+      currentRequestCount = requestCount;
+      isIdle |= requestCount == previousRequestCount;
+    }
+    startReading();
+    return currentRequestCount;
+  }
+
+  private void startReading() {
     Range range;
     synchronized (this) {
-      if (downloads.isEmpty()) return;
-      creditBytes += Math.max(byteCount, REQUEST_BYTES);
       if (isReading) return;
       range = takeRange();
     }
@@ -116,8 +143,8 @@ public final class DownloadQueue {
     int remainingBytes = download.table.getByteCount() - download.offset;
     Range range =
         new Range(download, (int) Math.min(remainingBytes, Math.max(creditBytes, MIN_RANGE_BYTES)));
-    if (range.computeCost() > creditBytes) return null;
-    creditBytes -= range.computeCost();
+    if (range.computeCost() > creditBytes && !isIdle) return null;
+    creditBytes = Math.max(0, creditBytes - range.computeCost());
     startedDownload = download;
     isReading = true;
     return range;
@@ -137,7 +164,7 @@ public final class DownloadQueue {
   }
 
   private synchronized void refundCredit(Range range) {
-    if (!downloads.isEmpty()) creditBytes += range.computeCost();
+    if (!downloads.isEmpty() && !isIdle) creditBytes += range.computeCost();
   }
 
   /** Returns whether the download is complete. */

@@ -50,6 +50,7 @@ final class LocalCopies {
   private final TableReader reader;
   private final DownloadQueue queue;
   private final Set<String> pinnedNames = new LinkedHashSet<>();
+  private volatile long snapshotRequestCount = -1;
   private volatile boolean isClosed;
 
   /** Stops all downloads until the next checkpoint. */
@@ -113,7 +114,7 @@ final class LocalCopies {
     // Dense runs, which are rarely read, come last among tables without reads.
     queue.addTables(
         listMissingTables(runs.stream().sorted(Comparator.comparing(Run::isDense)).toList()), 0);
-    queue.recordRequest(uploadedBytes);
+    snapshotRequestCount = queue.recordSnapshot(uploadedBytes, snapshotRequestCount);
   }
 
   private List<MissingTable> listMissingTables(List<Run> runs) {
