@@ -33,6 +33,9 @@ public interface KeyedStore extends StateRegistry, AutoCloseable {
 
   void selectKey(byte[] bytes, int offset, int length);
 
+  /** Runs the actions of {@link #addKeyMigration} on the selected key. */
+  default void migrateSelectedKey() {}
+
   <K> K decodeSelectedKey(Codec<K> codec);
 
   /**

@@ -13,7 +13,6 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.internal.RecordReflection;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -176,15 +175,6 @@ record DerivedEncoding(String schema, MethodHandle writer, MethodHandle reader) 
   }
 
   private static MethodHandle findHandle(String name) {
-    Method method =
-        Arrays.stream(ValueEncodings.class.getDeclaredMethods())
-            .filter(candidate -> candidate.getName().equals(name))
-            .findFirst()
-            .orElseThrow();
-    try {
-      return MethodHandles.lookup().unreflect(method);
-    } catch (IllegalAccessException exception) {
-      throw new LinkageError("Cannot access ValueEncodings." + name, exception);
-    }
+    return RecordReflection.findMethod(MethodHandles.lookup(), ValueEncodings.class, name);
   }
 }

@@ -44,6 +44,20 @@ public final class RecordReflection {
     }
   }
 
+  /** Returns the only method {@code name} of {@code owner}, to which {@code lookup} has access. */
+  public static MethodHandle findMethod(MethodHandles.Lookup lookup, Class<?> owner, String name) {
+    Method method =
+        Arrays.stream(owner.getDeclaredMethods())
+            .filter(candidate -> candidate.getName().equals(name))
+            .findFirst()
+            .orElseThrow();
+    try {
+      return lookup.unreflect(method);
+    } catch (IllegalAccessException exception) {
+      throw new LinkageError("Cannot access %s.%s".formatted(owner.getName(), name), exception);
+    }
+  }
+
   /** Returns whether {@code component} has a runtime annotation named {@code Nullable}. */
   public static boolean isNullable(RecordComponent component) {
     return Stream.of(

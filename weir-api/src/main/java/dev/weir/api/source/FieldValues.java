@@ -1,7 +1,7 @@
 package dev.weir.api.source;
 
 /**
- * The fields of one text record. A getter throws if its field is absent, null or of another type.
+ * The fields of one input record. A getter throws if its field is absent, null or of another type.
  */
 public interface FieldValues {
   boolean isPresent(int index);

@@ -15,7 +15,35 @@ public interface InputFormat<T> {
    * @throws dev.weir.api.ConfigurationException if a component has another type
    */
   static <T extends Record> InputFormat<T> forRecord(Class<T> type) {
-    return new RecordInputFormat<>(type);
+    return RecordDerivation.deriveFormat(type);
+  }
+
+  /**
+   * Derives a text format from the records that a sealed interface permits, each as in {@link
+   * #forRecord}. An input record becomes the one with the fewest components that has a component
+   * for each present field, and among several of those the first in {@code permits}.
+   *
+   * @throws dev.weir.api.ConfigurationException if {@code type} permits anything but records
+   */
+  static <T> InputFormat<T> forSealedInterface(Class<T> type) {
+    return RecordDerivation.deriveFormat(type);
+  }
+
+  /**
+   * Returns a format that also reads Protobuf messages, and passes their fields to {@link
+   * #decodeFields}.
+   *
+   * @throws dev.weir.api.ConfigurationException if {@code schema} lacks one of the field names
+   */
+  default InputFormat<T> withProtobufSchema(ProtobufSchema schema) {
+    return new ProtobufInputFormat<>(this, schema);
+  }
+
+  /**
+   * Returns the schema that a connector decodes messages with, instead of {@link #decodeBinary}.
+   */
+  default Optional<ProtobufSchema> getProtobufSchema() {
+    return Optional.empty();
   }
 
   /** Returns the fields of the text formats (JSON and CSV). A CSV header must have all of them. */

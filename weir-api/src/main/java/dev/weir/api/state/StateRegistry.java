@@ -4,6 +4,8 @@ import dev.weir.api.AggregateFunction;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Declares the state of one keyed function, while the function is created. Names are unique within
@@ -31,6 +33,52 @@ public interface StateRegistry {
     return new AggregatingState<>(
         declareValueState(name, function.getAccumulatorCodec()), function);
   }
+
+  /**
+   * Moves the value state {@code savedName} of an earlier version of the job into other states.
+   * Before the first record or timer of each key that has such a value, the value is removed and
+   * passed to {@code migration}, which may read and write the key's states. It does nothing in a
+   * job that never had that state.
+   */
+  default <S> void migrateValueState(
+      String savedName, Codec<S> savedCodec, Consumer<? super S> migration) {
+    if (!hasSavedState(savedName)) return;
+    ValueState<S> saved = declareValueState(savedName, savedCodec);
+    addKeyMigration(
+        () -> {
+          S value = saved.getValue();
+          if (value == null) return;
+          saved.clearValue();
+          migration.accept(value);
+        });
+  }
+
+  /**
+   * Returns {@code current} with the entries of the time map {@code savedName} of an earlier
+   * version of the job behind its own. Those are converted at each read, and expire after {@code
+   * retention}. It returns {@code current} itself in a job that never had that state.
+   */
+  default <S, V> TimeMapState<V> migrateTimeMapState(
+      String savedName,
+      Codec<S> savedCodec,
+      Duration retention,
+      Function<? super S, ? extends V> converter,
+      TimeMapState<V> current) {
+    if (!hasSavedState(savedName)) return current;
+    return new MigratedTimeMapState<>(
+        current, declareTimeMapState(savedName, savedCodec, retention), converter);
+  }
+
+  /** Returns whether the job resumes from a version that declared the state {@code name}. */
+  default boolean hasSavedState(String name) {
+    return false;
+  }
+
+  /**
+   * Runs {@code migration} before each record and timer, with its key selected. It may read and
+   * write the key's states, and must do nothing for a key that it has migrated.
+   */
+  default void addKeyMigration(Runnable migration) {}
 
   /** Declares a value with the codec of {@link Codecs#forClass}. */
   default <V> ValueState<V> declareValueState(String name, Class<V> type) {

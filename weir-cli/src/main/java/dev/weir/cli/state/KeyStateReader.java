@@ -66,6 +66,12 @@ final class KeyStateReader implements StateRegistry {
     }
   }
 
+  /** A key that has had no record or timer since an upgrade still has its earlier states. */
+  @Override
+  public boolean hasSavedState(String name) {
+    return store.hasSavedState(name);
+  }
+
   @Override
   public <V> ValueState<V> declareValueState(String name, Codec<V> codec) {
     ValueState<V> state = store.declareValueState(name, codec);

@@ -7,11 +7,11 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 
 /**
- * Decodes UTF-8 text records on one thread. The result depends only on the record's bytes, never on
- * earlier records.
+ * Decodes records on one thread. The result depends only on the record's bytes, never on earlier
+ * records.
  */
 public interface RecordDecoder<T> {
-  /** A longer record is invalid. */
+  /** A longer text record is invalid. */
   int MAX_RECORD_BYTES = 1 << 20;
 
   /** Stands for malformed UTF-8 in a decoded string, but is also a valid character. */

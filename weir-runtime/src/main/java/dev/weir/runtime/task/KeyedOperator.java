@@ -73,6 +73,7 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
       function.prefetchState(record, this);
       CompletableFuture<?> load = store.takePendingLoad();
       if (load == null) {
+        store.migrateSelectedKey();
         function.processRecord(record, this);
         reusableRecord = record;
       } else {
@@ -106,6 +107,7 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
           break;
         }
       }
+      store.migrateSelectedKey();
       function.processRecord(deferred.removeRecord(key).record(), this);
       isLoaded = false;
     }
@@ -132,6 +134,7 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
       position.moveTo(
           RecordPosition.NONE, RecordPosition.NONE, Math.max(timerWatermark, previousWatermark));
       if (watermark == Long.MAX_VALUE) chainGuard.beginTimer(timestamp);
+      store.migrateSelectedKey();
       isInTimer = true;
       function.processTimer(timestamp, this);
       isInTimer = false;

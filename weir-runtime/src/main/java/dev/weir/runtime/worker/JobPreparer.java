@@ -84,7 +84,9 @@ final class JobPreparer {
     SortedMap<String, StateDeclarations> functions = new TreeMap<>();
     for (Node node : job.plan().getGraph().nodes()) {
       if (node instanceof KeyedNode<?, ?, ?> keyed)
-        functions.put(node.name(), StateDeclarations.collectDeclarations(keyed));
+        functions.put(
+            node.name(),
+            StateDeclarations.collectDeclarations(keyed, saved == null ? null : saved.shape()));
     }
     if (saved != null) checkCompatibility(saved, functions);
     List<SourceSnapshot> sources = new ArrayList<>();

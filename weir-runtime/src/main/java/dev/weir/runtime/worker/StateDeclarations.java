@@ -12,6 +12,7 @@ import dev.weir.state.snapshot.StateDescriptor;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -22,14 +23,19 @@ final class StateDeclarations implements StateRegistry {
   private record Declaration(String kind, Codec<?> valueCodec, @Nullable Duration retention) {}
 
   private final KeyedNode<?, ?, ?> node;
+  private final Set<String> savedNames;
   private final SortedMap<String, Declaration> declarations = new TreeMap<>();
 
-  private StateDeclarations(KeyedNode<?, ?, ?> node) {
+  private StateDeclarations(KeyedNode<?, ?, ?> node, Set<String> savedNames) {
     this.node = node;
+    this.savedNames = savedNames;
   }
 
-  static StateDeclarations collectDeclarations(KeyedNode<?, ?, ?> node) {
-    StateDeclarations collected = new StateDeclarations(node);
+  /** {@code saved} is null for a new job. */
+  static StateDeclarations collectDeclarations(KeyedNode<?, ?, ?> node, @Nullable JobShape saved) {
+    JobShape.OperatorShape operator = saved == null ? null : saved.operators().get(node.name());
+    StateDeclarations collected =
+        new StateDeclarations(node, operator == null ? Set.of() : operator.states().keySet());
     var _ = node.factory().apply(collected);
     return collected;
   }
@@ -111,6 +117,11 @@ final class StateDeclarations implements StateRegistry {
         name,
         new Declaration(JobShape.StateShape.TIME_MAP_KIND, codec, retention),
         TimeMapState.class);
+  }
+
+  @Override
+  public boolean hasSavedState(String name) {
+    return savedNames.contains(name);
   }
 
   private <S> S declareState(String name, Declaration declaration, Class<S> type) {

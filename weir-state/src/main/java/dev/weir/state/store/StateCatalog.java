@@ -14,11 +14,17 @@ import java.util.TreeMap;
 final class StateCatalog {
   private final SortedMap<String, StateDescriptor> states = new TreeMap<>();
   private final Set<String> declaredNames = new HashSet<>();
+  private final Set<String> savedNames;
 
   StateCatalog(List<StateDescriptor> savedStates) {
     for (StateDescriptor state : savedStates) {
       states.merge(state.name(), state, StateDescriptor::mergeWith);
     }
+    savedNames = Set.copyOf(states.keySet());
+  }
+
+  boolean hasSavedState(String name) {
+    return savedNames.contains(name);
   }
 
   StateDescriptor declareState(

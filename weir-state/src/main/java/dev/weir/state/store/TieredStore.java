@@ -54,6 +54,7 @@ public final class TieredStore implements KeyedStore {
   /** The snapshot that is being copied, still without the key tree and the timers. */
   private @Nullable FrozenState frozenState;
 
+  private @Nullable Runnable keyMigration;
   private int sequence;
   private long watermark = Long.MIN_VALUE;
   private long reportedChangedBytes;
@@ -137,6 +138,28 @@ public final class TieredStore implements KeyedStore {
     var timeMap = new StoredTimeMapState<>(selection, coldReader, account, descriptor, codec);
     timeMaps.add(timeMap);
     return timeMap;
+  }
+
+  @Override
+  public boolean hasSavedState(String name) {
+    return catalog.hasSavedState(name);
+  }
+
+  @Override
+  public void addKeyMigration(Runnable migration) {
+    Runnable earlier = keyMigration;
+    keyMigration =
+        earlier == null
+            ? migration
+            : () -> {
+              earlier.run();
+              migration.run();
+            };
+  }
+
+  @Override
+  public void migrateSelectedKey() {
+    if (keyMigration != null) keyMigration.run();
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.MonotonicTime;
+import dev.weir.connectors.protobuf.ProtobufRecordDecoder;
 import dev.weir.connectors.text.JsonRecordDecoder;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -126,16 +127,22 @@ public final class KafkaSource<T> implements Source<T> {
       List<PartitionPosition> positions, InputMemory memory, Runnable dataListener)
       throws IOException {
     List<KafkaPosition> startPositions = decodePositions(positions);
-    RecordGroup<T> group =
-        formatName.equals(JSON_FORMAT)
-            ? RecordGroup.forText(new JsonRecordDecoder<>(format))
-            : RecordGroup.forBinary(format);
+    RecordGroup<T> group = createGroup();
     Fetcher fetcher =
         readerName.equals(DIRECT_READER)
             ? new DirectFetcher(location, config, startPositions, memory, dataListener)
             : new ConsumerFetcher(location, config, startPositions, memory, dataListener);
     fetcher.startThread();
     return new KafkaReader<>(fetcher, group);
+  }
+
+  private RecordGroup<T> createGroup() {
+    if (formatName.equals(JSON_FORMAT))
+      return RecordGroup.forDecoder(new JsonRecordDecoder<>(format));
+    return format
+        .getProtobufSchema()
+        .map(schema -> RecordGroup.forDecoder(new ProtobufRecordDecoder<>(format, schema)))
+        .orElseGet(() -> RecordGroup.forBinary(format));
   }
 
   private List<KafkaPosition> decodePositions(List<PartitionPosition> positions) {

@@ -37,7 +37,7 @@ final class RecordGroup<T> {
     this.decoder = decoder;
   }
 
-  static <T> RecordGroup<T> forText(RecordDecoder<T> decoder) {
+  static <T> RecordGroup<T> forDecoder(RecordDecoder<T> decoder) {
     return new RecordGroup<>(
         (bytes, offset, length, _) -> decoder.decodeRecord(bytes, offset, length));
   }

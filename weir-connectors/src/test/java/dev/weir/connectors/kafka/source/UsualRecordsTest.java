@@ -45,7 +45,7 @@ class UsualRecordsTest {
     byte[] padded = Arrays.copyOf(bytes.toByteArray(), bytes.size() + 128);
     List<String> located = new ArrayList<>();
     RecordGroup<String> group =
-        RecordGroup.forText(
+        RecordGroup.forDecoder(
             (array, offset, length) -> new String(array, offset, length, StandardCharsets.UTF_8));
 
     int endIndex =

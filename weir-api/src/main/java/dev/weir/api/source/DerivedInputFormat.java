@@ -1,0 +1,42 @@
+package dev.weir.api.source;
+
+import dev.weir.api.internal.ClassCopies;
+import dev.weir.api.internal.FieldDetails;
+import dev.weir.api.internal.RecordReflection;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.util.List;
+
+/**
+ * The format that {@link RecordDerivation} creates. It is a template of {@link ClassCopies}, with
+ * one copy for each class, so that no field is boxed.
+ */
+final class DerivedInputFormat<T> implements InputFormat<T> {
+  private static final MethodHandle DECODER =
+      ClassCopies.getConstant(MethodHandles.lookup(), 0, MethodHandle.class);
+
+  private final List<String> fieldNames;
+  private final int[] integerIndexes;
+
+  DerivedInputFormat(List<String> fieldNames, int[] integerIndexes) {
+    this.fieldNames = fieldNames;
+    this.integerIndexes = integerIndexes;
+  }
+
+  @Override
+  public List<String> getFieldNames() {
+    return fieldNames;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The decoder was derived from Class<T>.
+  public T decodeFields(FieldValues values) throws InvalidRecordException {
+    try {
+      return (T) DECODER.invokeExact(values);
+    } catch (InvalidRecordException exception) {
+      throw FieldDetails.appendIntegers(exception, values, fieldNames, integerIndexes);
+    } catch (Throwable thrown) {
+      throw RecordReflection.propagateThrowable(thrown);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.weir.api.source;
+
+import java.util.List;
+import java.util.Optional;
+
+/** The format of {@link InputFormat#withProtobufSchema}. */
+record ProtobufInputFormat<T>(InputFormat<T> format, ProtobufSchema schema)
+    implements InputFormat<T> {
+  ProtobufInputFormat {
+    format.getFieldNames().forEach(schema::findField);
+  }
+
+  @Override
+  public List<String> getFieldNames() {
+    return format.getFieldNames();
+  }
+
+  @Override
+  public T decodeFields(FieldValues fields) throws InvalidRecordException {
+    return format.decodeFields(fields);
+  }
+
+  @Override
+  public Optional<String> getBinaryFormatName() {
+    return Optional.of("protobuf");
+  }
+
+  @Override
+  public Optional<ProtobufSchema> getProtobufSchema() {
+    return Optional.of(schema);
+  }
+}
