@@ -8,6 +8,7 @@ import dev.weir.api.sink.RowFormat;
 import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
+import dev.weir.api.source.ProtobufSchema;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.util.Arrays;
@@ -48,6 +49,46 @@ class RecordFormatTest {
     assertInvalid("visited_at is not", "/", "3", "2027-01-01 00:00", "MONDAY", null);
     assertInvalid("visited_at is not", "/", "3", "+999999999-01-01T00:00:00Z", "MONDAY", null);
     assertInvalid("day is not one of [MONDAY", "/", "3", TIME, "monday", null);
+  }
+
+  @Test
+  void listsTheIntegerFieldsOfAnInvalidRecord() {
+    assertThatThrownBy(() -> decodeVisit("/secret", "3", TIME, "monday", "0.5"))
+        .hasMessageEndingWith("SUNDAY]: count=3");
+  }
+
+  private sealed interface Event permits Sale, Refund, Tick {}
+
+  private record Sale(long time, long cents, @Nullable String coupon) implements Event {}
+
+  private record Refund(long time, long saleId) implements Event {}
+
+  private record Tick(long time) implements Event {}
+
+  @Test
+  void choosesTheSmallestRecordWithAllPresentFields() throws InvalidRecordException {
+    InputFormat<Event> format = InputFormat.forSealedInterface(Event.class);
+    assertThat(format.getFieldNames()).containsExactly("time", "cents", "coupon", "sale_id");
+    assertThat(format.decodeFields(new Cells("1", null, null, null))).isEqualTo(new Tick(1));
+    assertThat(format.decodeFields(new Cells("1", null, null, "2"))).isEqualTo(new Refund(1, 2));
+    assertThat(format.decodeFields(new Cells("1", "3", null, null)))
+        .isEqualTo(new Sale(1, 3, null));
+    assertThatThrownBy(() -> format.decodeFields(new Cells("1", null, "x", null)))
+        .hasMessage("absent: time=1");
+    assertThatThrownBy(() -> format.decodeFields(new Cells("1", "3", null, "2")))
+        .hasMessage("Event has no record with all of the present fields: time=1 cents=3 sale_id=2");
+  }
+
+  @Test
+  void refusesProtobufSchemaThatDoesNotFit() {
+    ProtobufSchema schema = new ProtobufSchema().withField(ProtobufSchema.Type.INT64, "time", 1);
+    assertThatThrownBy(() -> InputFormat.forRecord(Refund.class).withProtobufSchema(schema))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("No field sale_id");
+    assertThatThrownBy(() -> schema.withField(ProtobufSchema.Type.INT64, "sale_id", 1))
+        .hasMessageContaining("repeat in [time=1, sale_id=1]");
+    assertThatThrownBy(() -> schema.withField(ProtobufSchema.Type.INT64, "sale_id", 0))
+        .hasMessageContaining("number=0");
   }
 
   @Test
@@ -102,10 +143,14 @@ class RecordFormatTest {
   }
 
   private static Visit decodeVisit(String... cells) throws InvalidRecordException {
-    return FORMAT.decodeFields(new Cells(Arrays.asList(cells)));
+    return FORMAT.decodeFields(new Cells(cells));
   }
 
   private record Cells(List<String> cells) implements FieldValues {
+    Cells(String... cells) {
+      this(Arrays.asList(cells));
+    }
+
     @Override
     public boolean isPresent(int index) {
       return cells.get(index) != null;

@@ -47,6 +47,11 @@ class FixedValueStateTest {
           long key = random.nextInt(KEY_COUNT);
           task.selectKey(key);
           if (random.nextBoolean()) assertThat(state.getValue()).isEqualTo(expectedShapes.get(key));
+          Shape defaultShape = createShape(random);
+          if (random.nextBoolean()) {
+            assertThat(state.getValueOrDefault(defaultShape))
+                .isEqualTo(expectedShapes.getOrDefault(key, defaultShape));
+          }
           // Another state moves the slot within the row, or the row itself.
           if (random.nextInt(4) == 0)
             task.values().getFirst().setValue("x".repeat(random.nextInt(200)));

@@ -87,6 +87,16 @@ public final class Codecs {
     return (Codec<T>) VARIABLE_WIDTH_CODECS.get(type);
   }
 
+  /** Returns a codec that cannot write, for the saved state of a migration. */
+  public static <T> Codec<T> createReadOnlyCodec(String schema, Function<BinaryInput, T> reader) {
+    return createCodec(
+        schema,
+        (_, _) -> {
+          throw new UnsupportedOperationException("The codec " + schema + " is read-only");
+        },
+        reader);
+  }
+
   /** Returns a codec made of two functions; see {@link Codec#getSchema} for {@code schema}. */
   public static <T> Codec<T> createCodec(
       String schema, BiConsumer<T, BinaryOutput> writer, Function<BinaryInput, T> reader) {

@@ -46,6 +46,12 @@ final class DerivedCodec<T> implements FixedLayout.DerivedType<T> {
     }
   }
 
+  /** The inherited method would share its type profile with all codecs. */
+  @Override
+  public T readValue(BinaryInput input, T previous) {
+    return readValue(input);
+  }
+
   @Override
   public String getSchema() {
     return schema;

@@ -38,6 +38,20 @@ public final class ClassCopies {
     }
   }
 
+  /**
+   * Returns the constructors of copies of {@code template}, one for each class of a job's function.
+   * All tasks and attempts then share a copy, and with it the compiled code.
+   */
+  public static ClassValue<MethodHandle> createCopyCache(
+      MethodHandles.Lookup lookup, Class<?> template) {
+    return new ClassValue<>() {
+      @Override
+      protected MethodHandle computeValue(Class<?> functionClass) {
+        return defineCopy(lookup, template);
+      }
+    };
+  }
+
   /** Calls a constructor that {@link #defineCopy} returned. */
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // A copy has no name to cast to.
   public static <T> T createInstance(MethodHandle constructor, Object... arguments) {

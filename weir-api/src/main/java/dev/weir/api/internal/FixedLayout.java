@@ -12,17 +12,13 @@ import static java.lang.invoke.MethodType.methodType;
 
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
-import java.lang.invoke.VarHandle;
 import java.lang.reflect.RecordComponent;
-import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * primitives, which can be read and overwritten at constant offsets.
  *
  * @param template the encoding of the complete value whose primitives are all 0
- * @param reader has the type {@code (long offset) T}
- * @param writer has the type {@code (T, long offset) void}, and overwrites a complete value with
+ * @param reader has the type {@code (long address) T}
+ * @param writer has the type {@code (T, long address) void}, and overwrites a complete value with
  *     another
  * @param completenessTest has the type {@code (T) boolean}
  */
@@ -48,29 +44,42 @@ public record FixedLayout(
     @Nullable Class<?> getLayoutClass();
   }
 
+  /**
+   * Little-endian memory. For a primitive type, it gives handles of the types {@code (long address)
+   * primitive} and {@code (long address, primitive) void}.
+   */
+  public record Memory(
+      Function<Class<?>, MethodHandle> getters, Function<Class<?>, MethodHandle> setters) {}
+
   /** A larger field count takes more than one byte. */
   private static final int MAX_FIELD_COUNT = Byte.MAX_VALUE;
 
-  private static final Map<Class<?>, ValueLayout> PRIMITIVES =
+  private static final Map<Class<?>, Integer> BYTE_COUNTS =
       Map.of(
-          boolean.class, ValueLayout.JAVA_BOOLEAN,
-          byte.class, ValueLayout.JAVA_BYTE,
-          int.class, ValueLayout.JAVA_INT_UNALIGNED,
-          long.class, ValueLayout.JAVA_LONG_UNALIGNED,
-          float.class, ValueLayout.JAVA_FLOAT_UNALIGNED,
-          double.class, ValueLayout.JAVA_DOUBLE_UNALIGNED);
+          boolean.class,
+          1,
+          byte.class,
+          1,
+          int.class,
+          4,
+          long.class,
+          8,
+          float.class,
+          4,
+          double.class,
+          8);
 
   private static final MethodHandle SUM =
-      findFunction(Long.class, "sum", methodType(long.class, long.class, long.class));
+      RecordReflection.findMethod(MethodHandles.publicLookup(), Long.class, "sum");
   private static final MethodHandle NON_NULL =
-      findFunction(Objects.class, "nonNull", methodType(boolean.class, Object.class));
+      RecordReflection.findMethod(MethodHandles.publicLookup(), Objects.class, "nonNull");
 
   /**
-   * Returns the layout of values in {@code segment}, with {@code T} erased, or null if the size of
+   * Returns the layout of values in {@code memory}, with {@code T} erased, or null if the size of
    * {@code type} varies. {@code type} must have a derived codec.
    */
-  public static @Nullable FixedLayout deriveLayout(Class<?> type, MemorySegment segment) {
-    FixedLayout layout = type.isRecord() ? deriveRecord(type, segment, 0) : null;
+  public static @Nullable FixedLayout deriveLayout(Class<?> type, Memory memory) {
+    FixedLayout layout = type.isRecord() ? deriveRecord(type, memory, 0) : null;
     if (layout == null) return null;
     return new FixedLayout(
         layout.template,
@@ -79,10 +88,9 @@ public record FixedLayout(
         layout.completenessTest.asType(layout.completenessTest.type().erase()));
   }
 
-  private static @Nullable FixedLayout deriveField(
-      Class<?> type, MemorySegment segment, int offset) {
+  private static @Nullable FixedLayout deriveField(Class<?> type, Memory memory, int offset) {
     if (type.isRecord()) {
-      FixedLayout nested = deriveRecord(type, segment, offset + 1); // After the presence byte.
+      FixedLayout nested = deriveRecord(type, memory, offset + 1); // After the presence byte.
       if (nested == null) return null;
       MethodHandle test = nested.completenessTest;
       ByteArrayOutput template = new ByteArrayOutput(0);
@@ -94,22 +102,20 @@ public record FixedLayout(
           nested.writer,
           joinTests(NON_NULL.asType(test.type()), test));
     }
-    ValueLayout primitive = PRIMITIVES.get(type);
-    if (primitive == null) return null;
-    VarHandle field = primitive.withOrder(ByteOrder.LITTLE_ENDIAN).varHandle();
+    Integer byteCount = BYTE_COUNTS.get(type);
+    if (byteCount == null) return null;
     MethodHandle shift = insertArguments(SUM, 1, (long) offset);
-    MethodHandle getter = field.toMethodHandle(VarHandle.AccessMode.GET).bindTo(segment);
-    MethodHandle setter = field.toMethodHandle(VarHandle.AccessMode.SET).bindTo(segment);
+    MethodHandle getter = memory.getters.apply(type);
+    MethodHandle setter = memory.setters.apply(type);
     return new FixedLayout(
-        new byte[(int) primitive.byteSize()],
+        new byte[byteCount],
         filterArguments(getter, 0, shift),
         permuteArguments(
             filterArguments(setter, 0, shift), methodType(void.class, type, long.class), 1, 0),
         createTrueTest(type));
   }
 
-  private static @Nullable FixedLayout deriveRecord(
-      Class<?> type, MemorySegment segment, int offset) {
+  private static @Nullable FixedLayout deriveRecord(Class<?> type, Memory memory, int offset) {
     List<RecordComponent> components = RecordReflection.listComponents(type);
     if (components.size() > MAX_FIELD_COUNT) return null;
     ByteArrayOutput template = new ByteArrayOutput(0);
@@ -119,7 +125,7 @@ public record FixedLayout(
     MethodHandle test = createTrueTest(type);
     for (int index = 0; index < components.size(); index++) {
       RecordComponent component = components.get(index);
-      FixedLayout field = deriveField(component.getType(), segment, offset + template.getLength());
+      FixedLayout field = deriveField(component.getType(), memory, offset + template.getLength());
       if (field == null) return null;
       template.writeBytes(field.template, 0, field.template.length);
       fieldReaders[index] = field.reader;
@@ -142,13 +148,5 @@ public record FixedLayout(
 
   private static MethodHandle joinTests(MethodHandle first, MethodHandle second) {
     return guardWithTest(first, second, empty(second.type()));
-  }
-
-  private static MethodHandle findFunction(Class<?> owner, String name, MethodType type) {
-    try {
-      return MethodHandles.publicLookup().findStatic(owner, name, type);
-    } catch (ReflectiveOperationException exception) {
-      throw new LinkageError("Cannot find %s.%s".formatted(owner.getName(), name), exception);
-    }
   }
 }

@@ -10,47 +10,54 @@ import dev.weir.api.source.ProtobufSchema.Type;
 import dev.weir.connectors.text.RecordDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** The reusable fields of one message, as they were on the wire, and their conversions. */
+/** The reusable fields of one message, and their conversions. */
 final class ProtobufFields implements FieldValues {
   private static final Set<Type> INTEGER_TYPES = EnumSet.range(Type.INT32, Type.SFIXED64);
   private static final byte[] NO_BYTES = {};
 
   private final Field[] fields;
-  private final Type[] types;
+  private final UsualMessage.Decoder usualDecoder;
 
   /** A number's bits, or a string's offset in the high half and its length in the low half. */
   private final long[] wireValues;
 
-  /** A field occurred in the current message if its entry equals {@link #messageNumber}. */
-  private final long[] messageNumbers;
+  private final boolean[] isOnWire;
 
-  private long messageNumber;
+  /** The converted values of all fields, if {@link #isUsual}. */
+  private final long[] integers;
+
+  private boolean isUsual;
   private byte[] message = NO_BYTES;
 
   ProtobufFields(List<Field> fields) {
     this.fields = fields.toArray(Field[]::new);
-    types = fields.stream().map(Field::type).toArray(Type[]::new);
-    wireValues = new long[types.length];
-    messageNumbers = new long[types.length];
+    usualDecoder = UsualMessage.getDecoder(fields);
+    wireValues = new long[fields.size()];
+    isOnWire = new boolean[fields.size()];
+    integers = new long[fields.size()];
   }
 
+  /** Sets all fields and returns true, or leaves them all to the setters. */
+  boolean tryReadUsualMessage(byte[] bytes, int offset, int length) {
+    isUsual = usualDecoder.decodeIntegers(bytes, offset, length, integers);
+    return isUsual;
+  }
+
+  /** Must follow a message whose fields were set one by one. */
   void clearFields() {
-    messageNumber++;
-  }
-
-  /** Drops the array of the last message's strings. */
-  void releaseMessage() {
+    Arrays.fill(isOnWire, false);
     message = NO_BYTES;
   }
 
   void setNumber(int index, long wireValue) {
     wireValues[index] = wireValue;
-    messageNumbers[index] = messageNumber;
+    isOnWire[index] = true;
   }
 
   void setString(int index, byte[] bytes, int offset, int length) {
@@ -59,46 +66,39 @@ final class ProtobufFields implements FieldValues {
   }
 
   int[] listIntegerIndexes() {
-    return IntStream.range(0, types.length)
-        .filter(index -> INTEGER_TYPES.contains(types[index]))
+    return IntStream.range(0, fields.length)
+        .filter(index -> INTEGER_TYPES.contains(fields[index].type()))
         .toArray();
   }
 
   @Override
   public boolean isPresent(int index) {
-    if (messageNumbers[index] != messageNumber) return false;
-    return (int) wireValues[index] != 0 || hasOtherPresence(index);
+    return isUsual ? integers[index] != 0 || fields[index].isOptional() : hasWireValue(index);
   }
 
-  /** A 32-bit type ignores the high half of its varint. */
-  private boolean hasOtherPresence(int index) {
+  private boolean hasWireValue(int index) {
+    if (!isOnWire[index]) return false;
     return fields[index].isOptional()
-        || switch (types[index]) {
-          case INT32, UINT32, SINT32 -> false;
+        || switch (fields[index].type()) {
+          case INT32, UINT32, SINT32 -> (int) wireValues[index] != 0; // The high half is ignored.
           default -> wireValues[index] != 0;
         };
   }
 
   private long getWireValue(int index) throws InvalidRecordException {
-    return messageNumbers[index] == messageNumber ? wireValues[index] : getDefaultValue(index);
-  }
-
-  private long getDefaultValue(int index) throws InvalidRecordException {
-    if (fields[index].isOptional())
-      throw new InvalidRecordException(fields[index].name() + " is absent");
-    return 0;
+    if (isOnWire[index]) return wireValues[index];
+    if (!fields[index].isOptional()) return 0;
+    throw new InvalidRecordException(fields[index].name() + " is absent");
   }
 
   @Override
   public long getLong(int index) throws InvalidRecordException {
-    long value = getWireValue(index);
-    Type type = types[index];
-    if (type == Type.INT64) return value;
-    return type == Type.SINT64 ? decodeZigZag(value) : convertInteger(index, value);
+    return isUsual ? integers[index] : convertInteger(index);
   }
 
-  private long convertInteger(int index, long value) throws InvalidRecordException {
-    return switch (types[index]) {
+  private long convertInteger(int index) throws InvalidRecordException {
+    long value = getWireValue(index);
+    return switch (fields[index].type()) {
       case INT64, SFIXED64 -> value;
       case INT32, SFIXED32 -> (int) value;
       case UINT32, FIXED32 -> Integer.toUnsignedLong((int) value);
@@ -120,7 +120,7 @@ final class ProtobufFields implements FieldValues {
 
   @Override
   public double getDouble(int index) throws InvalidRecordException {
-    return switch (types[index]) {
+    return switch (fields[index].type()) {
       case FLOAT -> Float.intBitsToFloat((int) getWireValue(index));
       case DOUBLE -> Double.longBitsToDouble(getWireValue(index));
       default -> throw createMismatch(index, "a floating-point number");
@@ -129,13 +129,13 @@ final class ProtobufFields implements FieldValues {
 
   @Override
   public boolean getBoolean(int index) throws InvalidRecordException {
-    if (types[index] != Type.BOOL) throw createMismatch(index, "a boolean");
+    if (fields[index].type() != Type.BOOL) throw createMismatch(index, "a boolean");
     return getWireValue(index) != 0;
   }
 
   @Override
   public String getString(int index) throws InvalidRecordException {
-    if (types[index] != Type.STRING) throw createMismatch(index, "a string");
+    if (fields[index].type() != Type.STRING) throw createMismatch(index, "a string");
     long range = getWireValue(index);
     int offset = (int) (range >>> Integer.SIZE);
     String text = new String(message, offset, (int) range, UTF_8);
@@ -151,6 +151,6 @@ final class ProtobufFields implements FieldValues {
   private ConfigurationException createMismatch(int index, String expectedKind) {
     return new ConfigurationException(
         "The Protobuf field %s is declared as %s, but the input format reads it as %s"
-            .formatted(fields[index].name(), types[index], expectedKind));
+            .formatted(fields[index].name(), fields[index].type(), expectedKind));
   }
 }

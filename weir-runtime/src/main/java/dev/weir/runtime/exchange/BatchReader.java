@@ -1,11 +1,11 @@
 package dev.weir.runtime.exchange;
 
+import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.LittleEndian;
 import dev.weir.state.KeyedStore;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** Reads batches in groups of records, so that the keys of a group can be prefetched together. */
 public final class BatchReader {
@@ -90,21 +90,19 @@ public final class BatchReader {
     prefetchSink = sink;
   }
 
-  /**
-   * Decodes record {@code index} of the group, and moves {@code position} to it. The codec may
-   * overwrite {@code previousRecord}.
-   */
-  public <T> T readRecord(
-      int index, Codec<T> codec, @Nullable T previousRecord, RecordPosition position) {
+  /** Returns the value of record {@code index} of the group, and moves {@code position} to it. */
+  public BinaryInput openRecord(int index, RecordPosition position) {
     position.moveTo(partitions[index], offsets[index], watermarks[index]);
     input.setPosition(keyOffsets[index] + keyLengths[index]);
-    T record =
-        previousRecord == null ? codec.readValue(input) : codec.readValue(input, previousRecord);
+    return input;
+  }
+
+  /** Throws unless {@code codec} has read the whole value of record {@code index}. */
+  public void closeRecord(int index, Codec<?> codec) {
     if (input.getPosition() != valueEnds[index]) {
       throw new IllegalStateException(
           "The codec " + codec.getSchema() + " did not read exactly the bytes that it wrote");
     }
-    return record;
   }
 
   /** Returns the encoded size of record {@code index}, with its key. */

@@ -5,10 +5,13 @@ import dev.weir.api.KeyedFunction;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.internal.ClassCopies;
 import dev.weir.runtime.exchange.BatchReader;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.PendingSnapshot;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,15 +20,16 @@ import org.jspecify.annotations.Nullable;
  * Calls a keyed function for records, timers and checkpoint callbacks, with the right key selected
  * in its store.
  */
-final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedContext<K, R> {
+abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedContext<K, R> {
   private static final int MAX_CALLS_PER_STEP = 256;
+  private static final ClassValue<MethodHandle> COPIES =
+      ClassCopies.createCopyCache(MethodHandles.lookup(), KeyedRecordLoop.class);
 
-  private final KeyedStore store;
-  private final KeyedFunction<K, T, R> function;
+  final KeyedStore store;
+  final KeyedFunction<K, T, R> function;
   private final Codec<K> keyCodec;
-  private final Codec<T> recordCodec;
-  private final RecordPosition position;
-  private final DeferredRecords<T> deferred;
+  final Codec<T> recordCodec;
+  final DeferredRecords<T> deferred;
   private final TimerChainGuard chainGuard;
   private final boolean hasReadOnlyCallback;
   private boolean isInCheckpointCallback;
@@ -48,8 +52,17 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
     hasReadOnlyCallback = function.isCheckpointCallbackReadOnly();
     keyCodec = node.partitioning().keyCodec();
     recordCodec = node.partitioning().recordCodec();
-    position = chain.getPosition();
     chainGuard = new TimerChainGuard(node.name(), this::encodeKey);
+  }
+
+  static <K, T, R> KeyedOperator<K, T, R> createOperator(
+      OperatorChain chain,
+      int nodeIndex,
+      KeyedNode<K, T, R> node,
+      KeyedStore store,
+      DeferredRecords<T> deferred) {
+    return ClassCopies.createInstance(
+        COPIES.get(node.factory().getClass()), chain, nodeIndex, node, store, deferred);
   }
 
   private byte[] encodeKey() {
@@ -61,29 +74,13 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
   /** Processes or defers the next group of records, and returns their count. */
   int processGroup(BatchReader reader) {
     int count = reader.readGroup(store);
-    T reusableRecord = null; // A record that waits is not reusable.
-    for (int index = 0; index < count; index++) {
-      T record = reader.readRecord(index, recordCodec, reusableRecord, position);
-      reusableRecord = null;
-      if (!deferred.isEmpty()
-          && deferred.appendIfWaiting(
-              reader.getKey(index), record, reader.getLength(index), position)) continue;
-      store.selectPrefetchedKey(index);
-      runDueCallback();
-      function.prefetchState(record, this);
-      CompletableFuture<?> load = store.takePendingLoad();
-      if (load == null) {
-        store.migrateSelectedKey();
-        function.processRecord(record, this);
-        reusableRecord = record;
-      } else {
-        deferred.deferRecord(reader.getKey(index), record, reader.getLength(index), position, load);
-      }
-    }
+    processRecords(reader, count);
     chainGuard.recordInputTime(position.watermark);
     position.partition = RecordPosition.NONE;
     return count;
   }
+
+  abstract void processRecords(BatchReader reader, int count);
 
   /**
    * Processes the waiting records of one key whose load has completed, and returns false if there
@@ -174,7 +171,7 @@ final class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedCo
   }
 
   /** Lets the selected key's callback see the state at the barrier, before anything changes it. */
-  private void runDueCallback() {
+  final void runDueCallback() {
     if (hasDueCallbacks && store.takeDueMark()) runCallback();
   }
 

@@ -59,7 +59,8 @@ public final class KeyedTask<K, T, R> extends Task {
     super(environment, stage, task);
     this.store = store;
     operator =
-        new KeyedOperator<>(chain, environment.plan().getNodeIndex(stage), node, store, deferred);
+        KeyedOperator.createOperator(
+            chain, environment.plan().getNodeIndex(stage), node, store, deferred);
     watermark = restoredWatermark;
   }
 

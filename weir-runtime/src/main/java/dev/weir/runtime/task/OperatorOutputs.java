@@ -10,9 +10,9 @@ import java.util.Objects;
 
 /** Passes the results of one operator to its consumers. */
 class OperatorOutputs<R> implements RecordContext<R> {
-  private final RecordPosition position;
+  final RecordPosition position;
   private final TaskMeter meter;
-  private final Operator<Object> mainConsumer;
+  final Operator<Object> mainConsumer;
   private final OutputTag<?>[] tags;
   private final List<Operator<Object>> tagConsumers = new ArrayList<>();
 
@@ -55,18 +55,19 @@ class OperatorOutputs<R> implements RecordContext<R> {
   }
 
   @Override
-  public final void emitRecord(R record) {
-    mainConsumer.processRecord(Objects.requireNonNull(record, "A function emitted null"));
+  public void emitRecord(R record) {
+    mainConsumer.processRecord(checkRecord(record));
   }
 
   @Override
   public final <S> void emitRecord(OutputTag<S> tag, S record) {
     for (int index = 0; index < tags.length; index++) {
-      if (tags[index].equals(tag))
-        tagConsumers
-            .get(index)
-            .processRecord(Objects.requireNonNull(record, "A function emitted null"));
+      if (tags[index].equals(tag)) tagConsumers.get(index).processRecord(checkRecord(record));
     }
+  }
+
+  static Object checkRecord(Object record) {
+    return Objects.requireNonNull(record, "A function emitted null");
   }
 
   final boolean hasSideConsumer() {

@@ -67,7 +67,8 @@ class BatchFormatTest {
     BatchReader reader = new BatchReader();
     reader.openBatch(writeBatch(List.of(new Entry(0, 0, 0, "key", "more than eight bytes"))));
     reader.readGroup(STORE);
-    assertThatThrownBy(() -> reader.readRecord(0, Codecs.LONG, null, new RecordPosition()))
+    Codecs.LONG.readValue(reader.openRecord(0, new RecordPosition()));
+    assertThatThrownBy(() -> reader.closeRecord(0, Codecs.LONG))
         .hasMessageContaining("did not read exactly");
   }
 
@@ -93,7 +94,8 @@ class BatchFormatTest {
     while (reader.hasRecords()) {
       int count = reader.readGroup(STORE);
       for (int index = 0; index < count; index++) {
-        String value = reader.readRecord(index, Codecs.STRING, null, position);
+        String value = Codecs.STRING.readValue(reader.openRecord(index, position));
+        reader.closeRecord(index, Codecs.STRING);
         String key = UTF_8.decode(reader.getKey(index)).toString();
         entries.add(new Entry(position.partition, position.offset, position.watermark, key, value));
       }

@@ -1,19 +1,16 @@
 package dev.weir.state.memory;
 
+import static dev.weir.state.memory.AddressAccess.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
-import dev.weir.api.internal.FixedLayout;
+import dev.weir.api.internal.RecordReflection;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteOrder;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Allocates and accesses native memory by address. It uses the C allocator because closing a shared
@@ -26,7 +23,14 @@ public final class NativeMemory {
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
-  private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  private static final MethodHandle GET_BYTE = AddressAccess.INSTANCE.createGetter(byte.class);
+  private static final MethodHandle PUT_BYTE = AddressAccess.INSTANCE.createSetter(byte.class);
+  private static final MethodHandle GET_SHORT = AddressAccess.INSTANCE.createGetter(short.class);
+  private static final MethodHandle PUT_SHORT = AddressAccess.INSTANCE.createSetter(short.class);
+  private static final MethodHandle GET_INT = AddressAccess.INSTANCE.createGetter(int.class);
+  private static final MethodHandle PUT_INT = AddressAccess.INSTANCE.createSetter(int.class);
+  private static final MethodHandle GET_LONG = AddressAccess.INSTANCE.createGetter(long.class);
+  private static final MethodHandle PUT_LONG = AddressAccess.INSTANCE.createSetter(long.class);
   private static final MethodHandle ALIGNED_ALLOC =
       findFunction("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
   private static final MethodHandle FREE =
@@ -84,51 +88,82 @@ public final class NativeMemory {
    */
   static void prefetchRanges(long[] addresses, int count, long byteCount) {
     long sink = 0;
-    for (int i = 0; i < count; i++) {
-      long address = addresses[i];
-      if (address == 0) continue;
-      sink +=
-          ALL.get(JAVA_LONG_UNALIGNED, address)
-              + ALL.get(JAVA_LONG_UNALIGNED, address + byteCount - Long.BYTES);
+    try {
+      for (int i = 0; i < count; i++) {
+        long address = addresses[i];
+        if (address == 0) continue;
+        sink +=
+            (long) GET_LONG.invokeExact(address)
+                + (long) GET_LONG.invokeExact(address + byteCount - Long.BYTES);
+      }
+    } catch (Throwable thrown) {
+      throw RecordReflection.propagateThrowable(thrown);
     }
     if (sink == Long.MIN_VALUE) Thread.onSpinWait(); // The compiler would remove unused loads.
   }
 
-  /** Returns the layout of {@code type} with addresses as its offsets, or null if it has none. */
-  public static @Nullable FixedLayout deriveLayout(Class<?> type) {
-    return FixedLayout.deriveLayout(type, ALL);
-  }
-
   static byte getByte(long address) {
-    return ALL.get(JAVA_BYTE, address);
+    try {
+      return (byte) GET_BYTE.invokeExact(address);
+    } catch (Throwable thrown) {
+      throw RecordReflection.propagateThrowable(thrown);
+    }
   }
 
   static void putByte(long address, int value) {
-    ALL.set(JAVA_BYTE, address, (byte) value);
+    try {
+      PUT_BYTE.invokeExact(address, (byte) value);
+    } catch (Throwable thrown) {
+      throw RecordReflection.propagateThrowable(thrown);
+    }
   }
 
   static short getShort(long address) {
-    return ALL.get(JAVA_SHORT_UNALIGNED, address);
+    try {
+      return (short) GET_SHORT.invokeExact(address);
+    } catch (Throwable thrown) {
+      throw RecordReflection.propagateThrowable(thrown);
+    }
   }
 
   static void putShort(long address, int value) {
-    ALL.set(JAVA_SHORT_UNALIGNED, address, (short) value);
+    try {
+      PUT_SHORT.invokeExact(address, (short) value);
+    } catch (Throwable thrown) {
+      throw RecordReflection.propagateThrowable(thrown);
+    }
   }
 
   public static int getInt(long address) {
-    return ALL.get(JAVA_INT_UNALIGNED, address);
+    try {
+      return (int) GET_INT.invokeExact(address);
+    } catch (Throwable thrown) {
+      throw RecordReflection.propagateThrowable(thrown);
+    }
   }
 
   public static void putInt(long address, int value) {
-    ALL.set(JAVA_INT_UNALIGNED, address, value);
+    try {
+      PUT_INT.invokeExact(address, value);
+    } catch (Throwable thrown) {
+      throw RecordReflection.propagateThrowable(thrown);
+    }
   }
 
   public static long getLong(long address) {
-    return ALL.get(JAVA_LONG_UNALIGNED, address);
+    try {
+      return (long) GET_LONG.invokeExact(address);
+    } catch (Throwable thrown) {
+      throw RecordReflection.propagateThrowable(thrown);
+    }
   }
 
   static void putLong(long address, long value) {
-    ALL.set(JAVA_LONG_UNALIGNED, address, value);
+    try {
+      PUT_LONG.invokeExact(address, value);
+    } catch (Throwable thrown) {
+      throw RecordReflection.propagateThrowable(thrown);
+    }
   }
 
   public static void readBytes(long address, byte[] target, int offset, int length) {

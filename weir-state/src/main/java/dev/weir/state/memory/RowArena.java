@@ -189,10 +189,12 @@ public final class RowArena {
       pages = Arrays.copyOf(pages, index * 2);
       pageAddresses = Arrays.copyOf(pageAddresses, index * 2);
     }
+    long arenaBytes = Math.max(allocatedBytes, expectedBytes);
+    // In small pages, nearly every random access to a larger arena would also miss the TLB.
+    long preferredBytes = arenaBytes < NativeMemory.HUGE_PAGE_BYTES ? arenaBytes / 4 : arenaBytes;
     int regularBytes =
         Math.clamp(
-            Long.highestOneBit(
-                Math.min(Math.max(allocatedBytes, expectedBytes) / 4, account.getMaxPageBytes())),
+            Long.highestOneBit(Math.min(preferredBytes, account.getMaxPageBytes())),
             MIN_PAGE_BYTES,
             NativeMemory.HUGE_PAGE_BYTES);
     boolean isOversized = rowBytes > regularBytes / 2;

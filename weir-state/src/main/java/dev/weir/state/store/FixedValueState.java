@@ -5,6 +5,8 @@ import dev.weir.api.internal.FixedLayout;
 import dev.weir.api.internal.RecordReflection;
 import dev.weir.api.state.EncodedValue;
 import dev.weir.api.state.ValueState;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +20,11 @@ final class FixedValueState<V> implements ValueState<V> {
   private static final FixedLayout LAYOUT =
       ClassCopies.getConstant(MethodHandles.lookup(), 0, FixedLayout.class);
 
+  private static final int BYTE_COUNT = LAYOUT.template().length;
+
   private final KeySelection selection;
   private final int stateId;
+  private final MemorySegment defaultBytes = Arena.ofAuto().allocate(BYTE_COUNT);
 
   /** Handles the values that are absent or have another size. */
   private final StoredValueState<V> general;
@@ -32,14 +37,31 @@ final class FixedValueState<V> implements ValueState<V> {
 
   @Override
   public @Nullable V getValue() {
-    long address = selection.findContent(stateId, LAYOUT.template().length);
-    return address == 0 ? general.getValue() : readFields(address);
+    long address = selection.findContent(stateId, BYTE_COUNT);
+    if (address != 0) return readFields(address);
+    return selection.hasSlot(stateId) ? general.getValue() : null;
+  }
+
+  /**
+   * Reads a copy of {@code defaultValue}, because the JIT allocates a record that may come from
+   * either of two branches.
+   */
+  @Override
+  public V getValueOrDefault(V defaultValue) {
+    long address = selection.findContent(stateId, BYTE_COUNT);
+    if (address == 0) {
+      if (selection.hasSlot(stateId) || !isComplete(defaultValue))
+        return general.getValueOrDefault(defaultValue);
+      address = defaultBytes.address();
+      writeFields(defaultValue, address);
+    }
+    return readFields(address);
   }
 
   @Override
-  public V getValueOrDefault(V defaultValue) {
-    long address = selection.findContent(stateId, LAYOUT.template().length);
-    return address == 0 ? general.getValueOrDefault(defaultValue) : readFields(address);
+  public void setValue(V value) {
+    if (isComplete(value)) writeFields(value, selection.editContent(stateId, LAYOUT.template()));
+    else general.setValue(value);
   }
 
   @SuppressWarnings("unchecked") // The layout was derived from Class<V>.
@@ -51,14 +73,16 @@ final class FixedValueState<V> implements ValueState<V> {
     }
   }
 
-  @Override
-  public void setValue(V value) {
+  private boolean isComplete(V value) {
     try {
-      if (!(boolean) LAYOUT.completenessTest().invokeExact((Object) value)) {
-        general.setValue(value);
-        return;
-      }
-      long address = selection.editContent(stateId, LAYOUT.template());
+      return (boolean) LAYOUT.completenessTest().invokeExact((Object) value);
+    } catch (Throwable thrown) {
+      throw RecordReflection.propagateThrowable(thrown);
+    }
+  }
+
+  private void writeFields(V value, long address) {
+    try {
       LAYOUT.writer().invokeExact((Object) value, address);
     } catch (Throwable thrown) {
       throw RecordReflection.propagateThrowable(thrown);

@@ -179,7 +179,10 @@ final class KeySelection {
 
   /** Returns the address of a slot's header and sets {@link #foundLength}, or returns 0. */
   private long findSlot(int slotId) {
-    if (slotId == foundSlotId) return foundSlot;
+    return slotId == foundSlotId ? foundSlot : searchSlot(slotId);
+  }
+
+  private long searchSlot(int slotId) {
     if (rowAddress == 0 && getRow() == NO_ROW) return 0;
     long slot = Rows.getValueAddress(rowAddress);
     long end = slot + Rows.getValueLength(rowAddress);
@@ -195,6 +198,10 @@ final class KeySelection {
       slot += SLOT_HEADER_BYTES + length;
     }
     return 0;
+  }
+
+  boolean hasSlot(int slotId) {
+    return findSlot(slotId) != 0;
   }
 
   /** Returns the address of a slot's content if that has {@code length} bytes, and otherwise 0. */

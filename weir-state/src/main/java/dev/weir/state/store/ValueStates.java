@@ -4,19 +4,23 @@ import dev.weir.api.codec.Codec;
 import dev.weir.api.internal.ClassCopies;
 import dev.weir.api.internal.FixedLayout;
 import dev.weir.api.state.ValueState;
-import dev.weir.state.memory.NativeMemory;
+import dev.weir.state.memory.AddressAccess;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.util.Optional;
 
 /** Chooses the implementation of a value state. */
 final class ValueStates {
+  private static final FixedLayout.Memory MEMORY =
+      new FixedLayout.Memory(
+          AddressAccess.INSTANCE::createGetter, AddressAccess.INSTANCE::createSetter);
+
   /** All tasks and attempts share a record's copy, and with it the compiled code. */
   private static final ClassValue<Optional<MethodHandle>> FIXED_CONSTRUCTORS =
       new ClassValue<>() {
         @Override
         protected Optional<MethodHandle> computeValue(Class<?> type) {
-          return Optional.ofNullable(NativeMemory.deriveLayout(type))
+          return Optional.ofNullable(FixedLayout.deriveLayout(type, MEMORY))
               .map(
                   layout ->
                       ClassCopies.defineCopy(
