@@ -3,7 +3,7 @@
 FROM eclipse-temurin:25-jdk
 RUN useradd --system --uid 10001 --create-home weir \
     && install --directory --owner weir /var/cache/weir
-COPY bin/weir /opt/weir/bin/
+COPY bin/weir bin/compiler-commands /opt/weir/bin/
 COPY scripts /opt/weir/scripts
 COPY lib /opt/weir/lib
 RUN /opt/weir/scripts/create-startup-cache

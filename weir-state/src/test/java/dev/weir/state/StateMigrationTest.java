@@ -66,7 +66,9 @@ class StateMigrationTest {
   @Test
   void declaresNoEarlierStateInNewJob() throws IOException {
     try (TestStores stores = new TestStores(null, MEMORY_BUDGET_BYTES, 0)) {
-      restoreNewTask(stores);
+      NewTask task = restoreNewTask(stores);
+      selectKey(task, 1);
+      task.count().setValue(1L);
       stores.takeCheckpoint();
 
       KeyedStore store = stores.restoreStore();

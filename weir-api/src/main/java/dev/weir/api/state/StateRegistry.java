@@ -69,7 +69,10 @@ public interface StateRegistry {
         current, declareTimeMapState(savedName, savedCodec, retention), converter);
   }
 
-  /** Returns whether the job resumes from a version that declared the state {@code name}. */
+  /**
+   * Returns whether the job resumes from a version that declared the state {@code name}. It may be
+   * false in a task that has no saved data.
+   */
   default boolean hasSavedState(String name) {
     return false;
   }
