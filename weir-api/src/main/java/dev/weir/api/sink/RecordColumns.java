@@ -3,17 +3,39 @@ package dev.weir.api.sink;
 import static java.lang.invoke.MethodType.methodType;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.internal.ClassCopies;
 import dev.weir.api.internal.RecordReflection;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the columns of {@link RowFormat#forRecord}. */
 final class RecordColumns {
+  /** Each attempt builds its job graph anew, and should find the getters compiled. */
+  private static final ClassValue<List<Column<Object>>> COLUMNS =
+      new ClassValue<>() {
+        @Override
+        protected List<Column<Object>> computeValue(Class<?> type) {
+          return RecordReflection.listComponents(type).stream()
+              .map(RecordColumns::deriveColumn)
+              .toList();
+        }
+      };
+
+  private static final MethodHandle CHECK_NOT_NULL = findNullCheck();
+
   private RecordColumns() {}
 
-  static <T> Column<T> deriveColumn(RecordComponent component) {
+  @SuppressWarnings("unchecked") // The getters take any object, and cast it to the record class.
+  static <T> List<Column<T>> getColumns(Class<T> type) {
+    return (List<Column<T>>) (List<?>) COLUMNS.get(type);
+  }
+
+  private static Column<Object> deriveColumn(RecordComponent component) {
     String name = RecordReflection.formatFieldName(component);
     String location = RecordReflection.describeComponent(component);
     if (RecordReflection.isNullable(component)) {
@@ -21,23 +43,20 @@ final class RecordColumns {
           "Cannot derive a column: %s is nullable, but output values are never null"
               .formatted(location));
     }
-    MethodHandle accessor =
-        RecordReflection.findAccessor(component).asType(methodType(Object.class, Object.class));
-    Function<T, Object> getter = row -> readComponent(accessor, row, location);
     Class<?> type = methodType(component.getType()).unwrap().returnType();
-    if (type == long.class || type == int.class || type == short.class || type == byte.class) {
-      return new Column.OfLong<>(name, row -> ((Number) getter.apply(row)).longValue());
-    }
-    if (type == double.class || type == float.class) {
-      return new Column.OfDouble<>(name, row -> ((Number) getter.apply(row)).doubleValue());
-    }
+    if (type == long.class || type == int.class || type == short.class || type == byte.class)
+      return new Column.OfLong<>(name, createGetter(component, long.class));
+    if (type == double.class || type == float.class)
+      return new Column.OfDouble<>(name, createGetter(component, double.class));
     if (type == boolean.class)
-      return new Column.OfBoolean<>(name, row -> (Boolean) getter.apply(row));
-    if (type.isEnum())
-      return new Column.OfString<>(name, row -> ((Enum<?>) getter.apply(row)).name());
-    if (type == String.class || type == Instant.class) {
-      return new Column.OfString<>(
-          name, row -> getter.apply(row).toString(), type == Instant.class);
+      return new Column.OfBoolean<>(name, createGetter(component, boolean.class));
+    if (type == String.class)
+      return new Column.OfString<>(name, createGetter(component, Object.class));
+    if (type.isEnum() || type == Instant.class) {
+      Function<Object, Object> getter = createGetter(component, Object.class);
+      return type.isEnum()
+          ? new Column.OfString<>(name, row -> ((Enum<?>) getter.apply(row)).name())
+          : new Column.OfString<>(name, row -> getter.apply(row).toString(), true);
     }
     throw new ConfigurationException(
         ("Cannot derive a column: %s has the type %s; expected a primitive number, boolean, their"
@@ -45,13 +64,38 @@ final class RecordColumns {
             .formatted(location, component.getGenericType().getTypeName()));
   }
 
-  private static Object readComponent(MethodHandle accessor, Object row, String location) {
-    Object value;
-    try {
-      value = (Object) accessor.invokeExact(row);
-    } catch (Throwable thrown) {
-      throw RecordReflection.propagateThrowable(thrown);
+  /** Returns a {@link ComponentGetter}, as the interface that has {@code resultType}. */
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  private static <G> G createGetter(RecordComponent component, Class<?> resultType) {
+    MethodHandle accessor = RecordReflection.findAccessor(component);
+    Class<?> type = component.getType();
+    if (!type.isPrimitive()) {
+      MethodHandle check =
+          MethodHandles.insertArguments(
+              CHECK_NOT_NULL, 1, RecordReflection.describeComponent(component));
+      accessor = MethodHandles.filterReturnValue(accessor, check.asType(methodType(type, type)));
     }
+    return ClassCopies.createInstance(
+        ClassCopies.defineCopy(
+            MethodHandles.lookup(),
+            ComponentGetter.class,
+            accessor.asType(methodType(resultType, Object.class))));
+  }
+
+  private static MethodHandle findNullCheck() {
+    try {
+      return MethodHandles.lookup()
+          .findStatic(
+              RecordColumns.class,
+              "checkNotNull",
+              methodType(Object.class, Object.class, String.class));
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("Cannot find checkNotNull", exception);
+    }
+  }
+
+  @SuppressWarnings("UnusedMethod") // Called through CHECK_NOT_NULL.
+  private static Object checkNotNull(@Nullable Object value, String location) {
     if (value == null) {
       throw new IllegalArgumentException(location + " is null, but output values are never null");
     }

@@ -1,7 +1,6 @@
 package dev.weir.api.sink;
 
 import dev.weir.api.ConfigurationException;
-import dev.weir.api.internal.RecordReflection;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
@@ -33,10 +32,7 @@ public record RowFormat<T>(List<Column<T>> columns) {
    *     type
    */
   public static <T extends Record> RowFormat<T> forRecord(Class<T> type) {
-    return new RowFormat<>(
-        RecordReflection.listComponents(type).stream()
-            .map(RecordColumns::<T>deriveColumn)
-            .toList());
+    return new RowFormat<>(RecordColumns.getColumns(type));
   }
 
   public RowFormat<T> withLong(String name, ToLongFunction<? super T> getter) {
