@@ -6,6 +6,7 @@ import dev.weir.runtime.control.JobStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,10 +19,11 @@ import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 
 /** The processes of {@code weir cluster start}, and the CPU time that they have used. */
-final class EngineCluster implements AutoCloseable {
+final class EngineCluster implements AutoCloseable, LiveEngine.Instance {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final Testbed testbed;
+  private final Path launcher;
   private final ClusterDirectory directory;
   private final List<String> startArguments;
   private final Set<ProcessHandle> processes = ConcurrentHashMap.newKeySet();
@@ -30,8 +32,15 @@ final class EngineCluster implements AutoCloseable {
 
   EngineCluster(Testbed testbed, int workerCount, List<String> flags)
       throws IOException, InterruptedException {
+    this(testbed, Testbed.LAUNCHER, testbed.getEngineDirectory(), workerCount, flags);
+  }
+
+  EngineCluster(
+      Testbed testbed, Path launcher, Path rootDirectory, int workerCount, List<String> flags)
+      throws IOException, InterruptedException {
     this.testbed = testbed;
-    directory = new ClusterDirectory(testbed.getEngineDirectory());
+    this.launcher = launcher;
+    directory = new ClusterDirectory(rootDirectory);
     List<String> arguments =
         new ArrayList<>(
             List.of(
@@ -45,7 +54,7 @@ final class EngineCluster implements AutoCloseable {
 
   /** Starts the processes that are not running. */
   void startProcesses() throws IOException, InterruptedException {
-    testbed.runEngineCommand(startArguments);
+    testbed.runEngineCommand(launcher, startArguments);
     processes.addAll(directory.findProcesses().values());
   }
 
@@ -78,6 +87,7 @@ final class EngineCluster implements AutoCloseable {
 
   void submitJob(List<String> flags) throws IOException, InterruptedException {
     testbed.runClientCommand(
+        launcher,
         Stream.concat(Stream.of("submit", "meter", "--cluster=" + directory.root()), flags.stream())
             .toList());
   }
@@ -122,10 +132,20 @@ final class EngineCluster implements AutoCloseable {
     return cpuTimesByPid.values().stream().mapToLong(Duration::toMillis).sum() / 1e3;
   }
 
+  @Override
+  public List<ProcessHandle> listProcesses() {
+    return List.copyOf(processes);
+  }
+
   /** Sends SIGKILL, which also ends a paused worker. */
+  @Override
+  public void stopProcesses() {
+    processes.forEach(ProcessHandle::destroyForcibly);
+  }
+
   @Override
   public void close() {
     client.close();
-    processes.forEach(ProcessHandle::destroyForcibly);
+    stopProcesses();
   }
 }

@@ -8,7 +8,12 @@ import picocli.CommandLine.Command;
     name = "bin/benchmark",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {DrainBenchmark.class, FailureBenchmark.class, PathBenchmark.class},
+    subcommands = {
+      DrainBenchmark.class,
+      LiveBenchmark.class,
+      FailureBenchmark.class,
+      PathBenchmark.class
+    },
     description =
         "Run the meter job, verify all of its output, and print the figures as one JSON line.")
 public final class MeterBenchmark {

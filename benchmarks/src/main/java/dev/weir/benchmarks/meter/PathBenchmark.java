@@ -107,7 +107,7 @@ final class PathBenchmark extends Scenario {
             "--seed=" + seed,
             "--skew=" + skew,
             "--dirty=" + dirtyFraction);
-    testbed.runClientCommand(concatenateLists(command, List.of(flags)));
+    testbed.runClientCommand(Testbed.LAUNCHER, concatenateLists(command, List.of(flags)));
   }
 
   /** Writes consecutive rounds that all arrive {@link #BACKFILL_AGE} after the first one. */

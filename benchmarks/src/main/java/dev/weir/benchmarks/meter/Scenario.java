@@ -108,7 +108,7 @@ abstract class Scenario implements Callable<Integer> {
     return Stream.concat(Stream.of(flags), engineFlags.stream()).toList();
   }
 
-  private static void deleteTopics(KafkaLocation kafka, String prefix)
+  static void deleteTopics(KafkaLocation kafka, String prefix)
       throws ExecutionException, InterruptedException {
     try (Admin admin = Admin.create(kafka.createConfig(Map.of()))) {
       admin

@@ -23,14 +23,12 @@ import org.jspecify.annotations.Nullable;
  * them all.
  */
 final class Testbed implements AutoCloseable {
-  private static final Path LAUNCHER = Path.of(System.getProperty("weir.launcher", "bin/weir"));
+  static final Path LAUNCHER = Path.of(System.getProperty("weir.launcher", "bin/weir"));
   private static final String IMAGE_RUN_NAME = "aged";
   private static final String KAFKA_PORT_FILE = "kafka-port";
 
   /** These files are preallocated and sparse, and a broker rebuilds them. */
   private static final Pattern KAFKA_INDEX_FILE = Pattern.compile(".*/\\d{20}\\.(time)?index");
-
-  private static final double CLOCK_TICKS_PER_SECOND = 100;
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final Map<String, String> environment = new HashMap<>(Map.of("WEIR_SKIP_BUILD", "1"));
@@ -54,7 +52,7 @@ final class Testbed implements AutoCloseable {
             : keptDirectory.toAbsolutePath();
     Files.createDirectories(getRunDirectory());
     if (keptDirectory == null) addResource(() -> PathUtils.deleteDirectory(rootDirectory));
-    addResource(this::deleteEngineData);
+    addResource(this::deleteRunData);
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     CoreLayout.pinProcess(ProcessHandle.current().pid(), cores.generator());
   }
@@ -184,15 +182,21 @@ final class Testbed implements AutoCloseable {
 
   /** Runs {@code bin/weir} on the engine's cores; processes that it leaves behind stay on them. */
   void runEngineCommand(List<String> arguments) throws IOException, InterruptedException {
-    runCommand(
-        cores.engine(), Stream.concat(Stream.of(LAUNCHER.toString()), arguments.stream()).toList());
+    runEngineCommand(LAUNCHER, arguments);
   }
 
-  /** Runs {@code bin/weir} on the other cores. */
-  void runClientCommand(List<String> arguments) throws IOException, InterruptedException {
+  void runEngineCommand(Path launcher, List<String> arguments)
+      throws IOException, InterruptedException {
+    runCommand(
+        cores.engine(), Stream.concat(Stream.of(launcher.toString()), arguments.stream()).toList());
+  }
+
+  /** Runs {@code launcher} on the other cores. */
+  void runClientCommand(Path launcher, List<String> arguments)
+      throws IOException, InterruptedException {
     runCommand(
         cores.generator(),
-        Stream.concat(Stream.of(LAUNCHER.toString()), arguments.stream()).toList());
+        Stream.concat(Stream.of(launcher.toString()), arguments.stream()).toList());
   }
 
   /** Runs {@code weir verify}, and then {@code secondChecker} if it is not empty, on all cores. */
@@ -203,18 +207,19 @@ final class Testbed implements AutoCloseable {
         cores.all(),
         Stream.concat(Stream.of(LAUNCHER.toString(), "verify", threads), arguments.stream())
             .toList());
-    if (secondChecker.isEmpty()) return;
+    runChecker(secondChecker, arguments);
+  }
+
+  /** Runs {@code checker}, unless it is empty, on all cores. */
+  void runChecker(String checker, List<String> arguments) throws IOException, InterruptedException {
+    if (checker.isEmpty()) return;
     runCommand(
-        cores.all(),
-        Stream.concat(Stream.of(secondChecker.split(" ", -1)), arguments.stream()).toList());
+        cores.all(), Stream.concat(Stream.of(checker.split(" ", -1)), arguments.stream()).toList());
   }
 
   /** Returns the CPU time of this process's children that have ended. */
   static double readChildCpuSeconds() throws IOException {
-    String status = Files.readString(Path.of("/proc/self/stat"));
-    String[] fields = status.substring(status.lastIndexOf(')') + 2).split(" ", -1);
-    return (Long.parseLong(fields[13]) + Long.parseLong(fields[14]))
-        / CLOCK_TICKS_PER_SECOND; // cutime, cstime
+    return CpuSample.ProcessTimes.readTimes(Path.of("/proc/self")).childSeconds();
   }
 
   @Override
@@ -228,8 +233,8 @@ final class Testbed implements AutoCloseable {
     }
   }
 
-  private void runCommand(List<Integer> allowedCores, List<String> command)
-      throws IOException, InterruptedException {
+  /** Starts a process that ends with this testbed at the latest. */
+  Process startCommand(List<Integer> allowedCores, List<String> command) throws IOException {
     System.out.println("+ " + String.join(" ", command));
     ProcessBuilder builder =
         new ProcessBuilder("taskset", "--cpu-list", CoreLayout.formatCores(allowedCores))
@@ -238,20 +243,30 @@ final class Testbed implements AutoCloseable {
     builder.environment().putAll(environment);
     Process process = builder.start();
     addResource(() -> process.destroyForcibly().waitFor());
+    return process;
+  }
+
+  private void runCommand(List<Integer> allowedCores, List<String> command)
+      throws IOException, InterruptedException {
+    Process process = startCommand(allowedCores, command);
     if (process.waitFor() != 0)
       throw new IOException(
           "%s exited with code %d".formatted(command.subList(0, 2), process.exitValue()));
   }
 
   /** Keeps only the logs of a run. */
-  private void deleteEngineData() throws IOException {
+  private void deleteRunData() throws IOException {
     if (keepsData) return;
-    for (Path path :
-        List.of(
-            getRunDirectory().resolve("minio"),
-            getEngineDirectory().resolve("local"),
-            getEngineDirectory().resolve("snapshots"))) {
-      if (Files.exists(path)) PathUtils.deleteDirectory(path);
-    }
+    deleteIfExists(getRunDirectory().resolve("minio"));
+    deleteEngineData(getEngineDirectory());
+  }
+
+  static void deleteEngineData(Path engineDirectory) throws IOException {
+    deleteIfExists(engineDirectory.resolve("local"));
+    deleteIfExists(engineDirectory.resolve("snapshots"));
+  }
+
+  private static void deleteIfExists(Path directory) throws IOException {
+    if (Files.exists(directory)) PathUtils.deleteDirectory(directory);
   }
 }
