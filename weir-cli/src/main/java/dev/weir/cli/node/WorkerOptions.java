@@ -4,6 +4,7 @@ import dev.weir.cli.console.ByteCount;
 import dev.weir.cli.console.Formats;
 import dev.weir.cli.console.Ranges;
 import dev.weir.cli.job.JarJobLoader;
+import dev.weir.runtime.platform.LocalMachineProbe;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.storage.DurableFiles;
 import dev.weir.runtime.worker.Worker;
@@ -83,7 +84,8 @@ public final class WorkerOptions {
             settings,
             backend,
             new JarJobLoader(
-                jar -> ContentObjects.readContent(platform.objects(), jar), localDirectory));
+                jar -> ContentObjects.readContent(platform.objects(), jar), localDirectory),
+            new LocalMachineProbe(localDirectory));
     worker.start();
     return worker;
   }

@@ -12,22 +12,13 @@ import dev.weir.runtime.coordinator.CheckpointRequests.Kind;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Failure;
-import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.Report;
-import dev.weir.runtime.protocol.WorkerAddress;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,24 +26,48 @@ import org.slf4j.LoggerFactory;
  * Moves one job toward the goal in its record, through one attempt after another. Runs in the
  * leader's event loop.
  *
- * <p>Invariant: a job has at most one of a preparation and an attempt, and either starts only from
- * a record with no pending change. An attempt's epoch is durable before any worker learns it.
+ * <p>The transitions between its {@link Phase}s, none of which is durable:
+ *
+ * <pre>
+ * Waiting            -> Attempting   the job has workers, and its next epoch is durable
+ * Attempting         -> BackingOff   a failure, the loss of a worker or a planned restart
+ * Attempting         -> Waiting      the job has ended
+ * BackingOff         -> Waiting      the delay has passed
+ * any but Preparing  -> Preparing    a submission or a new partition
+ * Preparing          -> Waiting      a worker has answered, or the job was cancelled
+ * Preparing          -> Suspended    the same, if it came from there
+ * Suspended          -> Waiting      an accepted submission is durable
+ * </pre>
+ *
+ * <p>Invariant: a preparation or an attempt starts only from a record with no pending change. An
+ * attempt's epoch is durable before any worker learns it.
  */
 final class JobController implements AttemptListener {
   private static final Logger LOG = LoggerFactory.getLogger(JobController.class);
 
+  private sealed interface Phase {}
+
+  /** The record may ask for an attempt, but only a new submission continues the job. */
+  private record Suspended() implements Phase {}
+
+  /** An attempt starts as soon as the record asks for one and there are workers. */
+  private record Waiting() implements Phase {}
+
+  /** The attempt of {@code epoch} has ended, and the next must not start yet. */
+  private record BackingOff(long epoch) implements Phase {}
+
+  private record Preparing(Preparation preparation, boolean wasSuspended) implements Phase {}
+
+  private record Attempting(AttemptController attempt) implements Phase {}
+
   private final JobContext job;
-  private final ToIntFunction<WorkerSession> taskCounter;
+  private final PlacementPolicy placements;
   private final RestartPolicy restarts = new RestartPolicy();
   private final CheckpointRequests requests = new CheckpointRequests();
   private final GarbageCollector collector;
-  private final CutOffDetector cutOffDetector;
+  private final WorkerSupervisor supervisor;
   private final JobMonitor monitor;
-  private @Nullable Preparation preparation;
-  private @Nullable AttemptController attempt;
-  private @Nullable Placement lastPlacement;
-  private boolean isSuspended;
-  private boolean isBackingOff;
+  private Phase phase;
 
   /** Whether this term has compared the record with the output. One comparison is enough. */
   private boolean isOutputChecked;
@@ -70,11 +85,11 @@ final class JobController implements AttemptListener {
             objects,
             new ManifestCache(objects),
             new JobHistory(store.getRecord().name(), leader));
-    this.taskCounter = taskCounter;
+    placements = new PlacementPolicy(job, taskCounter);
     collector = new GarbageCollector(job);
-    cutOffDetector = new CutOffDetector(job);
     monitor = new JobMonitor(job);
-    isSuspended = !leader.settings().resumesJobs();
+    supervisor = new WorkerSupervisor(job, monitor);
+    phase = leader.settings().resumesJobs() ? new Waiting() : new Suspended();
     if (isActive())
       job.history()
           .recordRestart(
@@ -86,142 +101,128 @@ final class JobController implements AttemptListener {
   }
 
   Optional<AttemptController> getAttempt() {
-    return Optional.ofNullable(attempt);
+    return phase instanceof Attempting(var attempt) ? Optional.of(attempt) : Optional.empty();
   }
 
   Optional<Preparation> getPreparation() {
-    return Optional.ofNullable(preparation);
+    return phase instanceof Preparing preparing
+        ? Optional.of(preparing.preparation())
+        : Optional.empty();
   }
 
-  CutOffDetector getCutOffDetector() {
-    return cutOffDetector;
+  WorkerSupervisor getSupervisor() {
+    return supervisor;
   }
 
   /** Returns whether the job would run if more workers were connected. */
   boolean needsWorkers() {
-    return attempt == null && isActive() && findWorkerShortage().isPresent();
+    return getAttempt().isEmpty() && isActive() && placements.findShortage().isPresent();
   }
 
   boolean isActive() {
-    return !isSuspended && job.getRecord().needsAttempt();
+    return !isSuspended() && job.getRecord().needsAttempt();
+  }
+
+  private boolean isSuspended() {
+    return phase instanceof Suspended
+        || (phase instanceof Preparing preparing && preparing.wasSuspended());
   }
 
   /** Starts whatever the job's record and the cluster allow. It may be called at any time. */
   void reconcileJob() {
-    if (attempt != null) {
-      attempt.advanceProtocol();
-    } else if (!job.store().hasPendingChanges() && !isBackingOff) {
-      if (preparation != null) {
-        preparation.ensureSent(job);
-      } else if (isActive() && findWorkerShortage().isEmpty()) {
-        raiseEpoch();
+    switch (phase) {
+      case Attempting(var attempt) -> attempt.advanceProtocol();
+      case Preparing preparing -> {
+        if (!job.store().hasPendingChanges()) preparing.preparation().ensureSent(job);
       }
+      case Waiting _ -> {
+        if (canStartAttempt()) raiseEpoch();
+      }
+      case BackingOff _, Suspended _ -> {}
     }
+  }
+
+  private boolean canStartAttempt() {
+    return phase instanceof Waiting
+        && !job.store().hasPendingChanges()
+        && isActive()
+        && placements.findShortage().isEmpty();
   }
 
   void handleTick() {
     reconcileJob();
     collector.collectIfDue();
-    monitor.handleTick(attempt);
-    if (attempt == null) return;
-    List<WorkerSession> usableWorkers = listUsableWorkers();
+    monitor.handleTick(getAttempt().orElse(null));
+    getPreparation()
+        .map(Preparation::getConfiguration)
+        .or(() -> isActive() ? Optional.of(job.getConfiguration()) : Optional.empty())
+        .map(
+            configuration ->
+                new Command.LoadJob(job.getRecord().id(), configuration.definitionObject()))
+        .ifPresent(job.leader().workers()::preloadJob);
+    if (!(phase instanceof Attempting(var attempt))) return;
     if (attempt.isRunning() && !requests.hasRequest(Kind.RESTART)) {
-      if (attempt.getWorkers().stream()
-          .anyMatch(worker -> worker.isDraining() && !usableWorkers.contains(worker))) {
-        var _ = requestCheckpoint(Kind.RESTART, "A worker is drained");
-      } else if (TaskPlacer.needsRebalance(attempt.getPlacement(), usableWorkers)) {
-        var _ = requestCheckpoint(Kind.RESTART, "Tasks move to workers that have joined");
-      }
+      placements
+          .findReasonToMove(attempt.getWorkers())
+          .ifPresent(
+              reason -> {
+                var _ = requestCheckpoint(Kind.RESTART, reason);
+              });
     }
     attempt.handleTick();
-    if (attempt != null)
-      cutOffDetector
-          .handleTick(attempt)
-          .ifPresent(cause -> restartJob(cause, false, Duration.ZERO));
+    getAttempt()
+        .flatMap(supervisor::handleTick)
+        .ifPresent(cause -> restartJob(cause, false, Duration.ZERO));
   }
 
-  private List<WorkerSession> listUsableWorkers() {
-    return job.leader().workers().listUsable(job.getConfiguration().settings().minWorkerCount());
-  }
-
-  private Optional<String> findWorkerShortage() {
-    int count = listUsableWorkers().size();
-    int neededCount = job.getConfiguration().settings().minWorkerCount();
-    // A new leader waits for the workers of the previous attempt, while any are arriving.
-    if (job.leader().settings().resumesJobs()
-        && lastPlacement == null
-        && job.leader().workers().isGrowing())
-      neededCount = Math.max(neededCount, job.getRecord().workerCount());
-    return count >= neededCount
-        ? Optional.empty()
-        : Optional.of(
-            "The job waits for workers: %d are available, and it needs %d."
-                .formatted(count, neededCount));
+  /** Handles a report of the current attempt. */
+  void handleReport(WorkerSession worker, Report.AttemptReport report) {
+    supervisor.recordReport(worker, report);
+    getAttempt().orElseThrow().handleReport(worker, report);
   }
 
   private void raiseEpoch() {
-    int parallelism = job.getConfiguration().settings().parallelism();
-    int workerCount = Math.min(parallelism, listUsableWorkers().size());
+    int workerCount = placements.countWorkers();
     job.store()
         .updateRecord(
             record -> record.withNextEpoch(workerCount),
             () -> {
               job.leader().observeStep(ProtocolStep.EPOCH_RAISED);
-              if (job.store().hasPendingChanges()
-                  || preparation != null
-                  || findWorkerShortage().isPresent()) return;
-              Map<WorkerAddress, WorkerSession> sessions = new LinkedHashMap<>();
-              listUsableWorkers().stream()
-                  .sorted(Comparator.comparingInt(taskCounter))
-                  .forEach(worker -> sessions.put(worker.getAddress(), worker));
-              lastPlacement =
-                  TaskPlacer.placeTasks(
-                      parallelism, List.copyOf(sessions.keySet()), findPreviousTasks(parallelism));
-              attempt =
-                  new AttemptController(
-                      job,
-                      lastPlacement,
-                      lastPlacement.workers().stream()
-                          .map(address -> Objects.requireNonNull(sessions.get(address)))
-                          .toList(),
-                      isOutputChecked,
-                      this);
-              restarts.recordAttempt(attempt.getWorkers());
-              attempt.deployTasks();
-              if (requests.awaitsCheckpoint()) attempt.requestCheckpoint();
+              if (canStartAttempt()) startAttempt();
             });
   }
 
-  /** Returns where tasks last ran, by worker name. A new leader learns it from the workers. */
-  private Map<String, List<Integer>> findPreviousTasks(int parallelism) {
-    if (lastPlacement != null)
-      return lastPlacement.getParallelism() == parallelism
-          ? lastPlacement.mapTasksByWorkerName()
-          : Map.of();
-    return listUsableWorkers().stream()
-        .collect(
-            Collectors.toMap(
-                WorkerSession::getName, worker -> worker.listEarlierTasks(job.getRecord().id())));
+  private void startAttempt() {
+    PlacementPolicy.Assignment assignment = placements.assignTasks();
+    AttemptController attempt =
+        new AttemptController(
+            job, assignment.placement(), assignment.workers(), isOutputChecked, this);
+    phase = new Attempting(attempt);
+    restarts.recordAttempt(assignment.workers());
+    supervisor.recordAttempt(assignment.workers());
+    attempt.deployTasks();
+    if (requests.awaitsCheckpoint()) attempt.requestCheckpoint();
   }
 
   /** Stops the attempt, if any, and has a worker check {@code next}. */
   CompletableFuture<Void> startPreparation(Preparation next) {
     endAttempt(false);
-    preparation = next;
+    phase = new Preparing(next, isSuspended());
     reconcileJob();
     return next.getResult();
   }
 
   void handlePrepared(Report.Prepared report) {
-    Preparation accepted = preparation;
+    Preparation accepted = getPreparation().orElse(null);
     if (accepted == null || !accepted.hasRequestId(report.requestId())) return;
-    preparation = null;
+    endPreparation();
 
     job.store()
         .updateRecord(
             record -> accepted.applyTo(record, report.restorePoint()),
             () -> {
-              isSuspended = false;
+              if (phase instanceof Suspended) phase = new Waiting();
+              if (accepted.isSubmission()) placements.recordSubmission();
               isOutputChecked = true;
               restarts.recordProgress();
               accepted.getResult().complete(null);
@@ -230,17 +231,22 @@ final class JobController implements AttemptListener {
   }
 
   void handlePrepareFailed(Report.PrepareFailed report) {
-    if (preparation == null || !preparation.hasRequestId(report.requestId())) return;
+    if (getPreparation().filter(current -> current.hasRequestId(report.requestId())).isEmpty())
+      return;
     failPreparation(report.failure().message());
     if (isActive()) handleFailure(report.failure());
   }
 
   private void failPreparation(String message) {
-    if (preparation != null)
-      preparation
-          .getResult()
-          .completeExceptionally(new RequestException(RequestException.Reason.REFUSED, message));
-    preparation = null;
+    if (!(phase instanceof Preparing(var preparation, _))) return;
+    endPreparation();
+    preparation
+        .getResult()
+        .completeExceptionally(new RequestException(RequestException.Reason.REFUSED, message));
+  }
+
+  private void endPreparation() {
+    phase = isSuspended() ? new Suspended() : new Waiting();
   }
 
   /**
@@ -251,10 +257,10 @@ final class JobController implements AttemptListener {
         requests.addRequest(
             kind,
             reason,
-            attempt == null
-                ? job.getRecord().checkpoints().nextCheckpoint() + 1
-                : attempt.getNextCheckpoint());
-    if (attempt != null) attempt.requestCheckpoint();
+            getAttempt()
+                .map(AttemptController::getNextCheckpoint)
+                .orElse(job.getRecord().checkpoints().nextCheckpoint() + 1));
+    getAttempt().ifPresent(AttemptController::requestCheckpoint);
     return result;
   }
 
@@ -273,12 +279,10 @@ final class JobController implements AttemptListener {
 
   void handleWorkerLoss(WorkerSession worker, String cause) {
     restarts.forgetWorker(worker);
-    if (preparation != null) preparation.handleWorkerLoss(worker);
-
-    if (attempt != null && attempt.getWorkers().contains(worker))
+    getPreparation().ifPresent(preparation -> preparation.handleWorkerLoss(worker));
+    if (phase instanceof Attempting(var attempt) && attempt.getWorkers().contains(worker))
       restartJob(cause, false, Duration.ZERO);
-    if (lastPlacement != null && lastPlacement.workers().contains(worker.getAddress()))
-      job.history().recordWorkerLoss(worker.getName(), cause);
+    if (placements.wasUsed(worker)) job.history().recordWorkerLoss(worker.getName(), cause);
   }
 
   @Override
@@ -292,7 +296,7 @@ final class JobController implements AttemptListener {
 
   @Override
   public void recordFailedWorker(WorkerSession worker) {
-    cutOffDetector.recordFailure(worker);
+    supervisor.recordFailure(worker);
   }
 
   @Override
@@ -313,22 +317,23 @@ final class JobController implements AttemptListener {
   private void restartJob(String cause, boolean isPlanned, Duration delay) {
     endAttempt(false);
     job.history().recordRestart(cause, isPlanned);
-    isBackingOff = true;
+    Phase backingOff = new BackingOff(job.getRecord().epoch());
+    phase = backingOff;
     job.leader()
         .loop()
         .scheduleEvent(
             delay,
             () -> {
-              isBackingOff = false;
+              if (phase.equals(backingOff)) phase = new Waiting();
               reconcileJob();
             });
   }
 
   private void endAttempt(boolean deletesLocalFiles) {
-    if (attempt == null) return;
+    if (!(phase instanceof Attempting(var attempt))) return;
     attempt.broadcastCommand(new Command.Cancel(attempt.getId(), deletesLocalFiles));
     attempt.close();
-    attempt = null;
+    phase = new Waiting();
   }
 
   @Override
@@ -357,13 +362,13 @@ final class JobController implements AttemptListener {
     isOutputChecked = true;
     restarts.recordProgress();
     requests.completeRequests(Kind.SAVEPOINT, saved.ref().checkpoint());
-    if (attempt != null && requests.awaitsCheckpoint()) attempt.requestCheckpoint();
+    if (requests.awaitsCheckpoint()) getAttempt().ifPresent(AttemptController::requestCheckpoint);
     reconcileJob();
   }
 
   @Override
   public void handlePublished(long checkpoint) {
-    cutOffDetector.recordProgress();
+    supervisor.recordPublication();
     job.manifests().evictUnneeded(job.getRecord().checkpoints());
     if (!job.getRecord().needsAttempt()) {
       endAttempt(job.getRecord().goal().state() == JobState.FINISHED);
@@ -373,7 +378,7 @@ final class JobController implements AttemptListener {
     } else {
       requests
           .completeRequests(Kind.RESTART, checkpoint)
-          .filter(_ -> attempt != null)
+          .filter(_ -> phase instanceof Attempting)
           .ifPresent(reason -> restartJob(reason, true, Duration.ZERO));
     }
     collector.collectIfDue();
@@ -390,8 +395,9 @@ final class JobController implements AttemptListener {
 
   /** Returns the status of a job that has a configuration. */
   JobStatus buildStatus(Optional<String> metadataOutage) {
-    JobStatusBuilder builder = new JobStatusBuilder(job, attempt, collector, monitor);
-    if (preparation != null)
+    JobStatusBuilder builder =
+        new JobStatusBuilder(job, getAttempt().orElse(null), collector, monitor);
+    if (phase instanceof Preparing)
       return builder.buildStatus(
           JobState.WAITING, Optional.of("A worker is checking the job's state, input and output."));
     if (!isActive()) {
@@ -401,10 +407,10 @@ final class JobController implements AttemptListener {
               Optional.of("The job was interrupted; submit it again to continue."))
           : builder.buildStatus(job.getRecord().goal().state(), Optional.empty());
     }
-    if (attempt != null)
+    if (phase instanceof Attempting(var attempt))
       return builder.buildStatus(
           attempt.isRunning() ? JobState.RUNNING : JobState.RESTORING, metadataOutage);
-    Optional<String> waitingReason = metadataOutage.or(this::findWorkerShortage);
+    Optional<String> waitingReason = metadataOutage.or(placements::findShortage);
     return builder.buildStatus(
         waitingReason.isPresent() ? JobState.WAITING : JobState.RESTORING,
         waitingReason

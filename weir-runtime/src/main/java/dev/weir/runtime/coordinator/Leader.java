@@ -62,6 +62,7 @@ final class Leader {
       Runnable fenceHandler) {
     WorkerRegistry workers =
         new WorkerRegistry(
+            platform.scheduler(),
             staleWrites,
             (worker, cause) ->
                 jobsByName.values().forEach(job -> job.handleWorkerLoss(worker, cause)));
@@ -202,7 +203,7 @@ final class Leader {
           storeCheck.recordPass(worker, passed.roundNumber());
       case Report.ProbePassed passed when worker != null -> {
         JobController job = jobsByName.get(passed.jobName());
-        if (job != null) job.getCutOffDetector().recordPass(worker, passed.roundNumber());
+        if (job != null) job.getSupervisor().recordPass(worker, passed);
       }
       case Report.AttemptReport attemptReport when worker != null ->
           handleAttemptReport(worker, attemptReport);
@@ -211,15 +212,16 @@ final class Leader {
   }
 
   private void handleAttemptReport(WorkerSession worker, Report.AttemptReport report) {
-    Optional<AttemptController> attempt =
-        streamAttempts()
-            .filter(candidate -> candidate.getId().equals(report.attempt()))
-            .findFirst();
-    if (attempt.isPresent()) {
-      attempt.get().handleReport(worker, report);
-    } else if (report instanceof Report.Acknowledged) {
-      context.staleWrites().countRefusal(StaleWriteCounter.Boundary.ACKNOWLEDGEMENT);
+    for (JobController job : jobsByName.values()) {
+      if (job.getAttempt()
+          .filter(attempt -> attempt.getId().equals(report.attempt()))
+          .isPresent()) {
+        job.handleReport(worker, report);
+        return;
+      }
     }
+    if (report instanceof Report.Acknowledged)
+      context.staleWrites().countRefusal(StaleWriteCounter.Boundary.ACKNOWLEDGEMENT);
   }
 
   void handleClose(Connection connection, String cause) {

@@ -2,6 +2,7 @@ package dev.weir.runtime.coordinator;
 
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.StoreProbe;
+import dev.weir.runtime.protocol.Timeouts;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Notices that the leader cannot reach the snapshot store although a worker can, by the rule of
- * {@link CutOffDetector}. Workers probe only while the leader's probes fail. Runs in the leader's
+ * {@link PeerComparison}. Workers probe only while the leader's probes fail. Runs in the leader's
  * event loop.
  */
 final class LeaderStoreCheck {
@@ -33,7 +34,7 @@ final class LeaderStoreCheck {
   }
 
   boolean isCutOff() {
-    return failedRoundCount >= CutOffDetector.ROUND_COUNT;
+    return failedRoundCount >= PeerComparison.ROUND_COUNT;
   }
 
   void recordPass(WorkerSession worker, long passedRoundNumber) {
@@ -41,7 +42,7 @@ final class LeaderStoreCheck {
   }
 
   void handleTick() {
-    if (++tickCount % CutOffDetector.ROUND_TICKS != 0) return;
+    if (++tickCount % Timeouts.countTicks(PeerComparison.PROBE_TIMEOUT) != 0) return;
     if (hasPassed) passedWorkers.clear();
     controls.retainAll(passedWorkers);
     passedWorkers.clear();

@@ -59,6 +59,10 @@ final class Preparation {
         .withGoal(isFinished ? record.goal() : JobRecord.Goal.RUN);
   }
 
+  boolean isSubmission() {
+    return isSubmission;
+  }
+
   JobRecord.Configuration getConfiguration() {
     return configuration;
   }

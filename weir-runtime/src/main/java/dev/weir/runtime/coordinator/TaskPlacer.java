@@ -1,22 +1,20 @@
 package dev.weir.runtime.coordinator;
 
 import dev.weir.runtime.protocol.Placement;
-import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Spreads a job's tasks evenly over workers. A task stays where it was if it can, because its state
  * is cached there.
  */
 final class TaskPlacer {
-  /** A new worker must stay for this long before a running job restarts to use it. */
-  private static final int SETTLING_TICKS = Timeouts.countTicks(Duration.ofSeconds(10));
 
   private TaskPlacer() {}
 
@@ -25,7 +23,8 @@ final class TaskPlacer {
    * left out. So are new workers that would not lower the highest task count, because their
    * connections and cold code slow a recovery down (journal/scale.md).
    *
-   * @param previousTasks by worker name; the lists may overlap, or be those of another parallelism
+   * @param previousTasks by worker name; each with the tasks to keep first; the lists may overlap,
+   *     or be those of another parallelism
    */
   static Placement placeTasks(
       int parallelism, List<WorkerAddress> workers, Map<String, List<Integer>> previousTasks) {
@@ -65,14 +64,17 @@ final class TaskPlacer {
     return new Placement(chosen, Arrays.stream(owners).boxed().toList());
   }
 
-  /**
-   * Returns whether the workers that have joined would lower the highest task count of a worker.
-   */
-  static boolean needsRebalance(Placement placement, List<WorkerSession> usableWorkers) {
-    int highestTaskCount = Math.ceilDiv(placement.getParallelism(), placement.workers().size());
-    return !usableWorkers.isEmpty()
-        && Math.ceilDiv(placement.getParallelism(), usableWorkers.size()) < highestTaskCount
-        && usableWorkers.stream()
-            .allMatch(worker -> worker.getResponsiveTickCount() >= SETTLING_TICKS);
+  /** Returns each worker's tasks: first those that it has kept, in their previous order. */
+  static Map<String, List<Integer>> orderBySeniority(
+      Placement placement, Map<String, List<Integer>> previousTasks) {
+    Map<String, List<Integer>> tasksByName = new HashMap<>(placement.mapTasksByWorkerName());
+    tasksByName.replaceAll(
+        (name, tasks) ->
+            Stream.concat(
+                    previousTasks.getOrDefault(name, List.of()).stream().filter(tasks::contains),
+                    tasks.stream())
+                .distinct()
+                .toList());
+    return tasksByName;
   }
 }

@@ -2,25 +2,30 @@ package dev.weir.runtime.coordinator;
 
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.platform.Connection;
+import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.SilenceTimeout;
 import dev.weir.runtime.protocol.StaleWriteCounter;
 import dev.weir.runtime.protocol.Timeouts;
+import dev.weir.runtime.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,8 +38,8 @@ final class WorkerRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerRegistry.class);
   private static final int REMOVAL_TICKS = Timeouts.countTicks(Duration.ofMinutes(1));
   private static final int MAX_CONTROL_COUNT = 3;
-  private static final byte[] PING = MessageCodec.COMMANDS.encodeMessage(new Command.Ping());
 
+  private final Scheduler scheduler;
   private final StaleWriteCounter staleWrites;
   private final BiConsumer<WorkerSession, String> lossHandler;
   private final SortedMap<String, WorkerSession> sessionsByName = new TreeMap<>();
@@ -42,10 +47,18 @@ final class WorkerRegistry {
   private final Map<Connection, ClusterStatus.CoordinatorStatus> standbys = new LinkedHashMap<>();
   private final Map<String, Map<String, Long>> staleWriteCountsByInstance = new HashMap<>();
   private final SilenceTimeout timeout = new SilenceTimeout();
+
+  /** The workers that have been told of each other. */
+  private List<WorkerSession> peers = List.of();
+
   private int tickCount;
   private int lastJoinTickCount;
 
-  WorkerRegistry(StaleWriteCounter staleWrites, BiConsumer<WorkerSession, String> lossHandler) {
+  WorkerRegistry(
+      Scheduler scheduler,
+      StaleWriteCounter staleWrites,
+      BiConsumer<WorkerSession, String> lossHandler) {
+    this.scheduler = scheduler;
     this.staleWrites = staleWrites;
     this.lossHandler = lossHandler;
   }
@@ -66,10 +79,11 @@ final class WorkerRegistry {
     List<WorkerSession> preferred =
         sessionsByName.values().stream().filter(WorkerSession::isPreferred).toList();
     if (preferred.size() >= minWorkerCount) return preferred;
-    // The last resort is a worker that is cut off, and before it one whose links failed lately.
+    // The last resort is a worker that has failed probes, and before it one whose links failed
+    // lately.
     return listResponsive().stream()
         .sorted(
-            Comparator.comparing(WorkerSession::isCutOff)
+            Comparator.comparing(WorkerSession::isImpaired)
                 .thenComparingInt(WorkerSession::getQuarantineTickCount)
                 .thenComparing(WorkerSession::isDraining))
         .limit(minWorkerCount)
@@ -122,7 +136,7 @@ final class WorkerRegistry {
     sessionsByName.put(session.getName(), session);
     sessionsByConnection.put(connection, session);
     lastJoinTickCount = tickCount;
-    connection.sendFrame(PING);
+    session.sendPing(scheduler.getNanos());
     standbys.values().forEach(standby -> session.sendCommand(new Command.WatchStandby(standby)));
   }
 
@@ -135,13 +149,15 @@ final class WorkerRegistry {
   }
 
   void recordPong(WorkerSession session) {
-    if (session.isResponsive() && timeout.recordDelay(session.getOverdueTickCount()))
+    if (session.isResponsive()
+        && !session.isImpaired()
+        && timeout.recordDelay(session.getOverdueTickCount()))
       LOG.info(
           "Worker {} answered {} ms late, so a worker may now be silent for {} ms",
           session.getName(),
           Timeouts.TICK.toMillis() * session.getOverdueTickCount(),
           Timeouts.TICK.toMillis() * timeout.getTickCount());
-    session.recordPong();
+    session.recordPong(scheduler.getNanos());
   }
 
   void recordHeartbeat(WorkerSession session, Report.Heartbeat heartbeat) {
@@ -167,7 +183,7 @@ final class WorkerRegistry {
   void handleTick() {
     tickCount++;
     timeout.countTick();
-    standbys.keySet().forEach(connection -> connection.sendFrame(PING));
+    standbys.keySet().forEach(connection -> connection.sendFrame(WorkerSession.PING));
     sessionsByName.values().forEach(WorkerSession::countTick);
     // A delay that all workers share is the leader's own, and no other worker could do better.
     var _ =
@@ -183,9 +199,54 @@ final class WorkerRegistry {
       } else {
         if (session.getHeartbeatAgeTickCount() > 2 * Timeouts.CONNECTION_TICKS)
           reportLoss(session, "its event loop is blocked");
-        session.getConnection().sendFrame(PING);
+        session.sendPing(scheduler.getNanos());
       }
     }
+    announcePeers();
+  }
+
+  /** Tells each worker of the changes in one tick, so a cold start is not quadratic in messages. */
+  private void announcePeers() {
+    List<WorkerSession> current = listResponsive();
+    if (current.equals(peers)) return;
+    Set<WorkerSession> previous = new HashSet<>(peers);
+    List<WorkerAddress> left =
+        listAddresses(peers, Predicate.not(new HashSet<>(current)::contains));
+    byte[] change =
+        MessageCodec.COMMANDS.encodeMessage(
+            new Command.UpdatePeers(
+                false, listAddresses(current, Predicate.not(previous::contains)), left));
+    byte[] all =
+        MessageCodec.COMMANDS.encodeMessage(
+            new Command.UpdatePeers(true, listAddresses(current, _ -> true), List.of()));
+    current.forEach(
+        session -> session.getConnection().sendFrame(previous.contains(session) ? change : all));
+    peers = current;
+  }
+
+  private static List<WorkerAddress> listAddresses(
+      List<WorkerSession> sessions, Predicate<WorkerSession> filter) {
+    return sessions.stream().filter(filter).map(WorkerSession::getAddress).toList();
+  }
+
+  /** Asks the workers that have not loaded {@code job} to do so. A lone one gains nothing by it. */
+  void preloadJob(Command.LoadJob job) {
+    if (peers.size() < 2) return;
+    for (WorkerSession session : peers) {
+      if (!session.hasLoaded(job) && session.getHeartbeatAgeTickCount() == 1)
+        session.sendCommand(job);
+    }
+  }
+
+  /** Returns whether {@code session} has loaded {@code job}, and has a link to each usable peer. */
+  boolean isReady(WorkerSession session, Command.LoadJob job) {
+    List<String> unlinkedPeers = session.getHeartbeat().readiness().unlinkedPeers();
+    return !session.isUnstable()
+        && session.hasLoaded(job)
+        && unlinkedPeers.size() < Report.Readiness.MAX_PEER_COUNT
+        && unlinkedPeers.stream()
+            .map(sessionsByName::get)
+            .noneMatch(peer -> peer != null && peer.isPreferred());
   }
 
   void closeConnections() {

@@ -9,23 +9,36 @@ import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 
 /** The leader's view of one connected worker. */
 final class WorkerSession {
+
+  static final byte[] PING = MessageCodec.COMMANDS.encodeMessage(new Command.Ping());
+
+  /** A worker must answer for this long before a job restarts for it, or trusts it after a loss. */
+  private static final int SETTLING_TICKS = Timeouts.countTicks(Duration.ofSeconds(10));
 
   private final Connection connection;
   private final Report.WorkerHello hello;
   private boolean isResponsive;
   private boolean isDraining;
+  private boolean wasLost;
+  private final Queue<Long> unansweredPingNanos = new ArrayDeque<>();
+  private double roundTripNanos;
   private int silentTickCount;
   private int responsiveTickCount;
   private int quarantineTickCount;
-  private int cutOffTickCount;
+  private int impairedTickCount;
   private int heartbeatAgeTickCount;
   private int failedPreparationCount;
-  private Report.Heartbeat heartbeat = new Report.Heartbeat(List.of(), Map.of(), false);
+  private Report.Heartbeat heartbeat =
+      new Report.Heartbeat(
+          List.of(), Map.of(), false, new Report.Readiness(List.of(), List.of()), 0);
 
   WorkerSession(Connection connection, Report.WorkerHello hello) {
     this.connection = connection;
@@ -58,7 +71,7 @@ final class WorkerSession {
    * remain.
    */
   boolean isPreferred() {
-    return isResponsive && !isDraining && !isQuarantined() && !isCutOff();
+    return isResponsive && !isDraining && !isQuarantined() && !isImpaired();
   }
 
   boolean isDraining() {
@@ -73,8 +86,22 @@ final class WorkerSession {
     return quarantineTickCount;
   }
 
-  int getResponsiveTickCount() {
-    return responsiveTickCount;
+  boolean isSettled() {
+    return responsiveTickCount >= SETTLING_TICKS;
+  }
+
+  /** Returns whether the worker has returned from a silence so recently that it may recur. */
+  boolean isUnstable() {
+    return wasLost && !isSettled();
+  }
+
+  boolean hasLoaded(Command.LoadJob job) {
+    return heartbeat.readiness().loadedJobs().contains(job);
+  }
+
+  /** Returns a moving average over the last few pings. */
+  double getRoundTripNanos() {
+    return roundTripNanos;
   }
 
   Report.Heartbeat getHeartbeat() {
@@ -106,14 +133,21 @@ final class WorkerSession {
     isResponsive = true;
   }
 
-  void recordPong() {
+  void sendPing(long nowNanos) {
+    unansweredPingNanos.add(nowNanos);
+    connection.sendFrame(PING);
+  }
+
+  void recordPong(long nowNanos) {
+    long sentNanos = Objects.requireNonNullElse(unansweredPingNanos.poll(), nowNanos);
+    roundTripNanos += (nowNanos - sentNanos - roundTripNanos) / 4;
     silentTickCount = 0;
   }
 
   void countTick() {
     responsiveTickCount = isResponsive ? responsiveTickCount + 1 : 0;
     quarantineTickCount = Math.max(0, quarantineTickCount - 1);
-    cutOffTickCount = Math.max(0, cutOffTickCount - 1);
+    impairedTickCount = Math.max(0, impairedTickCount - 1);
     heartbeatAgeTickCount++;
     silentTickCount++;
   }
@@ -129,6 +163,7 @@ final class WorkerSession {
 
   void markUnresponsive() {
     isResponsive = false;
+    wasLost = true;
   }
 
   void markDraining() {
@@ -140,13 +175,13 @@ final class WorkerSession {
     quarantineTickCount = Timeouts.countTicks(duration);
   }
 
-  /** Makes the worker the last resort for {@code duration}, because it cannot reach a server. */
-  void markCutOff(Duration duration) {
-    cutOffTickCount = Timeouts.countTicks(duration);
+  /** Makes the worker the last resort for {@code duration}, because it has failed probes. */
+  void markImpaired(Duration duration) {
+    impairedTickCount = Timeouts.countTicks(duration);
   }
 
-  boolean isCutOff() {
-    return cutOffTickCount > 0;
+  boolean isImpaired() {
+    return impairedTickCount > 0;
   }
 
   ClusterStatus.WorkerStatus describeStatus(int taskCount) {

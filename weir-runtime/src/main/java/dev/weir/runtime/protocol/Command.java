@@ -83,6 +83,19 @@ public sealed interface Command {
       long roundNumber)
       implements Command {}
 
+  /** Has the worker do a fixed amount of work on {@code resource}, which the leader times. */
+  record ProbeMachine(String jobName, Resource resource, long roundNumber) implements Command {}
+
+  /**
+   * Changes the workers to which the receiver keeps links, so that no attempt waits for them. If
+   * {@code isComplete}, all others have left.
+   */
+  record UpdatePeers(boolean isComplete, List<WorkerAddress> joined, List<WorkerAddress> left)
+      implements Command {}
+
+  /** Loads a job's code ahead of a deployment. */
+  record LoadJob(String jobId, String definitionObject) implements Command {}
+
   /** Checks that the worker reaches the snapshot store. Only a success is reported. */
   record ProbeStore(long roundNumber) implements Command {}
 

@@ -32,11 +32,25 @@ public sealed interface Report {
 
   /**
    * Follows every second ping, from the worker's event loop. {@code isDraining} tells whether any
-   * leader has sent a drain command.
+   * leader has sent a drain command. {@code processorShare} is the fraction of the machine's
+   * processor time that the process has used since the previous heartbeat.
    */
   record Heartbeat(
-      List<AttemptMetrics> attempts, Map<String, Long> staleWriteCounts, boolean isDraining)
+      List<AttemptMetrics> attempts,
+      Map<String, Long> staleWriteCounts,
+      boolean isDraining,
+      Readiness readiness,
+      double processorShare)
       implements Report {}
+
+  /**
+   * What a worker could start without delay.
+   *
+   * @param unlinkedPeers the names of peers to which no link is up, at most {@link #MAX_PEER_COUNT}
+   */
+  record Readiness(List<String> unlinkedPeers, List<Command.LoadJob> loadedJobs) {
+    public static final int MAX_PEER_COUNT = 8;
+  }
 
   /** Accepts a {@link Command.Prepare}. */
   record Prepared(String requestId, CheckpointRef restorePoint) implements Report {}
@@ -44,8 +58,13 @@ public sealed interface Report {
   /** Refuses a {@link Command.Prepare}. */
   record PrepareFailed(String requestId, Failure failure) implements Report {}
 
-  /** A {@link Command.Probe} has passed. */
-  record ProbePassed(String jobName, long roundNumber) implements Report {}
+  /**
+   * A {@link Command.Probe} or {@link Command.ProbeMachine} has passed.
+   *
+   * @param padding the payload of a probe of the link
+   */
+  record ProbePassed(String jobName, Resource resource, long roundNumber, String padding)
+      implements Report {}
 
   /** A {@link Command.ProbeStore} has passed. */
   record StoreProbePassed(long roundNumber) implements Report {}

@@ -6,6 +6,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.Resource;
 import dev.weir.runtime.protocol.StoreProbe;
 import dev.weir.runtime.task.ExecutionPlan;
 import java.io.IOException;
@@ -27,6 +28,6 @@ final class ServerProbe {
     }
     JobGraph graph = plan.getGraph();
     graph.sink().checkReachable(graph.getOutputSchemas());
-    return new Report.ProbePassed(probe.jobName(), probe.roundNumber());
+    return new Report.ProbePassed(probe.jobName(), Resource.SERVERS, probe.roundNumber(), "");
   }
 }

@@ -5,6 +5,7 @@ import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.JobLoader;
 import dev.weir.runtime.exchange.FrameCodec;
 import dev.weir.runtime.exchange.PeerLinks;
+import dev.weir.runtime.platform.MachineProbe;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.Command;
@@ -14,7 +15,6 @@ import dev.weir.runtime.protocol.LeaderRecord;
 import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.StaleWriteCounter;
-import dev.weir.runtime.protocol.StoreProbe;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import dev.weir.runtime.publish.OutputCopy;
@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,13 +43,19 @@ public final class Worker implements AutoCloseable {
   private final EventLoop loop;
   private final LeaderConnection leader;
   private final WorkerContext context;
+  private final Prober prober;
+  private final Preloader preloader;
   private final Map<String, WorkerAttempt> attemptsByJobId = new ConcurrentHashMap<>();
   private final Map<String, List<Integer>> lastTasksByJobId = new TreeMap<>();
   private boolean isDraining;
   private long pingCount;
 
   public Worker(
-      Platform platform, WorkerSettings settings, StateBackend stateBackend, JobLoader jobLoader) {
+      Platform platform,
+      WorkerSettings settings,
+      StateBackend stateBackend,
+      JobLoader jobLoader,
+      MachineProbe machine) {
     this.platform = platform;
     address =
         new WorkerAddress(
@@ -67,6 +74,8 @@ public final class Worker implements AutoCloseable {
             new PeerLinks(platform.transport(), address.instanceId(), new LinkListener()),
             new StaleWriteCounter(),
             this::sendReport);
+    prober = new Prober(context, machine);
+    preloader = new Preloader(context);
   }
 
   private void sendReport(Report report) {
@@ -99,8 +108,10 @@ public final class Worker implements AutoCloseable {
     context
         .links()
         .handleTick(
-            attemptsByJobId.values().stream()
-                .flatMap(attempt -> attempt.getPeers().stream())
+            Stream.concat(
+                    preloader.getPeers().stream(),
+                    attemptsByJobId.values().stream()
+                        .flatMap(attempt -> attempt.getPeers().stream()))
                 .map(WorkerAddress::instanceId)
                 .collect(Collectors.toSet()));
   }
@@ -110,7 +121,9 @@ public final class Worker implements AutoCloseable {
         new Report.Heartbeat(
             attemptsByJobId.values().stream().map(WorkerAttempt::measureTasks).toList(),
             context.staleWrites().getCounts(),
-            isDraining));
+            isDraining,
+            preloader.checkReadiness(),
+            prober.measureProcessorShare()));
   }
 
   private Optional<WorkerAttempt> findAttempt(AttemptId id) {
@@ -130,20 +143,6 @@ public final class Worker implements AutoCloseable {
           if (failure.haltCount() > 1) LOG.warn("{}", failure.message(), thrown);
           leader.sendReport(new Report.PrepareFailed(command.requestId(), failure));
         });
-  }
-
-  private void probeServers(Command.Probe probe) {
-    loop.runBlocking(
-        () -> ServerProbe.probeServers(platform, context.catalog(), probe),
-        leader::sendReport,
-        thrown -> LOG.debug("A probe of job {} failed", probe.jobName(), thrown));
-  }
-
-  private void probeStore(Command.ProbeStore probe) {
-    loop.runBlocking(
-        () -> StoreProbe.probeStore(platform.objects()),
-        _ -> leader.sendReport(new Report.StoreProbePassed(probe.roundNumber())),
-        thrown -> LOG.debug("Cannot reach the snapshot store", thrown));
   }
 
   private void deployAttempt(Command.Deploy command) {
@@ -196,6 +195,7 @@ public final class Worker implements AutoCloseable {
     @Override
     public Optional<Report> createHello(LeaderRecord record) {
       pingCount = 0;
+      preloader.reset();
       return Optional.of(
           new Report.WorkerHello(
               record.term(),
@@ -214,8 +214,11 @@ public final class Worker implements AutoCloseable {
         case Command.WatchStandby _, Command.AnnounceTerm _ -> {} // For the LeaderConnection.
         case Command.Drain _ -> isDraining = true;
         case Command.Prepare prepare -> prepareJob(prepare);
-        case Command.Probe probe -> probeServers(probe);
-        case Command.ProbeStore probe -> probeStore(probe);
+        case Command.Probe probe -> prober.probeServers(probe);
+        case Command.ProbeStore probe -> prober.probeStore(probe);
+        case Command.ProbeMachine probe -> prober.probeMachine(probe);
+        case Command.UpdatePeers update -> preloader.updatePeers(update);
+        case Command.LoadJob load -> preloader.loadJob(load);
         case Command.Deploy deploy -> deployAttempt(deploy);
         case Command.Cancel cancel -> cancelAttempt(cancel);
         case Command.AttemptCommand attemptCommand ->

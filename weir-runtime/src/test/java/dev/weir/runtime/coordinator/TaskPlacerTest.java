@@ -61,6 +61,27 @@ class TaskPlacerTest {
     }
   }
 
+  @Property(seed = "3", tries = 300)
+  void restoresContiguousRangesWhenLostWorkerReturns(
+      @ForAll @IntRange(min = 1, max = 10) int taskCountPerWorker,
+      @ForAll @IntRange(min = 2, max = 20) int workerCount,
+      @ForAll long seed) {
+    int parallelism = taskCountPerWorker * workerCount;
+    List<WorkerAddress> workers = createWorkers(workerCount, "old");
+    Map<String, List<Integer>> firstTasks =
+        TaskPlacer.placeTasks(parallelism, workers, Map.of()).mapTasksByWorkerName();
+    List<WorkerAddress> survivors = new ArrayList<>(workers);
+    survivors.remove(new Random(seed).nextInt(workerCount));
+    Map<String, List<Integer>> survivorTasks =
+        TaskPlacer.orderBySeniority(
+            TaskPlacer.placeTasks(parallelism, survivors, firstTasks), firstTasks);
+
+    assertThat(TaskPlacer.placeTasks(parallelism, workers, survivorTasks).mapTasksByWorkerName())
+        .isEqualTo(firstTasks);
+    assertThat(firstTasks.values())
+        .allMatch(tasks -> tasks.getLast() - tasks.getFirst() == taskCountPerWorker - 1);
+  }
+
   @Test
   void addsNewWorkersOnlyIfTheyLowerTheHighestTaskCount() {
     Map<String, List<Integer>> previousTasks =

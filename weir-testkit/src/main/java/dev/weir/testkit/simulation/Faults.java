@@ -33,6 +33,8 @@ final class Faults {
         cluster.getNetwork()::resetRandomConnection,
         this::startOutage,
         this::startSlowdown,
+        this::freezeServer,
+        this::slowDownMachine,
         this::slowDownExecutors);
   }
 
@@ -164,6 +166,17 @@ final class Faults {
   private void startSlowdown() {
     RemoteService service = random.drawElement(cluster.getServices());
     service.startSlowdown(random.drawNanos(20, 1500), beginFault("slowdown", service));
+  }
+
+  private void freezeServer() {
+    RemoteService service = random.drawElement(cluster.getServices());
+    service.freezeServer(beginFault("frozen server", service));
+  }
+
+  private void slowDownMachine() {
+    SimulatedNode node = drawNode();
+    Slowness kind = random.drawElement(List.of(Slowness.values()));
+    cluster.slowDownNode(node.name, kind, Duration.ofNanos(beginFault("slow " + kind, node)));
   }
 
   private void slowDownExecutors() {

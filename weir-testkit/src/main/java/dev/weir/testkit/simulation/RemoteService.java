@@ -26,6 +26,7 @@ public final class RemoteService {
   private final Map<String, Long> outageEndNanosByNode = new HashMap<>();
   private Consumer<String> callObserver = _ -> {};
   private double faultProbability;
+  private long freezeEndNanos;
   private long slowdownEndNanos;
   private long slowdownMaxLatencyNanos;
 
@@ -60,6 +61,11 @@ public final class RemoteService {
     outageEndNanosByNode.merge(nodeName, loop.getNanos() + durationNanos, Math::max);
   }
 
+  /** Makes the server keep its connections, and answer nothing until {@code durationNanos} end. */
+  public void freezeServer(long durationNanos) {
+    freezeEndNanos = Math.max(freezeEndNanos, loop.getNanos() + durationNanos);
+  }
+
   void startSlowdown(long maxLatencyNanos, long durationNanos) {
     slowdownMaxLatencyNanos = Math.max(BASE_MAX_LATENCY_NANOS, maxLatencyNanos);
     slowdownEndNanos = loop.getNanos() + durationNanos;
@@ -77,8 +83,9 @@ public final class RemoteService {
 
   long drawLatencyNanos() {
     boolean isSlow = loop.getNanos() < slowdownEndNanos;
-    return loop.getRandom()
-        .nextLong(MIN_LATENCY_NANOS, isSlow ? slowdownMaxLatencyNanos : BASE_MAX_LATENCY_NANOS);
+    return Math.max(0, freezeEndNanos - loop.getNanos())
+        + loop.getRandom()
+            .nextLong(MIN_LATENCY_NANOS, isSlow ? slowdownMaxLatencyNanos : BASE_MAX_LATENCY_NANOS);
   }
 
   /** Blocks the running action for one call. {@code operation} and {@code subject} are logged. */

@@ -152,6 +152,14 @@ public final class SimulatedCluster implements AutoCloseable {
     }
   }
 
+  /** Makes the node's process slow for {@code duration}. */
+  public void slowDownNode(String nodeName, Slowness kind, Duration duration) {
+    for (SimulatedNode node : nodes) {
+      if (node.name.equals(nodeName) && node.process != null)
+        node.process.startSlowness(kind, duration.toNanos());
+    }
+  }
+
   /** Kills every process for good. */
   public void stopNodes() {
     nodes.forEach(node -> crashNode(node, 0, Long.MAX_VALUE / 2, LocalDisk.Condition.EMPTY));
@@ -274,7 +282,12 @@ public final class SimulatedCluster implements AutoCloseable {
         new WorkerSettings(
             node.name, process.getPid(), settings.coreCount(), settings.stagedOutputLimitBytes());
     Worker worker =
-        new Worker(platform, workerSettings, backend, Objects.requireNonNull(jobLoader));
+        new Worker(
+            platform,
+            workerSettings,
+            backend,
+            Objects.requireNonNull(jobLoader),
+            new SimulatedMachineProbe(process));
     worker.start();
     node.shutdownAction = worker::close;
   }

@@ -155,7 +155,10 @@ final class SimulatedNetwork {
       if (isClosed || receiver == null || receiver.isClosed) return;
       loop.getTrace().mixValue(byteCount);
       receiver.incomingFrames.add(frame.array());
-      long arrivalNanos = Math.max(receiver.lastArrivalNanos, loop.getNanos() + drawLatencyNanos());
+      long arrivalNanos =
+          Math.max(
+              receiver.lastArrivalNanos,
+              loop.getNanos() + process.transmitFrame(byteCount) + drawLatencyNanos());
       receiver.lastArrivalNanos = arrivalNanos;
       loop.scheduleAction(
           receiver.process, arrivalNanos - loop.getNanos(), () -> receiver.deliverFrame(process));

@@ -3,12 +3,20 @@ package dev.weir.testkit.simulation;
 import dev.weir.runtime.platform.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a coordinator or worker, from its start to its crash, with its own clocks. */
 public final class SimulatedProcess implements Scheduler {
   private static final long BASE_EPOCH_MILLIS = 1_800_000_000_000L;
   private static final long MAX_CLOCK_SKEW_MILLIS = 3_600_000;
   private static final long MAX_DISPATCH_NANOS = 200_000;
+
+  private static final long RUN_NANOS = 25_000_000;
+  private static final long SLOW_DELAY_NANOS = 3_000_000_000L;
+
+  /** A slow link takes a second for a probe. */
+  private static final long SLOW_LINK_NANOS_PER_BYTE =
+      1_000_000_000 / SimulatedMachineProbe.LINK_BYTES;
 
   private final EventLoop loop;
   private final String nodeName;
@@ -20,6 +28,9 @@ public final class SimulatedProcess implements Scheduler {
   private long maxTaskDelayNanos = MAX_DISPATCH_NANOS;
   private long maxBlockingDelayNanos = MAX_DISPATCH_NANOS;
   private int uniqueIdCount;
+  private @Nullable Slowness slowness;
+  private long slownessEndNanos;
+  private long linkIdleNanos;
 
   SimulatedProcess(EventLoop loop, String nodeName, int pid) {
     this.loop = loop;
@@ -55,6 +66,37 @@ public final class SimulatedProcess implements Scheduler {
     pauseEndNanos = Math.max(pauseEndNanos, loop.getNanos() + durationNanos);
   }
 
+  void startSlowness(Slowness kind, long durationNanos) {
+    boolean isCycling = isSlow(Slowness.PROCESSOR);
+    slowness = kind;
+    slownessEndNanos = loop.getNanos() + durationNanos;
+    if (!isCycling) runDutyCycle();
+  }
+
+  private boolean isSlow(Slowness kind) {
+    return slowness == kind && isAlive && loop.getNanos() < slownessEndNanos;
+  }
+
+  private void runDutyCycle() {
+    if (!isSlow(Slowness.PROCESSOR)) return;
+    pauseFor(RUN_NANOS * (Slowness.FACTOR - 1));
+    loop.scheduleAction(RUN_NANOS * Slowness.FACTOR, this::runDutyCycle);
+  }
+
+  int getDiskSlowdown() {
+    return isSlow(Slowness.DISK) ? Slowness.FACTOR : 1;
+  }
+
+  /** Queues a frame on the machine's link, and returns the time until it has left. */
+  long transmitFrame(int byteCount) {
+    if (!isSlow(Slowness.LINK)) return 0;
+    linkIdleNanos =
+        Math.min(
+            slownessEndNanos,
+            Math.max(linkIdleNanos, loop.getNanos()) + byteCount * SLOW_LINK_NANOS_PER_BYTE);
+    return linkIdleNanos - loop.getNanos();
+  }
+
   /** Sets how long an action may wait for a task thread and for a blocking thread. */
   void setExecutorDelays(long taskNanos, long blockingNanos) {
     maxTaskDelayNanos = Math.max(MAX_DISPATCH_NANOS, taskNanos);
@@ -87,12 +129,14 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public Executor getTaskExecutor() {
-    return action -> dispatchAction(maxTaskDelayNanos, action);
+    return action ->
+        dispatchAction(isSlow(Slowness.PROCESSOR) ? SLOW_DELAY_NANOS : maxTaskDelayNanos, action);
   }
 
   @Override
   public Executor getBlockingExecutor() {
-    return action -> dispatchAction(maxBlockingDelayNanos, action);
+    return action ->
+        dispatchAction(isSlow(Slowness.DISK) ? SLOW_DELAY_NANOS : maxBlockingDelayNanos, action);
   }
 
   private void dispatchAction(long maxDelayNanos, Runnable action) {

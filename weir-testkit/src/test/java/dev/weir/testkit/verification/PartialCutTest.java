@@ -53,26 +53,23 @@ final class PartialCutTest {
     ScriptedRun.runSeeds(
         createSettings(/* workerCount= */ 2, /* minWorkerCount= */ 1, /* partitionCount= */ 1),
         run -> {
-          // The crash moves task 0, which reads the partition, to worker1 for the rest of the run.
+          // The crash makes worker1 the primary. Task 0, which reads the partition, returns to
+          // worker0.
           long epoch = run.getJobStatus().epoch();
           run.cluster.crashNode("worker0", DOWNTIME_NANOS);
           run.waitForOutputAfterEpoch(epoch);
           run.waitForOutputOfAllWorkers();
-          // With equal task counts, the next attempt has worker0 as its primary.
-          epoch = run.getJobStatus().epoch();
-          run.cluster.crashNode(run.getLeaderName(), DOWNTIME_NANOS);
-          run.waitForOutputAfterEpoch(epoch);
 
           epoch = run.getJobStatus().epoch();
-          run.cluster.getService("source").startOutage("worker0", PERMANENT_NANOS);
+          run.cluster.getService("source").startOutage("worker1", PERMANENT_NANOS);
           run.loop.sleepFor(Duration.ofSeconds(3).toNanos());
           run.waitForOutputOfReadableInput();
-          assertThat(run.getJobStatus().epoch()).as("worker0 reads no partition").isEqualTo(epoch);
+          assertThat(run.getJobStatus().epoch()).as("worker1 reads no partition").isEqualTo(epoch);
 
           run.input.addPartition(0, /* durationNanos= */ 0);
           run.waitForOutputAfterEpoch(epoch);
           run.waitForOutputOfReadableInput();
-          run.assertExcluded("worker0");
+          run.assertExcluded("worker1");
           run.checkCompletion();
         });
   }

@@ -2,9 +2,15 @@ package dev.weir.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.testkit.simulation.Slowness;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bounds the output lag, in virtual time, through each fault of a single process. */
 final class RecoveryLagTest {
@@ -80,6 +86,98 @@ final class RecoveryLagTest {
               worker -> run.cluster.cutRoute(worker, leader, Duration.ofSeconds(3).toNanos()));
           run.loop.sleepFor(OBSERVATION_TIME.toNanos());
           assertThat(run.getJobStatus().epoch()).isEqualTo(epoch);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void evictsSlowWorkerUntilItIsFastAgain(Slowness kind) {
+    runSeeds(
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          Duration duration = Duration.ofSeconds(70);
+          scheduleFault(run, () -> run.cluster.slowDownNode("worker2", kind, duration));
+          assertThat(run.measureWorstLag(Duration.ofSeconds(30)))
+              .isLessThan(Duration.ofSeconds(12));
+          assertThat(run.measureWorstLag(Duration.ofSeconds(40)))
+              .isLessThan(INTERVAL.multipliedBy(2));
+          assertThat(run.countTasks("worker2")).isZero();
+          assertThat(run.getJobStatus().epoch()).isEqualTo(epoch + 1);
+          assertThat(run.loop.waitUntil(() -> run.countTasks("worker2") > 0, duration)).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PROCESSOR", "DISK"})
+  void evictsNobodyIfAllWorkersAreSlow(Slowness kind) {
+    runSeeds(
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          Duration duration = Duration.ofSeconds(40);
+          run.workers.forEach(worker -> run.cluster.slowDownNode(worker, kind, duration));
+          assertThat(run.measureWorstLag(duration)).isGreaterThan(Duration.ofSeconds(3));
+          assertThat(run.getJobStatus().epoch()).isEqualTo(epoch);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"metadata", "objects", "source", "sink"})
+  void keepsAttemptWhileServerIsFrozen(String server) {
+    runSeeds(
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          Duration duration = Duration.ofSeconds(8);
+          scheduleFault(run, () -> run.cluster.getService(server).freezeServer(duration.toNanos()));
+          assertThat(run.measureWorstLag(Duration.ofSeconds(25)))
+              .isLessThan(duration.plus(INTERVAL.multipliedBy(2)));
+          assertThat(run.getJobStatus().epoch()).isEqualTo(epoch);
+        });
+  }
+
+  /** The worker answers for longer than it is silent, but never for long. */
+  @Test
+  void keepsTasksOffWorkerThatIsSilentRepeatedly() {
+    runSeeds(
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          for (int count = 0; count < 6; count++) {
+            run.cluster.pauseNode("worker1", Duration.ofSeconds(2));
+            run.loop.sleepFor(Duration.ofSeconds(5).toNanos());
+            if (count == 2) run.cluster.crashNode("worker3", PERMANENT.toNanos());
+          }
+          assertThat(run.getJobStatus().epoch()).isLessThanOrEqualTo(epoch + 3);
+          assertThat(run.countTasks("worker1")).isZero();
+        });
+  }
+
+  @Test
+  void givesJoiningWorkerNoTasksUntilItsLinksAreUp() {
+    runSeeds(
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          run.cluster.crashNode("worker1", Duration.ofSeconds(1).toNanos());
+          run.waitForOutputAfterEpoch(epoch);
+          run.cluster.cutRoute("worker0", "worker1", Duration.ofSeconds(40).toNanos());
+          assertThat(run.measureWorstLag(Duration.ofSeconds(70)))
+              .isLessThan(INTERVAL.multipliedBy(2));
+          assertThat(run.countTasks("worker1")).isOne();
+        });
+  }
+
+  @Test
+  void keepsLagLowThroughRollingRestart() {
+    runSeeds(
+        run -> {
+          List<String> nodes = new ArrayList<>(run.workers);
+          nodes.addAll(List.of("coordinator0", "coordinator1", "coordinator2"));
+          for (int index = 0; index < nodes.size(); index++) {
+            String node = nodes.get(index);
+            run.loop.scheduleAction(
+                Duration.ofSeconds(2 + 5L * index).toNanos(),
+                () -> run.cluster.crashNode(node, Duration.ofSeconds(2).toNanos()));
+          }
+          assertThat(run.measureWorstLag(Duration.ofSeconds(50))).isLessThan(Duration.ofSeconds(5));
+          assertThat(run.workers).allMatch(worker -> run.countTasks(worker) == 1);
         });
   }
 

@@ -10,6 +10,7 @@ import dev.weir.runtime.coordinator.CoordinatorSettings;
 import dev.weir.runtime.metadata.EmbeddedZooKeeper;
 import dev.weir.runtime.network.NettyTransport;
 import dev.weir.runtime.network.TransportSettings;
+import dev.weir.runtime.platform.LocalMachineProbe;
 import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.platform.ProtocolObserver;
@@ -82,7 +83,8 @@ final class ProfileJobBenchmark implements Callable<Integer> {
                 new WorkerSettings("worker", 0, parallelism, 256 << 20),
                 backendOptions.createBackend(
                     directory.resolve("local"), parallelism, scheduler.getBlockingExecutor()),
-                (_, arguments) -> new ProfileJob().buildPipeline(arguments))) {
+                (_, arguments) -> new ProfileJob().buildPipeline(arguments),
+                new LocalMachineProbe(directory))) {
       coordinator.start();
       worker.start();
       while (coordinator.getStatus().join().workers().isEmpty()) Thread.sleep(POLL_MILLIS);

@@ -1,0 +1,83 @@
+package dev.weir.runtime.worker;
+
+import dev.weir.runtime.platform.MachineProbe;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.StoreProbe;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the probes that the leader requests. Runs in the worker's event loop. */
+final class Prober {
+  private static final Logger LOG = LoggerFactory.getLogger(Prober.class);
+
+  private final WorkerContext context;
+  private final MachineProbe machine;
+  private long sampleNanos;
+  private long sampleProcessorNanos;
+
+  Prober(WorkerContext context, MachineProbe machine) {
+    this.context = context;
+    this.machine = machine;
+    var _ = measureProcessorShare();
+  }
+
+  /** Returns the fraction of the machine's processor time that was used since the last call. */
+  double measureProcessorShare() {
+    long previousNanos = sampleNanos;
+    long previousProcessorNanos = sampleProcessorNanos;
+    sampleNanos = context.platform().scheduler().getNanos();
+    sampleProcessorNanos = machine.getProcessorNanos();
+    return (sampleProcessorNanos - previousProcessorNanos)
+        / Math.max(1.0, sampleNanos - previousNanos);
+  }
+
+  void probeServers(Command.Probe probe) {
+    runProbe(probe, () -> ServerProbe.probeServers(context.platform(), context.catalog(), probe));
+  }
+
+  void probeStore(Command.ProbeStore probe) {
+    runProbe(
+        probe,
+        () -> {
+          var _ = StoreProbe.probeStore(context.platform().objects());
+          return new Report.StoreProbePassed(probe.roundNumber());
+        });
+  }
+
+  void probeMachine(Command.ProbeMachine probe) {
+    runProbe(
+        probe,
+        () -> {
+          String padding = "";
+          switch (probe.resource()) {
+            case PROCESSOR -> machine.probeProcessor();
+            case DISK -> probeDisk();
+            case LINK -> padding = "0".repeat(machine.getLinkProbeByteCount());
+            case SERVERS -> throw new IllegalArgumentException("The servers are not a machine");
+          }
+          return new Report.ProbePassed(
+              probe.jobName(), probe.resource(), probe.roundNumber(), padding);
+        });
+  }
+
+  /** A disk that fails at once is not slow, and a worker continues without its cache. */
+  private void probeDisk() {
+    try {
+      machine.probeDisk();
+    } catch (IOException exception) {
+      LOG.debug("Cannot write to the local disk", exception);
+    }
+  }
+
+  private void runProbe(Command probe, Callable<Report> action) {
+    context
+        .loop()
+        .runBlocking(
+            action,
+            context.reporter(),
+            thrown -> LOG.debug("A {} failed", probe.getClass().getSimpleName(), thrown));
+  }
+}
