@@ -196,7 +196,7 @@ final class Leader {
       case Report.Prepared prepared when worker != null ->
           jobsByName.values().forEach(job -> job.handlePrepared(prepared));
       case Report.PrepareFailed failed when worker != null -> {
-        if (failed.failure().haltCount() == 0) worker.countFailedPreparation();
+        if (failed.failure().haltCount() == 0) worker.recordFailedPreparation(context.getNanos());
         jobsByName.values().forEach(job -> job.handlePrepareFailed(failed));
       }
       case Report.StoreProbePassed passed when worker != null ->

@@ -81,11 +81,11 @@ final class Preparation {
   void ensureSent(JobContext job) {
     List<WorkerSession> candidates = job.leader().workers().listResponsive();
     if (worker != null || candidates.isEmpty()) return;
-    // A worker that is cut off from a server must not get every request.
+    // A worker that is cut off from a server must not get two requests in a row.
     worker =
         Collections.min(
             candidates,
-            Comparator.comparingInt(WorkerSession::getFailedPreparationCount)
+            Comparator.comparingLong(WorkerSession::getFailedPreparationNanos)
                 .thenComparing(candidate -> !candidate.isPreferred()));
     requestId = job.leader().platform().scheduler().createUniqueId();
     worker.sendCommand(

@@ -35,7 +35,7 @@ final class WorkerSession {
   private int quarantineTickCount;
   private int impairedTickCount;
   private int heartbeatAgeTickCount;
-  private int failedPreparationCount;
+  private long failedPreparationNanos = Long.MIN_VALUE;
   private Report.Heartbeat heartbeat =
       new Report.Heartbeat(
           List.of(), Map.of(), false, new Report.Readiness(List.of(), List.of()), 0);
@@ -114,12 +114,13 @@ final class WorkerSession {
         .anyMatch(metrics -> metrics.attempt().equals(attempt) && metrics.outage() != null);
   }
 
-  int getFailedPreparationCount() {
-    return failedPreparationCount;
+  /** Returns when a preparation last failed on this worker, or the least value. */
+  long getFailedPreparationNanos() {
+    return failedPreparationNanos;
   }
 
-  void countFailedPreparation() {
-    failedPreparationCount++;
+  void recordFailedPreparation(long nowNanos) {
+    failedPreparationNanos = nowNanos;
   }
 
   void sendCommand(Command command) {
