@@ -54,7 +54,7 @@ public final class SimulatedCluster implements AutoCloseable {
     objects = new SimulatedObjectStore(addService("objects"), storedObjects);
     diskDirectory = settings.diskBudgetBytes() == 0 ? null : createTemporaryDirectory();
     for (int index = 0; index < settings.coordinatorCount(); index++) {
-      nodes.add(new SimulatedNode("coordinator" + index, true, null));
+      nodes.add(new SimulatedNode("coordinator" + index, true, null, loop.getRandom()));
     }
     for (int index = 0; index < settings.workerCount(); index++) {
       String name = "worker" + index;
@@ -62,7 +62,7 @@ public final class SimulatedCluster implements AutoCloseable {
           diskDirectory == null
               ? null
               : new LocalDisk(loop.getRandom(), diskDirectory.resolve(name));
-      nodes.add(new SimulatedNode(name, false, disk));
+      nodes.add(new SimulatedNode(name, false, disk, loop.getRandom()));
     }
   }
 
@@ -231,7 +231,8 @@ public final class SimulatedCluster implements AutoCloseable {
   }
 
   private void startProcess(SimulatedNode node) {
-    SimulatedProcess process = new SimulatedProcess(loop, node.name, ++processCount);
+    SimulatedProcess process =
+        new SimulatedProcess(loop, node.name, ++processCount, node.clockSkewMillis);
     node.process = process;
     // A process listens on the port of its predecessor, or on another one.
     String address = node.name + ":" + loop.getRandom().nextInt(7000, 7002);

@@ -5,7 +5,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine that runs one coordinator or one worker process at a time. */
 final class SimulatedNode {
+  private static final long MAX_CLOCK_SKEW_MILLIS = 3_600_000;
+
   final String name;
+  final long clockSkewMillis;
   final boolean isCoordinator;
   final @Nullable LocalDisk disk;
 
@@ -20,7 +23,8 @@ final class SimulatedNode {
   /** Asks the process to stop, as a termination signal does. */
   Runnable shutdownAction = () -> {};
 
-  SimulatedNode(String name, boolean isCoordinator, @Nullable LocalDisk disk) {
+  SimulatedNode(String name, boolean isCoordinator, @Nullable LocalDisk disk, SeededRandom random) {
+    clockSkewMillis = random.nextLong(-MAX_CLOCK_SKEW_MILLIS, MAX_CLOCK_SKEW_MILLIS);
     this.name = name;
     this.isCoordinator = isCoordinator;
     this.disk = disk;

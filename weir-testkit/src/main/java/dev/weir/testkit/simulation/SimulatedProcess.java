@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** One run of a coordinator or worker, from its start to its crash, with its own clocks. */
 public final class SimulatedProcess implements Scheduler {
   private static final long BASE_EPOCH_MILLIS = 1_800_000_000_000L;
-  private static final long MAX_CLOCK_SKEW_MILLIS = 3_600_000;
+
   private static final long MAX_DISPATCH_NANOS = 200_000;
 
   private static final long RUN_NANOS = 25_000_000;
@@ -32,13 +32,13 @@ public final class SimulatedProcess implements Scheduler {
   private long slownessEndNanos;
   private long linkIdleNanos;
 
-  SimulatedProcess(EventLoop loop, String nodeName, int pid) {
+  SimulatedProcess(EventLoop loop, String nodeName, int pid, long clockSkewMillis) {
     this.loop = loop;
     this.nodeName = nodeName;
     this.pid = pid;
     // Like System.nanoTime, the monotonic clock has an arbitrary origin, which may be negative.
     nanosOrigin = loop.getRandom().nextLong(-1L << 50, 1L << 50);
-    clockSkewMillis = loop.getRandom().nextLong(-MAX_CLOCK_SKEW_MILLIS, MAX_CLOCK_SKEW_MILLIS);
+    this.clockSkewMillis = clockSkewMillis;
   }
 
   /** Returns the name of the machine, which later processes share. */
