@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InvalidRecordException;
+import dev.weir.api.source.ProtobufSchema;
 import dev.weir.api.source.ProtobufSchema.Field;
-import dev.weir.api.source.ProtobufSchema.Type;
 import dev.weir.connectors.text.RecordDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
 
 /** The reusable fields of one message, and their conversions. */
 final class ProtobufFields implements FieldValues {
-  private static final Set<Type> INTEGER_TYPES = EnumSet.range(Type.INT32, Type.SFIXED64);
+  private static final Set<ProtobufSchema.Type> INTEGER_TYPES =
+      EnumSet.range(ProtobufSchema.Type.INT32, ProtobufSchema.Type.SFIXED64);
   private static final byte[] NO_BYTES = {};
 
   private final Field[] fields;
@@ -129,13 +130,13 @@ final class ProtobufFields implements FieldValues {
 
   @Override
   public boolean getBoolean(int index) throws InvalidRecordException {
-    if (fields[index].type() != Type.BOOL) throw createMismatch(index, "a boolean");
+    if (fields[index].type() != ProtobufSchema.Type.BOOL) throw createMismatch(index, "a boolean");
     return getWireValue(index) != 0;
   }
 
   @Override
   public String getString(int index) throws InvalidRecordException {
-    if (fields[index].type() != Type.STRING) throw createMismatch(index, "a string");
+    if (fields[index].type() != ProtobufSchema.Type.STRING) throw createMismatch(index, "a string");
     long range = getWireValue(index);
     int offset = (int) (range >>> Integer.SIZE);
     String text = new String(message, offset, (int) range, UTF_8);

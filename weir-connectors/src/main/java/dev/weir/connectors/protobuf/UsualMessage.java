@@ -7,8 +7,8 @@ import static java.lang.invoke.MethodHandles.insertArguments;
 import dev.weir.api.codec.LittleEndian;
 import dev.weir.api.internal.ClassCopies;
 import dev.weir.api.internal.RecordReflection;
+import dev.weir.api.source.ProtobufSchema;
 import dev.weir.api.source.ProtobufSchema.Field;
-import dev.weir.api.source.ProtobufSchema.Type;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.util.Comparator;
@@ -51,7 +51,7 @@ final class UsualMessage {
   }
 
   /** Returns the highest varint that {@code type} reads without truncation, or 0. */
-  private static long getMaxValue(Type type) {
+  private static long getMaxValue(ProtobufSchema.Type type) {
     return switch (type) {
       case INT32, UINT32, SINT32 -> Integer.MAX_VALUE;
       case INT64, UINT64, SINT64 -> Long.MAX_VALUE;
@@ -73,7 +73,10 @@ final class UsualMessage {
                         ordered.indexOf(field),
                         fields.indexOf(field),
                         field.number() << 3,
-                        field.type() == Type.SINT32 || field.type() == Type.SINT64 ? 1L : 0L,
+                        field.type() == ProtobufSchema.Type.SINT32
+                                || field.type() == ProtobufSchema.Type.SINT64
+                            ? 1L
+                            : 0L,
                         getMaxValue(field.type())))
             .reduce((first, second) -> guardWithTest(first, second, empty(second.type())))
             .orElseThrow();

@@ -11,7 +11,6 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.ProtobufSchema;
-import dev.weir.api.source.ProtobufSchema.Type;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -36,11 +35,11 @@ class ProtobufRecordDecoderTest {
 
   private static final ProtobufSchema INTEGERS_SCHEMA =
       new ProtobufSchema()
-          .withField(Type.INT64, "id", 1)
-          .withField(Type.INT32, "group", 2)
-          .withField(Type.INT64, "time", 3)
-          .withField(Type.SINT32, "count", 4)
-          .withOptionalField(Type.SINT64, "delta", 5);
+          .withField(ProtobufSchema.Type.INT64, "id", 1)
+          .withField(ProtobufSchema.Type.INT32, "group", 2)
+          .withField(ProtobufSchema.Type.INT64, "time", 3)
+          .withField(ProtobufSchema.Type.SINT32, "count", 4)
+          .withOptionalField(ProtobufSchema.Type.SINT64, "delta", 5);
 
   private record Scalars(
       long uint32,
@@ -56,16 +55,16 @@ class ProtobufRecordDecoderTest {
 
   private static final ProtobufSchema SCALARS_SCHEMA =
       new ProtobufSchema()
-          .withField(Type.UINT32, "uint32", 1)
-          .withField(Type.UINT64, "uint64", 2)
-          .withField(Type.FIXED32, "fixed32", 3)
-          .withField(Type.FIXED64, "fixed64", 4)
-          .withField(Type.SFIXED32, "sfixed32", 5)
-          .withField(Type.SFIXED64, "sfixed64", 6)
-          .withField(Type.BOOL, "flag", 7)
-          .withField(Type.FLOAT, "ratio", 16)
-          .withField(Type.DOUBLE, "sum", 2048)
-          .withField(Type.STRING, "text", 536_870_911);
+          .withField(ProtobufSchema.Type.UINT32, "uint32", 1)
+          .withField(ProtobufSchema.Type.UINT64, "uint64", 2)
+          .withField(ProtobufSchema.Type.FIXED32, "fixed32", 3)
+          .withField(ProtobufSchema.Type.FIXED64, "fixed64", 4)
+          .withField(ProtobufSchema.Type.SFIXED32, "sfixed32", 5)
+          .withField(ProtobufSchema.Type.SFIXED64, "sfixed64", 6)
+          .withField(ProtobufSchema.Type.BOOL, "flag", 7)
+          .withField(ProtobufSchema.Type.FLOAT, "ratio", 16)
+          .withField(ProtobufSchema.Type.DOUBLE, "sum", 2048)
+          .withField(ProtobufSchema.Type.STRING, "text", 536_870_911);
 
   private final ProtobufRecordDecoder<Integers> integers =
       createDecoder(Integers.class, INTEGERS_SCHEMA);

@@ -31,7 +31,7 @@ final class Prober {
     sampleNanos = context.platform().scheduler().getNanos();
     sampleProcessorNanos = machine.getProcessorNanos();
     return (sampleProcessorNanos - previousProcessorNanos)
-        / Math.max(1.0, sampleNanos - previousNanos);
+        / (double) Math.max(1, sampleNanos - previousNanos);
   }
 
   void probeServers(Command.Probe probe) {
