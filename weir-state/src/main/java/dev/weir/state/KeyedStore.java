@@ -108,6 +108,19 @@ public interface KeyedStore extends StateRegistry, AutoCloseable {
   void beginSnapshot(long checkpoint);
 
   /**
+   * Returns whether the job's changes are far above the limit of {@link #needsCheckpoint}, and this
+   * store has enough of them for a {@link #beginSpill}.
+   */
+  boolean needsSpill();
+
+  /**
+   * Begins a snapshot that only makes the changes evictable, before the barrier of {@code
+   * checkpoint}. It affects neither marks nor retention. The caller uses the store only for {@link
+   * #continueSnapshot} until the result is uploaded, and discards its handle.
+   */
+  void beginSpill(long checkpoint);
+
+  /**
    * Copies some frozen rows, without remote I/O. Returns the snapshot once all are copied and no
    * mark is due, and otherwise null.
    */

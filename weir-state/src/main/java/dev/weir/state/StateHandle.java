@@ -18,4 +18,16 @@ public record StateHandle(
     int rootLength,
     long stateByteCount,
     long uploadedByteCount,
-    long changedByteCount) {}
+    long changedByteCount) {
+  /** Returns this handle with the uploaded and changed bytes of an earlier {@code spill} added. */
+  public StateHandle addByteCounts(StateHandle spill) {
+    return new StateHandle(
+        keyGroups,
+        rootObject,
+        rootOffset,
+        rootLength,
+        stateByteCount,
+        uploadedByteCount + spill.uploadedByteCount,
+        changedByteCount + spill.changedByteCount);
+  }
+}

@@ -43,6 +43,54 @@ class StoreCostTest {
   }
 
   @Test
+  void clearsEvictedMapWithoutReadingItsBuckets() throws IOException {
+    try (TestStores stores = new TestStores(null, MIB, 0)) {
+      TestTask task = stores.restoreTask();
+      task.selectKey(0);
+      for (long index = 0; index < 50_000; index++) task.map().putValue(index, createValue(index));
+      stores.takeCheckpoint();
+      task = stores.restoreTask();
+      task.selectKey(0);
+      task.values().getFirst().setValue("loads the key's row");
+      long readCount = stores.objects.readCount.get();
+
+      task.map().clearEntries();
+
+      assertThat(stores.objects.readCount).hasValue(readCount);
+      stores.takeCheckpoint();
+      task = stores.restoreTask();
+      task.selectKey(0);
+      for (long index = 0; index < 5000; index++) task.map().putValue(-1 - index, "new");
+      List<String> values = new ArrayList<>();
+      task.map().forEachEntry((_, value) -> values.add(value));
+      assertThat(values).hasSize(5000).containsOnly("new");
+    }
+  }
+
+  /** The lists hold a few timers, so a scan of all rows for each refill would take hours. */
+  @Test
+  void firesManyMoreTimersThanListsHold() throws IOException {
+    int timerCount = 1 << 19;
+    StateSettings settings = new StateSettings(null, 256 * MIB, 0, /* timerHeapBytes= */ 2048);
+    StoreSpec spec =
+        new StoreSpec(
+            "job", new MemoryObjectStore(), "t", KeyGroups.getRange(0, 1), 1, 1, List.of());
+    try (TieredStateBackend backend = new TieredStateBackend(settings, Runnable::run);
+        KeyedStore store = backend.openStore(spec)) {
+      TestTask task = TestTask.declareStates(store);
+      for (long key = 0; key < timerCount; key++) {
+        task.selectKey(key);
+        store.registerTimer(key * 7919 % timerCount);
+      }
+      for (long timestamp = 0; timestamp < timerCount; timestamp++) {
+        assertThat(store.selectDueTimer(Long.MAX_VALUE)).isTrue();
+        assertThat(store.getSelectedTimer()).isEqualTo(timestamp);
+      }
+      assertThat(store.selectDueTimer(Long.MAX_VALUE)).isFalse();
+    }
+  }
+
+  @Test
   void dropsOverwrittenDeltasWithoutCompaction() throws IOException {
     try (TestStores stores = new TestStores(null, 256 * MIB, 0)) {
       TestTask task = stores.restoreTask();

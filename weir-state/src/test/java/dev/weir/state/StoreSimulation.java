@@ -67,13 +67,17 @@ final class StoreSimulation {
       restartJob();
       for (int i = 0; i < checkpointCount; i++) {
         runOperations();
+        while (random.nextInt(4) == 0) {
+          spillState(findTask(drawKey()));
+          runOperations();
+        }
         if (!takeCheckpoint()) restartJob();
       }
       verifyAllKeys();
       restartJob();
       verifyAllKeys();
       verifySummaries();
-      fireTimers(Long.MAX_VALUE);
+      fireTimers(Long.MAX_VALUE, false);
     } finally {
       tasks.forEach(task -> task.store().close());
       backend.close();
@@ -141,7 +145,7 @@ final class StoreSimulation {
 
   /** Returns false if the job crashed before the checkpoint was saved. */
   private boolean takeCheckpoint() throws IOException {
-    fireTimers(watermark + random.nextInt(6));
+    fireTimers(watermark + random.nextInt(6), /* maySpill= */ true);
     if (random.nextBoolean()) visitMarkedKeys();
     checkpoint++;
     tasks.forEach(task -> task.store().beginSnapshot(checkpoint));
@@ -172,11 +176,21 @@ final class StoreSimulation {
     return true;
   }
 
+  /** Spills before the next checkpoint. No task runs meanwhile. */
+  private void spillState(TestTask task) {
+    task.store().beginSpill(checkpoint + 1);
+    PendingSnapshot snapshot = null;
+    while (snapshot == null) snapshot = task.store().continueSnapshot();
+    isInterleaving = true;
+    uploadWithRetries(snapshot);
+    isInterleaving = false;
+  }
+
   /** Lets all tasks run, and their timers fire, between the steps of one task's copy. */
   private PendingSnapshot copySnapshot(TestTask task) {
     for (int step = 0; ; step++) {
       if (step < 3 && random.nextBoolean()) runOperations();
-      if (step < 3 && random.nextInt(4) == 0) fireTimers(watermark + 1);
+      if (step < 3 && random.nextInt(4) == 0) fireTimers(watermark + 1, false);
       for (int i = random.nextInt(8 << step % 8); i > 0 && task.store().selectMarkedKey(); i--) {
         checkDueKey(task, task.store().decodeSelectedKey(Codecs.STRING));
       }
@@ -385,7 +399,7 @@ final class StoreSimulation {
     } while (random.nextInt(3) != 0);
   }
 
-  private void fireTimers(long dueWatermark) {
+  private void fireTimers(long dueWatermark, boolean maySpill) {
     boolean isFinal = dueWatermark == Long.MAX_VALUE;
     for (TestTask task : tasks) {
       long previousTimer = Long.MIN_VALUE;
@@ -400,6 +414,7 @@ final class StoreSimulation {
         watermark = Math.max(watermark, timer);
         if (!isFinal) runOperation(key);
         watermark = currentWatermark;
+        if (maySpill && random.nextInt(64) == 0) spillState(task);
       }
       task.store().advanceWatermark(dueWatermark);
     }

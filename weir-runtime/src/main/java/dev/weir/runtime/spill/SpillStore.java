@@ -1,6 +1,7 @@
 package dev.weir.runtime.spill;
 
 import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.state.PendingSnapshot;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
@@ -54,6 +55,11 @@ public final class SpillStore {
         checkpoint,
         epoch,
         "spilled-" + kind + "-" + workerIndex + "-" + nonce + "-" + nameCount.getAndIncrement());
+  }
+
+  /** Stores the snapshot of a {@link dev.weir.state.KeyedStore#beginSpill}. */
+  public void uploadState(PendingSnapshot snapshot) throws IOException {
+    retrier.callUntilSuccess("write to the snapshot store", snapshot::uploadSnapshot);
   }
 
   Block writeBlock(long checkpoint, String kind, byte[] bytes) {

@@ -39,6 +39,7 @@ public final class KeyedTask<K, T, R> extends Task {
       String slowestChannel) {}
 
   private final KeyedStore store;
+  private final StateSpiller spiller;
   private final BatchReader reader = new BatchReader();
   private final DeferredRecords<T> deferred = new DeferredRecords<>(this::wakeUp);
   private final KeyedOperator<K, T, R> operator;
@@ -62,6 +63,7 @@ public final class KeyedTask<K, T, R> extends Task {
         KeyedOperator.createOperator(
             chain, environment.plan().getNodeIndex(stage), node, store, deferred);
     watermark = restoredWatermark;
+    spiller = new StateSpiller(environment, stage, store, this::wakeUp);
   }
 
   @Override
@@ -72,7 +74,9 @@ public final class KeyedTask<K, T, R> extends Task {
   }
 
   private boolean processInput() {
+    if (spiller.isSpilling()) return spiller.continueSpill();
     if (isBackPressured(store.needsCheckpoint())) return false;
+    if (spiller.tryBeginSpill(checkpoint)) return true;
     if (operator.processLoadedKey()) return true;
     return switch (phase) {
       case POLLING -> pollInput();

@@ -13,7 +13,8 @@ import java.util.Set;
  * stores keep the total within the limit by evicting rows and by requesting checkpoints.
  *
  * <p>Changed rows may fill a third of the limit. The other two thirds cover the rows of a snapshot
- * that is being uploaded and their frozen copy.
+ * that is being uploaded and their frozen copy. Between a trigger and its barrier the previous
+ * snapshot is saved, so changes may fill half of the limit; beyond that, stores spill.
  *
  * <p>Half of that third is reserved for the jobs in equal shares, and any job may use the rest. A
  * job can always fill its reserved share, so one that cannot take a checkpoint stops no other. If
@@ -24,6 +25,7 @@ public final class MemoryBudget {
   private static final class JobChanges {
     long byteCount;
     volatile boolean isOverLimit;
+    volatile boolean isOverSpillLimit;
   }
 
   private final long limitBytes;
@@ -79,8 +81,10 @@ public final class MemoryBudget {
     long takenBytes = 0;
     for (JobChanges job : changesByJobId.values())
       takenBytes += Math.max(job.byteCount, shareBytes);
-    for (JobChanges job : changesByJobId.values())
+    for (JobChanges job : changesByJobId.values()) {
       job.isOverLimit = takenBytes > maxChangedBytes && job.byteCount > shareBytes;
+      job.isOverSpillLimit = job.isOverLimit && takenBytes > limitBytes / 2;
+    }
   }
 
   private void trimPool() {
@@ -197,6 +201,11 @@ public final class MemoryBudget {
     /** Returns whether this account's job must take a checkpoint before it changes more rows. */
     public boolean hasTooManyChanges() {
       return jobChanges.isOverLimit;
+    }
+
+    /** Returns whether this account's job must spill although its checkpoint is triggered. */
+    public boolean isOverSpillLimit() {
+      return jobChanges.isOverSpillLimit;
     }
 
     /**

@@ -126,6 +126,15 @@ public final class RowTable {
     return NO_ROW;
   }
 
+  /** Visits the rows whose keys have the 32-bit {@code hash}. They may be frozen. */
+  public void forEachRowWithHash(int hash, IntConsumer action) {
+    if (index.getRowCount() == 0) return;
+    long slot;
+    for (int position = hash; (slot = index.getSlot(position)) != 0; position++) {
+      if (RowIndex.getSlotHash(slot) == hash) action.accept((int) slot);
+    }
+  }
+
   static boolean hasKey(long address, EntryKey key) {
     int length = key.getLength();
     if (Rows.getKeyLength(address) != length) return false;
@@ -259,14 +268,18 @@ public final class RowTable {
     removeRow(row);
   }
 
-  /** Freezes the dirty rows for {@code newCopy}, and makes the marks due. */
+  /** Freezes the dirty rows for {@code newCopy}. */
   public void beginCopy(RowCopy newCopy) {
     copy = newCopy;
     newCopy.rows().setExpectedBytes(getDirtyBytes());
     RowSet emptyRows = frozenRows;
     frozenRows = dirtyRows;
     dirtyRows = emptyRows;
-    emptyRows = dueRows;
+  }
+
+  /** Follows {@link #beginCopy} at a barrier. */
+  public void makeMarksDue() {
+    RowSet emptyRows = dueRows;
     dueRows = markedRows;
     markedRows = emptyRows;
   }

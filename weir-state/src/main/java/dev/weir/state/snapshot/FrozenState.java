@@ -4,14 +4,16 @@ import dev.weir.state.table.Run;
 import java.util.List;
 
 /**
- * A store at a barrier, relative to its previous snapshot.
+ * A store at a barrier or a spill, relative to its previous snapshot.
  *
+ * @param isSpill whether a later snapshot replaces this one within the same checkpoint
  * @param isResident whether all rows of the key tree are in memory
  * @param rowCount see {@link SnapshotRoot}
  * @param rowBytes see {@link SnapshotRoot}
  */
 public record FrozenState(
     long checkpoint,
+    boolean isSpill,
     int sequence,
     List<FrozenTree> trees,
     List<StateDescriptor> states,

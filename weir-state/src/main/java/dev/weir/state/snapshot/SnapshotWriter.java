@@ -62,6 +62,10 @@ public final class SnapshotWriter {
   private volatile @Nullable StoredRoot previousRoot;
   private volatile @Nullable StoredRoot previousNestedRoot;
   private volatile @Nullable Upload latestUpload;
+
+  /** The spill since the previous checkpoint, whose byte counts include those of earlier ones. */
+  private volatile @Nullable StateHandle latestSpill;
+
   private volatile boolean isClosed;
 
   public SnapshotWriter(
@@ -97,7 +101,8 @@ public final class SnapshotWriter {
     account.setCopyBytes(frozenBytes);
     TableSizes sizes =
         resources.tableSizes().limitTableBytes(account.computeBufferBytes(frozenBytes));
-    Upload upload = new Upload(state, sizes, latestUpload != null);
+    Upload previous = latestUpload;
+    Upload upload = new Upload(state, sizes, previous != null && !previous.state.isSpill());
     latestUpload = upload;
     return upload;
   }
@@ -196,8 +201,9 @@ public final class SnapshotWriter {
     /** The job's hash keeps the name apart from objects that were copied from another job. */
     private String createName(String suffix) {
       String jobHash = Integer.toHexString(spec.jobId().hashCode());
+      String spill = state.isSpill() ? "-spilled-state-" + state.sequence() : "";
       return ObjectNames.createName(
-          state.checkpoint(), spec.epoch(), jobHash + "-" + spec.taskName() + "-" + suffix);
+          state.checkpoint(), spec.epoch(), jobHash + "-" + spec.taskName() + spill + "-" + suffix);
     }
 
     private void writeTree(FrozenTree tree) throws IOException {
@@ -294,8 +300,11 @@ public final class SnapshotWriter {
               RunSet.estimateOwnBytes(runs),
               compactedBytes.getAndSet(0) + objects.getUploadedBytes() + partLength,
               changedBytes);
+      StateHandle spill = latestSpill;
+      if (spill != null) handle = handle.addByteCounts(spill);
+      latestSpill = state.isSpill() ? handle : null;
       List<Run> storedRuns = runs.stream().map(run -> run.resolveLocations(partStart)).toList();
-      if (stored != null) {
+      if (stored != null && !state.isSpill()) {
         SnapshotRoot wholeRoot = root.withRuns(storedRuns);
         referencedNames = wholeRoot.listReferencedObjects(stored.location().objectName());
         resources.rootCache().addRoot(spec.jobId(), state.checkpoint(), handle, wholeRoot);

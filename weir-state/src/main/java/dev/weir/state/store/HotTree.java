@@ -141,6 +141,26 @@ final class HotTree {
     return tombstone;
   }
 
+  /** Deletes the entry of {@code key}, if there is one, without a read of the runs. */
+  void deleteKey(EntryKey key) {
+    int row = table.findRow(key);
+    if (hasValue(row)) {
+      deleteEntry(row);
+    } else if (row == NO_ROW && !isResident) {
+      writeTombstone(NO_ROW, key);
+    }
+  }
+
+  /** Hides whatever the runs hold for {@code key}, whose {@code row} may be {@code NO_ROW}. */
+  void writeTombstone(int row, EntryKey key) {
+    int tombstone =
+        row == NO_ROW
+            ? table.insertRow(key, Rows.TOMBSTONE)
+            : table.resizeValue(row, Rows.TOMBSTONE);
+    Rows.addFlag(table.getAddress(tombstone), Rows.STORED);
+    table.setDirty(tombstone);
+  }
+
   /** Deletes an entry that will not be looked up in the runs. */
   void removeRowAndLogTombstone(int row) {
     if (Rows.hasAnyFlag(table.getAddress(row), Rows.STORED)) {
@@ -160,6 +180,11 @@ final class HotTree {
   /** Returns the bytes that only a checkpoint can make evictable. */
   long getChangedBytes() {
     return Math.max(table.getDirtyBytes(), table.getMarkedBytes()) + deletedRows.getLiveBytes();
+  }
+
+  /** Returns the bytes that the next snapshot copies. */
+  long getUnsavedBytes() {
+    return table.getDirtyBytes() + deletedRows.getLiveBytes();
   }
 
   /** Does a bounded amount of eviction and garbage collection, which moves rows. */

@@ -323,13 +323,17 @@ final class KeySelection {
 
   /** Returns the row of one of the selected key's map buckets; see {@link HotTree#loadRow}. */
   int loadBucketRow(int stateId, int bucketIndex, boolean blocks) {
+    return tree.loadRow(selectBucket(stateId, bucketIndex), blocks);
+  }
+
+  private EntryKey selectBucket(int stateId, int bucketIndex) {
     if (table.hasGrown()) {
       // One record may visit a map that is larger than memory.
       tree.reclaimMemory();
       forgetAddresses();
     }
     scratchKey.setBucketKey(getKey(), stateId, bucketIndex);
-    return tree.loadRow(scratchKey, blocks);
+    return scratchKey;
   }
 
   byte[] copyBucket(int stateId, int bucketIndex) {
@@ -342,11 +346,11 @@ final class KeySelection {
   /** Replaces a bucket, or deletes it if {@code length} is 0. */
   void writeBucket(int stateId, int bucketIndex, byte[] bytes, int length) {
     checkWritable();
-    int bucketRow = loadBucketRow(stateId, bucketIndex, true);
     if (length > 0) {
+      int bucketRow = loadBucketRow(stateId, bucketIndex, true);
       table.setDirty(table.writeRow(bucketRow, scratchKey, bytes, 0, length));
-    } else if (tree.hasValue(bucketRow)) {
-      tree.deleteEntry(bucketRow);
+    } else {
+      tree.deleteKey(selectBucket(stateId, bucketIndex));
     }
   }
 }

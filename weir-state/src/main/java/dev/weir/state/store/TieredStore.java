@@ -10,6 +10,7 @@ import dev.weir.state.PendingSnapshot;
 import dev.weir.state.StoreSpec;
 import dev.weir.state.memory.MemoryBudget;
 import dev.weir.state.memory.RowTable;
+import dev.weir.state.memory.TimerHeap;
 import dev.weir.state.snapshot.FrozenState;
 import dev.weir.state.snapshot.FrozenTree;
 import dev.weir.state.snapshot.SharedResources;
@@ -70,7 +71,7 @@ public final class TieredStore implements KeyedStore {
     timerTree = new HotTree(Run.TIMER_TREE, account, coldReader);
     selection = new KeySelection(keyTree);
     timerSet = new TimerTree(timerTree, account, coldReader);
-    timers = new TimerQueue(timerSet, keyTable);
+    timers = new TimerQueue(timerSet, keyTable, new TimerHeap(account));
     timerPrefetcher = new TimerPrefetcher(timers, timerSet, keyTree, coldReader);
     sequence = coldReader.getDurableSequence();
   }
@@ -281,7 +282,32 @@ public final class TieredStore implements KeyedStore {
   }
 
   @Override
+  public boolean needsSpill() {
+    return account.isOverSpillLimit() && countUnsavedBytes() > account.getSmallStoreBytes();
+  }
+
+  /** Unlike the changed bytes, this excludes rows that are only marked, which no spill releases. */
+  private long countUnsavedBytes() {
+    return keyTree.getUnsavedBytes()
+        + timerTree.getUnsavedBytes()
+        + timeMaps.stream().mapToLong(StoredTimeMapState::getChangedBytes).sum();
+  }
+
+  /** The changes count until the upload ends, so that other stores do not take their space. */
+  @Override
+  public void beginSpill(long checkpoint) {
+    freezeChanges(checkpoint, /* isSpill= */ true);
+  }
+
+  @Override
   public void beginSnapshot(long checkpoint) {
+    freezeChanges(checkpoint, /* isSpill= */ false);
+    keyTable.makeMarksDue();
+    reportedChangedBytes = 0;
+    account.setChangedBytes(0);
+  }
+
+  private void freezeChanges(long checkpoint, boolean isSpill) {
     if (isClosed || coldReader.getDurableSequence() != sequence) {
       throw new IllegalStateException(
           "Cannot freeze checkpoint=%d: isClosed=%b, sequence=%d, uploaded=%d"
@@ -290,19 +316,18 @@ public final class TieredStore implements KeyedStore {
     reclaimMemory();
     timers.applyRegistrations();
     sequence = Math.incrementExact(sequence);
-    List<StateDescriptor> states = catalog.applyWatermark(watermark);
+    List<StateDescriptor> states = catalog.applyWatermark(isSpill ? Long.MIN_VALUE : watermark);
     keyTree.beginCopy(sequence);
     timerTree.beginCopy(sequence);
     List<FrozenTree> trees = new ArrayList<>();
     for (StoredTimeMapState<?> timeMap : timeMaps) {
       trees.add(timeMap.freezeChanges(sequence, catalog.getExpiredTime(timeMap.getName())));
     }
-    reportedChangedBytes = 0;
-    account.setChangedBytes(0);
     boolean isResident = keyTree.isResident();
     frozenState =
         new FrozenState(
             checkpoint,
+            isSpill,
             sequence,
             trees,
             states,
@@ -340,6 +365,7 @@ public final class TieredStore implements KeyedStore {
     writer.closeWriter();
     keyTree.closeTree();
     timerTree.closeTree();
+    timers.closeQueue();
     timeMaps.forEach(StoredTimeMapState::closeTables);
     if (frozenState != null) frozenState.trees().forEach(tree -> tree.rows().releaseReference());
     account.closeAccount();

@@ -6,6 +6,7 @@ import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.state.memory.RowArena;
 import dev.weir.state.memory.RowTable;
+import dev.weir.state.memory.TimerHeap;
 import dev.weir.state.table.EntryKey;
 import java.util.Map;
 import java.util.Objects;
@@ -17,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Orders the timers of a {@link TimerTree} in lists of keys, grouped by timestamp.
  *
- * <p>Invariant: every timer that has a row, and is earlier than {@link #unlistedTimestamp}, is in
- * its timestamp's list, and no list is later than that. A list may also name deleted timers, which
- * are skipped.
+ * <p>Invariant: every timer that has a row is in its timestamp's list or in {@link
+ * #unlistedTimers}, and no list is later than an unlisted timer. Both may also name deleted timers,
+ * which are skipped.
  */
 final class TimerQueue {
   private static final int PREFETCH_COUNT = 64;
@@ -61,16 +62,14 @@ final class TimerQueue {
   private long heapBytes;
   private long removedTimestamp;
 
-  /**
-   * From this timestamp on, timers are left out to keep the lists within their heap limit. A scan
-   * of the rows lists them when the lists are empty. Null if all timers are listed.
-   */
-  private @Nullable Long unlistedTimestamp;
+  /** The later timers, for which the lists have no space within their heap limit. */
+  private final TimerHeap unlistedTimers;
 
   /** A lower bound of the timestamps in {@link #registrations}. */
   private long minPendingTimestamp = Long.MAX_VALUE;
 
-  TimerQueue(TimerTree tree, RowTable keyTable) {
+  TimerQueue(TimerTree tree, RowTable keyTable, TimerHeap unlistedTimers) {
+    this.unlistedTimers = unlistedTimers;
     this.tree = tree;
     this.keyTable = keyTable;
     table = tree.getTable();
@@ -91,7 +90,8 @@ final class TimerQueue {
     if (tree.hasTimer(row)) return;
     tree.addTimer(row, key);
     listTimer(key);
-    if (listedCount > 2L * table.getRowCount() + MIN_REBUILD_COUNT) rebuildLists();
+    if (listedCount + unlistedTimers.getEntryCount() > 2L * table.getRowCount() + MIN_REBUILD_COUNT)
+      rebuildLists();
   }
 
   void deleteTimer(long timestamp, EntryKey recordKey) {
@@ -111,8 +111,11 @@ final class TimerQueue {
     if (groups.isEmpty() || groups.firstEntry().getValue().readOffset == 0) table.collectGarbage();
   }
 
-  /** Returns the median of the timers before the horizon, so that each eviction lowers it. */
+  /**
+   * Returns the median of the listed timers before the horizon, so that each eviction lowers it.
+   */
   private long findMedianTimestamp() {
+    if (groups.isEmpty()) refillLists();
     SortedMap<Long, TimerGroup> earlyGroups = groups.headMap(tree.getHorizonTimestamp());
     long remainingBytes =
         earlyGroups.values().stream().mapToLong(group -> group.keys.getLength()).sum() / 2;
@@ -124,7 +127,19 @@ final class TimerQueue {
   }
 
   private void listTimer(EntryKey key) {
-    if (unlistedTimestamp != null && key.getTime() >= unlistedTimestamp) return;
+    if (hasUnlistedTimer(key.getTime())) {
+      unlistedTimers.addTimer(key.getTime(), (int) key.computeHash());
+    } else if (appendKey(key)) {
+      trimLists();
+    }
+  }
+
+  private boolean hasUnlistedTimer(long maxTimestamp) {
+    return unlistedTimers.getEntryCount() > 0 && unlistedTimers.getFirstTimestamp() <= maxTimestamp;
+  }
+
+  /** Adds {@code key} to its list, and returns whether that took more heap. */
+  private boolean appendKey(EntryKey key) {
     TimerGroup group = groups.computeIfAbsent(key.getTime(), _ -> new TimerGroup());
     ByteArrayOutput keys = group.keys;
     long previousBytes = keys.getLength() == 0 ? 0 : group.getHeapBytes();
@@ -132,22 +147,34 @@ final class TimerQueue {
     keys.writeBytes(key.getBytes(), Long.BYTES, key.getLength() - Long.BYTES);
     group.unreadCount++;
     listedCount++;
-    if (group.getHeapBytes() == previousBytes) return;
     heapBytes += group.getHeapBytes() - previousBytes;
-    trimLists();
+    return group.getHeapBytes() != previousBytes;
   }
 
-  /**
-   * Drops the latest lists above the limit. A list that holds most of the timers stays and only
-   * stops growing, so that each scan of the rows yields many timers.
-   */
+  /** Moves the latest lists above the limit to {@link #unlistedTimers}. */
   private void trimLists() {
-    long limitBytes = tree.getHeapLimitBytes();
-    while (heapBytes > limitBytes) {
-      Map.Entry<Long, TimerGroup> last = groups.lastEntry();
-      unlistedTimestamp = last.getKey();
-      if (heapBytes - last.getValue().getHeapBytes() <= limitBytes / 2) return;
-      removeGroup(last.getKey());
+    while (heapBytes > tree.getHeapLimitBytes()) {
+      long timestamp = groups.lastKey();
+      TimerGroup group = groups.lastEntry().getValue();
+      for (int offset = group.readOffset; offset < group.keys.getLength(); ) {
+        offset = readKey(group, offset);
+        timerKey.setTimeKey(timestamp, scratchKey);
+        unlistedTimers.addTimer(timestamp, (int) timerKey.computeHash());
+      }
+      removeGroup(timestamp);
+    }
+  }
+
+  /** Fills half of the empty lists' limit with the earliest unlisted timers, and at least one. */
+  private void refillLists() {
+    while (unlistedTimers.getEntryCount() > 0 && heapBytes <= tree.getHeapLimitBytes() / 2) {
+      long timestamp = unlistedTimers.getFirstTimestamp();
+      table.forEachRowWithHash(
+          unlistedTimers.removeFirstTimer(),
+          row -> {
+            RowTable.readKey(table.getAddress(row), timerKey);
+            if (timerKey.getTime() == timestamp) appendKey(timerKey);
+          });
     }
   }
 
@@ -161,7 +188,7 @@ final class TimerQueue {
     groups.clear();
     listedCount = 0;
     heapBytes = 0;
-    unlistedTimestamp = null;
+    unlistedTimers.clearTimers();
     RowArena arena = table.getArena();
     arena.forEachRow(
         row -> {
@@ -221,8 +248,8 @@ final class TimerQueue {
         applyRegistrations();
         first = groups.firstEntry();
       }
-      if (first == null && unlistedTimestamp != null && unlistedTimestamp <= watermark) {
-        rebuildLists();
+      if (first == null && hasUnlistedTimer(watermark)) {
+        refillLists();
         continue;
       }
       if (first == null || first.getKey() > watermark) return NO_ROW;
@@ -272,5 +299,9 @@ final class TimerQueue {
     }
     table.prefetchRows(timerHashes, prefetchedRows, prefetchedAddresses, count);
     keyTable.prefetchRows(keyHashes, prefetchedRows, prefetchedAddresses, count);
+  }
+
+  void closeQueue() {
+    unlistedTimers.clearTimers();
   }
 }

@@ -74,19 +74,10 @@ final class TimerTree {
 
   void deleteTimer(int row, EntryKey key) {
     if (isBeyondHorizon(key)) {
-      writeTombstone(row, key);
+      tree.writeTombstone(row, key);
     } else if (hasTimer(row)) {
       tree.removeRowAndLogTombstone(row);
     }
-  }
-
-  private void writeTombstone(int row, EntryKey key) {
-    int tombstone =
-        row == NO_ROW
-            ? table.insertRow(key, Rows.TOMBSTONE)
-            : table.resizeValue(row, Rows.TOMBSTONE);
-    Rows.addFlag(table.getAddress(tombstone), Rows.STORED);
-    table.setDirty(tombstone);
   }
 
   /** Returns the limit of the lists that order this tree's timers. */
@@ -121,7 +112,7 @@ final class TimerTree {
           if (hasTimer(row)) {
             Rows.addFlag(table.getAddress(row), Rows.STORED);
           } else {
-            writeTombstone(row, scratchKey);
+            tree.writeTombstone(row, scratchKey);
           }
         });
     tombstones.releaseReference();

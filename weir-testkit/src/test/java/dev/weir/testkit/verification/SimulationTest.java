@@ -49,6 +49,7 @@ final class SimulationTest {
             "spilled-output",
             "spilled-upserts",
             "spilled-batches",
+            "spilled-state",
             "lag check");
   }
 

@@ -168,6 +168,16 @@ final class RocksDbStore implements KeyedStore {
   public void setReadOnly(boolean isReadOnly) {}
 
   @Override
+  public boolean needsSpill() {
+    return false;
+  }
+
+  @Override
+  public void beginSpill(long checkpoint) {
+    throw new UnsupportedOperationException("RocksDB flushes its own memory tables");
+  }
+
+  @Override
   public void beginSnapshot(long checkpoint) {
     Path snapshotDirectory = directory.resolve("snapshot-" + checkpoint);
     try (Checkpoint snapshot = Checkpoint.create(database)) {
