@@ -1,5 +1,6 @@
 package dev.weir.state;
 
+import dev.weir.api.internal.HeapBudget;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +18,11 @@ public record StateSettings(
     long memoryBudgetBytes,
     long diskBudgetBytes,
     long timerHeapBytes) {
-  /** Gives the timers an eighth of the heap. */
+  /** Gives the timers their part of the heap. */
   public StateSettings(
       @Nullable Path cacheDirectory, long memoryBudgetBytes, long diskBudgetBytes) {
-    this(cacheDirectory, memoryBudgetBytes, diskBudgetBytes, Runtime.getRuntime().maxMemory() / 8);
+    this(
+        cacheDirectory, memoryBudgetBytes, diskBudgetBytes, HeapBudget.TIMER_LISTS.getLimitBytes());
   }
 
   public StateSettings {

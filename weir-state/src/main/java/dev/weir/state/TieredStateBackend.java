@@ -1,5 +1,6 @@
 package dev.weir.state;
 
+import dev.weir.api.internal.HeapBudget;
 import dev.weir.state.memory.MemoryBudget;
 import dev.weir.state.snapshot.BackgroundQueue;
 import dev.weir.state.snapshot.DownloadQueue;
@@ -40,11 +41,12 @@ public final class TieredStateBackend implements StateBackend {
       StateSettings settings, Executor blockingExecutor, Executor restoreExecutor) {
     long budgetBytes = settings.memoryBudgetBytes();
     long cacheBytes = budgetBytes / 8;
-    TableSizes tableSizes = TableSizes.deriveFromBudget(budgetBytes);
+    TableSizes tableSizes =
+        TableSizes.deriveFromBudget(budgetBytes).limitTableBytes(HeapBudget.TABLE.getLimitBytes());
     resources =
         new SharedResources(
             new MemoryBudget(budgetBytes - cacheBytes, settings.timerHeapBytes()),
-            new TableCache(Math.min(cacheBytes, Runtime.getRuntime().maxMemory() / 4)),
+            new TableCache(Math.min(cacheBytes, HeapBudget.TABLE_CACHE.getLimitBytes())),
             new DiskCache(settings.cacheDirectory(), settings.diskBudgetBytes()),
             tableSizes,
             new RootCache(),

@@ -1,5 +1,6 @@
 package dev.weir.cli.node;
 
+import dev.weir.api.internal.HeapBudget;
 import dev.weir.cli.console.ByteCount;
 import dev.weir.cli.console.Formats;
 import dev.weir.cli.console.Ranges;
@@ -21,10 +22,7 @@ import picocli.CommandLine.Option;
 
 /** The resources of a worker, which {@code worker} and {@code run} share. */
 public final class WorkerOptions {
-  /** Staged output is on the heap, beside batches and the buffers of uploads. */
-  private static final int HEAP_BYTES_PER_STAGED_BYTE = 4;
-
-  /** An eighth of the state memory is indexes on the heap, which may take half of it. */
+  /** The bit sets of row pages are on the heap, and take a 32nd of the pages' size. */
   private static final int STATE_BYTES_PER_HEAP_BYTE = 4;
 
   @Option(names = "--cores", paramLabel = "N", description = "Task threads. Default: all cores.")
@@ -77,7 +75,7 @@ public final class WorkerOptions {
             name,
             ProcessHandle.current().pid(),
             getCoreCount(),
-            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_STAGED_BYTE);
+            HeapBudget.STAGED_OUTPUT.getLimitBytes());
     Worker worker =
         new Worker(
             platform,

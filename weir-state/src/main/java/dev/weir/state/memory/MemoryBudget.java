@@ -2,6 +2,7 @@ package dev.weir.state.memory;
 
 import static dev.weir.state.memory.NativeMemory.HUGE_PAGE_BYTES;
 
+import dev.weir.api.internal.HeapBudget;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -191,11 +192,12 @@ public final class MemoryBudget {
 
     /**
      * Returns the heap buffer size for uploading {@code frozenBytes}. All stores upload at the same
-     * time, so they divide a sixteenth of the limit by the size of their changes.
+     * time, so they divide at most a sixteenth of the limit by the size of their changes.
      */
     public long computeBufferBytes(long frozenBytes) {
       long totalBytes = Math.max(1, Math.max(frozenBytes, changedBytes + copyBytes));
-      return (long) ((double) limitBytes / 16 * (double) frozenBytes / (double) totalBytes);
+      long bufferBytes = Math.min(limitBytes / 16, HeapBudget.SNAPSHOT_BUFFERS.getLimitBytes());
+      return (long) ((double) bufferBytes * (double) frozenBytes / (double) totalBytes);
     }
 
     /** Returns whether this account's job must take a checkpoint before it changes more rows. */

@@ -202,7 +202,12 @@ final class ConsumerFetcher extends Fetcher {
     properties.putIfAbsent("receive.buffer.bytes", -1);
     // The library registers an MBean for each client id, and warns if an id is in use.
     properties.put("client.id", properties.get("client.id") + "-" + System.identityHashCode(this));
-    return new KafkaConsumer<>(properties, new ListeningDeserializer(), valueDeserializer);
+    // The other protocol only changes how a group is managed, and no group is used.
+    properties.put("group.protocol", "classic");
+    KafkaConsumer<byte[], byte[]> created =
+        new KafkaConsumer<>(properties, new ListeningDeserializer(), valueDeserializer);
+    new DecompressionLimit(maxRecordBytes).limitConsumer(created);
+    return created;
   }
 
   private void pollConsumer() throws IOException {
@@ -362,11 +367,10 @@ final class ConsumerFetcher extends Fetcher {
     }
     if (failure instanceof RecordDeserializationException refused
         && refused.getCause() instanceof BoundedDeserializer.LimitExceededException) {
-      return InputFailures.createOversized(
-          location.name(),
-          "partition=%d: the record at offset=%d"
-              .formatted(refused.topicPartition().partition(), refused.offset()),
-          maxRecordBytes);
+      return createOversized(refused.topicPartition().partition(), refused.offset());
+    }
+    if (failure.getCause() instanceof DecompressionLimit.OversizedRecordException refused) {
+      return createOversized(refused.partition, refused.offset);
     }
     if (failure instanceof RetriableException && !(failure instanceof CorruptRecordException)) {
       throw new IOException(failure.getMessage(), failure);
@@ -379,6 +383,13 @@ final class ConsumerFetcher extends Fetcher {
     return new JobHaltedException(
         "Cannot read %s: %s; repair the topic and resume the job".formatted(location, cause),
         failure);
+  }
+
+  private JobHaltedException createOversized(int partition, long offset) {
+    return InputFailures.createOversized(
+        location.name(),
+        "partition=%d: the record at offset=%d".formatted(partition, offset),
+        maxRecordBytes);
   }
 
   private void waitBeforeRetry() {

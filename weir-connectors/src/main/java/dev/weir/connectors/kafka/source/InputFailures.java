@@ -26,7 +26,7 @@ final class InputFailures {
   /** {@code subject} names the partition, the offset, and what is too large. */
   static JobHaltedException createOversized(String topicName, String subject, int limitBytes) {
     return new JobHaltedException(
-        ("Kafka topic %s %s exceeds the limit of %d MiB, which is an eighth of the heap and at most"
+        ("Kafka topic %s %s exceeds the limit of %d MiB, which is about a 16th of the heap and at most"
                 + " 1 GiB; raise -Xmx in WEIR_JAVA_OPTIONS and resume the job")
             .formatted(topicName, subject, limitBytes >> 20));
   }

@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.source;
 
+import dev.weir.api.internal.HeapBudget;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -8,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class InputMemory {
   static final InputMemory PROCESS =
-      new InputMemory(Math.clamp(Runtime.getRuntime().maxMemory() / 8, 8 << 20, 1 << 30));
+      new InputMemory(Math.clamp(HeapBudget.KAFKA_INPUT.getLimitBytes(), 12 << 20, 1 << 30));
 
   /** The largest batch that can be read, as stored and decompressed. */
   final int maxBatchBytes;

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
@@ -72,6 +73,24 @@ final class KafkaSourceMemoryTest {
       String readerName, String compression, int valueBytes, String expectedText) throws Exception {
     assertThat(readInSmallHeap(getTopic(compression, valueBytes, 1), readerName, 1))
         .contains("JobHaltedException", expectedText, "exceeds the limit of 12 MiB", "-Xmx");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"direct, zstd", "consumer, zstd", "consumer, gzip"})
+  void refusesRecordLargerThanHeap(String readerName, String compression) throws Exception {
+    TestTopic topic = new TestTopic(cluster.getBootstrapServers(), admin).createTopic(1);
+    int valueBytes = (HEAP_MEBIBYTES + 1) << 20;
+    try (KafkaProducer<String, String> producer =
+        topic.createProducer(
+            Map.of(
+                "compression.type", compression,
+                "buffer.memory", 2 * valueBytes,
+                "max.request.size", 2 * valueBytes))) {
+      for (String value : List.of(PacedReaders.formatPrefix(0, 0), "x".repeat(valueBytes)))
+        producer.send(new ProducerRecord<>(topic.name, 0, null, value)).get();
+    }
+    assertThat(readInSmallHeap(topic, readerName, 1))
+        .contains("JobHaltedException", "partition=0", "offset=1", "exceeds the limit of 12 MiB");
   }
 
   private static String readInSmallHeap(TestTopic topic, String readerName, int readerCount)
