@@ -1,0 +1,137 @@
+package dev.weir.runtime.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All durations are simulated. */
+class ExchangeTest {
+  private static final long HEAP_LIMIT_BYTES = 256 << 20;
+  private static final double UNLIMITED_RATE = 1e9;
+
+  @Property(seed = "1", tries = 60)
+  void deliversEachRecordInOrderBetweenItsBarriers(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int workerCount = random.nextInt(1, 30);
+    ClusterModel model =
+        new ClusterModel(
+            new Routes(workerCount, random.nextInt(1, workerCount + 1)),
+            workerCount + random.nextInt(20),
+            1L << random.nextInt(10, 28),
+            seed);
+    model.jitterNanos = 1L << random.nextInt(28);
+    model.setCapacityPerTask(random.nextInt(100, 2000));
+    model.setInputRate(random.nextInt(1, 50_000));
+    for (int count = 0; count < 6; count++) {
+      model.runFor(Duration.ofMillis(random.nextInt(500)));
+      model.triggerCheckpoint(); // Several barriers may be in flight.
+    }
+    long sentCount = model.countSentRecords();
+    model.runCheckpoint();
+    assertThat(model.countProcessedRecords()).isGreaterThanOrEqualTo(sentCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, 27", "200, 199"})
+  void lightLoadCostsOneFrameForEachLinkShuffleAndCheckpoint(int columnCount, int linkCount) {
+    ClusterModel model = new ClusterModel(new Routes(200, columnCount), 512, HEAP_LIMIT_BYTES, 1);
+    model.setInputRate(columnCount == 200 ? 10_000 : 200_000);
+    model.runCheckpoints(4);
+    model.frameCount = 0;
+    model.creditCount = 0;
+    model.runCheckpoints(2);
+
+    assertThat(model.creditCount).isZero();
+    assertThat(model.frameCount).isLessThanOrEqualTo(200L * linkCount * 2 * 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "4, 1", "4, 200", "36, 1"})
+  void boundsTheQueueOfSaturatedReceiversAndKeepsThemBusy(int workerCount, int latencyMillis) {
+    int parallelism = 2 * workerCount;
+    ClusterModel model = createModel(workerCount, parallelism);
+    model.latencyNanos = Duration.ofMillis(latencyMillis).toNanos();
+    model.setCapacityPerTask(2000);
+    model.setInputRate(UNLIMITED_RATE);
+    model.runCheckpoints(5);
+    long startCount = model.countProcessedRecords();
+
+    assertThat(model.runCheckpoints(5)).isLessThan(Duration.ofMillis(600 + 2L * latencyMillis));
+    assertThat((double) (model.countProcessedRecords() - startCount))
+        .isGreaterThan(0.8 * 5 * 2000 * parallelism);
+  }
+
+  @Test
+  void boundsTheFirstBarrierOfAWideJobWithABacklog() {
+    ClusterModel model = createModel(200, 512);
+    model.setCapacityPerTask(200);
+    model.setInputRate(UNLIMITED_RATE);
+    model.runFor(Duration.ofMillis(10));
+    assertThat(model.countSentRecords()).isLessThan(50_000);
+    assertThat(model.runCheckpoints(3)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 36})
+  void keepsLittleUnusedCreditForAReceiverThatSuddenlySlowsDown(int workerCount) {
+    ClusterModel model = createModel(workerCount, 128);
+    model.setInputRate(128 * 800);
+    model.runCheckpoints(3);
+    model.receivers.getFirst().recordsPerSecond = 400;
+
+    assertThat(model.runCheckpoints(8)).isLessThan(Duration.ofSeconds(workerCount == 4 ? 1 : 4));
+    assertThat(model.runCheckpoints(3)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 20})
+  void stoppedReceiverBlocksOnlyItsOwnShuffle(int workerCount) {
+    ClusterModel model = createModel(workerCount, workerCount);
+    model.receivers.getFirst().recordsPerSecond = 1e-3;
+    model.senders.forEach(sender -> sender.recordsPerSecond = 1000);
+    model.runFor(Duration.ofSeconds(10));
+
+    assertThat(model.senders.subList(0, workerCount))
+        .allSatisfy(sender -> assertThat(sender.recordCount).isLessThan(1000));
+    assertThat(model.receivers.subList(workerCount, 2 * workerCount))
+        .allSatisfy(receiver -> assertThat(receiver.recordCount).isGreaterThan(8500));
+  }
+
+  @Test
+  void boundsBytesInFlightByTheHeapLimit() {
+    long heapLimitBytes = 1 << 20;
+    ClusterModel model = new ClusterModel(Routes.createRoutes(4), 4, heapLimitBytes, 1);
+    model.latencyNanos = Duration.ofMillis(100).toNanos();
+    model.setInputRate(UNLIMITED_RATE);
+    for (int count = 0; count < 50; count++) {
+      model.runFor(Duration.ofMillis(100));
+      long inFlightCount = model.countSentRecords() - model.countProcessedRecords();
+      assertThat(inFlightCount * ClusterModel.RECORD_BYTES).isLessThan(4 * heapLimitBytes / 2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 40})
+  void sendsRecordsAndWatermarksWithoutABarrier(int workerCount) {
+    ClusterModel model = createModel(workerCount, workerCount);
+    model.setInputRate(10 * workerCount);
+    model.runFor(Duration.ofSeconds(2));
+    long sentCount = model.countSentRecords();
+    model.runFor(Duration.ofSeconds(1));
+
+    assertThat(model.countProcessedRecords()).isGreaterThanOrEqualTo(sentCount);
+    assertThat(model.receivers)
+        .allSatisfy(receiver -> assertThat(receiver.watermark).isGreaterThan(2_000_000_000));
+  }
+
+  private static ClusterModel createModel(int workerCount, int parallelism) {
+    return new ClusterModel(Routes.createRoutes(workerCount), parallelism, HEAP_LIMIT_BYTES, 1);
+  }
+}
