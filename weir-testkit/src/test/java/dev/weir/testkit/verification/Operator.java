@@ -56,6 +56,10 @@ final class Operator {
     if (status.isEmpty()) {
       submitJob("submit", settings.parallelism(), findOrigin());
     } else if (!status.get().state().isActive() && status.get().state() != JobState.FINISHED) {
+      // As in weir resume, the job's own decisions continue. A late submission may have dropped
+      // one, and to add it again for a record that was read is refused.
+      clockJumpDecisions.clear();
+      clockJumpDecisions.putAll(status.get().settings().clockJumpDecisions());
       if (status.get().state() == JobState.HALTED) rejectClockJump(status.get().message());
       resumeJob();
     }
