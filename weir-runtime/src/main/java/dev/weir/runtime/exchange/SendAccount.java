@@ -76,7 +76,7 @@ final class SendAccount {
             MIN_PEER_BYTES,
             MAX_PEER_BYTES);
     taskBufferBytes = (int) (Math.min(windowBytes / 4, peerBytes / 2) / senderCount);
-    if (ledger.getUnrequestedByteCount() >= windowBytes / 2
+    if (ledger.getUnrequestedByteCount() >= window.getRequestBytes()
         || ledger.findMaxUnrequestedByteCount() >= peerBytes / 2) junction.requestCredit();
 
     long inFlightBytes = ledger.findMaxInFlightByteCount();

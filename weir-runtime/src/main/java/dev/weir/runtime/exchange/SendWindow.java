@@ -41,6 +41,11 @@ final class SendWindow {
     return windowBytes;
   }
 
+  /** Returns the bytes after which credit is requested, so that several requests overlap. */
+  long getRequestBytes() {
+    return windowBytes / 3;
+  }
+
   /** Returns the age of a credit request at which the senders stop, whatever its size. */
   long getMaxWaitNanos() {
     return computeBudgetNanos(MAX_ROUND_TRIP_NANOS);
@@ -57,7 +62,7 @@ final class SendWindow {
 
     double delayLimit = request.inFlightByteCount * budgetNanos / delayNanos;
     if (delayNanos < budgetNanos) {
-      boolean isUsed = request.inFlightByteCount >= windowBytes / 2;
+      boolean isUsed = request.inFlightByteCount >= getRequestBytes();
       boolean hasQueue = delayNanos - roundTripNanos >= targetNanos / 2;
       delayLimit =
           isUsed ? Math.max(delayLimit, (double) windowBytes * (hasQueue ? 1 : 2)) : windowBytes;
