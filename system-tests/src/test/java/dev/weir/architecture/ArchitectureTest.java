@@ -32,7 +32,7 @@ class ArchitectureTest {
   private static final String[] PROTOCOL_PACKAGES =
       expandPackages(
           "runtime.coordinator runtime.worker runtime.task runtime.exchange runtime.publish"
-              + " runtime.checkpoint runtime.protocol runtime.spill runtime.collection");
+              + " runtime.checkpoint runtime.protocol runtime.spill runtime.collection runtime.operator runtime.staging");
 
   private static final Set<String> NONDETERMINISTIC_METHODS =
       Set.of(
@@ -78,6 +78,18 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage(library)
+        .check(CLASSES);
+  }
+
+  @Test
+  void tasksUseNoCommand() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            expandPackages("runtime.task runtime.exchange runtime.operator runtime.staging"))
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("dev\\.weir\\.runtime\\.protocol\\.Command.*")
         .check(CLASSES);
   }
 

@@ -78,7 +78,7 @@ public final class ExecutionPlan {
     return sources;
   }
 
-  int getNodeIndex(int stage) {
+  public int getNodeIndex(int stage) {
     return stageNodeIndexes.get(stage);
   }
 

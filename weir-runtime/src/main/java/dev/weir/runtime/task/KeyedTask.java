@@ -67,7 +67,7 @@ public final class KeyedTask<K, T, R> extends Task {
   }
 
   @Override
-  boolean runStep() {
+  protected boolean runStep() {
     FrozenSnapshot current = frozen;
     boolean hasProgress = processInput();
     return (current != null && continueSnapshot(current)) || hasProgress;
@@ -137,12 +137,7 @@ public final class KeyedTask<K, T, R> extends Task {
     String channel =
         "%s to %s[%d]"
             .formatted(
-                environment
-                    .deployment()
-                    .placement()
-                    .workers()
-                    .get(barrier.lastWorkerIndex())
-                    .name(),
+                environment.layout().placement().workers().get(barrier.lastWorkerIndex()).name(),
                 environment.plan().getStageName(stage),
                 task);
     frozen =
@@ -175,17 +170,17 @@ public final class KeyedTask<K, T, R> extends Task {
   }
 
   @Override
-  void flushProgress() {
+  protected void flushProgress() {
     chain.sendProgress(Progress.NO_BARRIER, watermark, Long.MAX_VALUE);
   }
 
   @Override
-  void reclaimMemory() {
+  protected void reclaimMemory() {
     store.reclaimMemory();
   }
 
   @Override
-  void releaseResources() {
+  protected void releaseResources() {
     store.close();
   }
 }

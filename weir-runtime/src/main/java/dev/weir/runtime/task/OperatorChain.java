@@ -15,6 +15,14 @@ import dev.weir.runtime.exchange.Channel;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.exchange.ShuffleWriter;
+import dev.weir.runtime.operator.CombinerOperator;
+import dev.weir.runtime.operator.GroupingOperator;
+import dev.weir.runtime.operator.Operator;
+import dev.weir.runtime.operator.OperatorException;
+import dev.weir.runtime.operator.RecordSizeSampler;
+import dev.weir.runtime.operator.SummationOperator;
+import dev.weir.runtime.staging.OutputStager;
+import dev.weir.runtime.staging.TaskOutput;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * The stateless operators, shuffle writers and output stagers that follow the head of one task. A
  * record passes through them by direct calls.
  */
-final class OperatorChain {
+public final class OperatorChain {
   private final TaskEnvironment environment;
   private final int stage;
   private final int task;
@@ -67,7 +75,7 @@ final class OperatorChain {
    * Returns an operator that feeds all consumers of {@code port}, and creates those that the task
    * does not have yet.
    */
-  Operator<Object> connectConsumers(Port port) {
+  public Operator<Object> connectConsumers(Port port) {
     List<Operator<Object>> consumers = new ArrayList<>();
     for (int nodeIndex = 0; nodeIndex < getNodes().size(); nodeIndex++) {
       for (Port input : getNodes().get(nodeIndex).inputs()) {
@@ -96,14 +104,14 @@ final class OperatorChain {
   }
 
   /** Returns the bytes of all records that were written to shuffles. */
-  long countShuffledBytes() {
+  public long countShuffledBytes() {
     long byteCount = 0;
     for (ShuffleWriter<?, ?> writer : writers) byteCount += writer.getWrittenByteCount();
     return byteCount;
   }
 
   /** Returns how many bytes one step of the task should write to shuffles at most. */
-  int getStepBytes() {
+  public int getStepBytes() {
     int byteCount = Integer.MAX_VALUE;
     for (ShuffleWriter<?, ?> writer : writers)
       byteCount = Math.min(byteCount, writer.getStepBytes());
@@ -111,7 +119,7 @@ final class OperatorChain {
   }
 
   /** Returns the lowest pace watermark of the stages that this task sends to. */
-  long getPaceWatermark() {
+  public long getPaceWatermark() {
     long paceWatermark = Long.MAX_VALUE;
     for (ShuffleWriter<?, ?> writer : writers) {
       paceWatermark = Math.min(paceWatermark, writer.getPaceWatermark());
@@ -124,7 +132,7 @@ final class OperatorChain {
   }
 
   /** Sends all that is buffered, and then the watermarks and an optional barrier. */
-  void sendProgress(long barrier, long watermark, long paceWatermark) {
+  public void sendProgress(long barrier, long watermark, long paceWatermark) {
     groupingsByNode.values().forEach(GroupingOperator::flushGroups);
     for (ShuffleWriter<?, ?> writer : writers)
       writer.sendProgress(barrier, watermark, paceWatermark);
@@ -217,7 +225,8 @@ final class OperatorChain {
   }
 
   private <T> Operator<T> createOutputOperator(OutputNode<T> node) {
-    OutputStager<T> stager = new OutputStager<>(environment, node.schema(), task, position);
+    OutputStager<T> stager =
+        new OutputStager<>(environment.createStagingContext(), node.schema(), task, position);
     stagers.add(stager);
     return stager;
   }

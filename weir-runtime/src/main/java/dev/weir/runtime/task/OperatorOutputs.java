@@ -4,19 +4,20 @@ import dev.weir.api.OutputTag;
 import dev.weir.api.RecordContext;
 import dev.weir.api.graph.Port;
 import dev.weir.runtime.exchange.RecordPosition;
+import dev.weir.runtime.operator.Operator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
 /** Passes the results of one operator to its consumers. */
-class OperatorOutputs<R> implements RecordContext<R> {
+public class OperatorOutputs<R> implements RecordContext<R> {
   final RecordPosition position;
   private final TaskMeter meter;
   final Operator<Object> mainConsumer;
   private final OutputTag<?>[] tags;
   private final List<Operator<Object>> tagConsumers = new ArrayList<>();
 
-  OperatorOutputs(OperatorChain chain, int nodeIndex) {
+  public OperatorOutputs(OperatorChain chain, int nodeIndex) {
     position = chain.getPosition();
     meter = chain.getMeter();
     mainConsumer = chain.connectConsumers(new Port(nodeIndex, null));
@@ -70,7 +71,7 @@ class OperatorOutputs<R> implements RecordContext<R> {
     return Objects.requireNonNull(record, "A function emitted null");
   }
 
-  final boolean hasSideConsumer() {
+  public final boolean hasSideConsumer() {
     return tags.length > 0;
   }
 }

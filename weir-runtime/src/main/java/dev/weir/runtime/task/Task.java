@@ -3,6 +3,7 @@ package dev.weir.runtime.task;
 import dev.weir.runtime.concurrent.SerialRunner;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.RecordPosition;
+import dev.weir.runtime.operator.OperatorException;
 import dev.weir.runtime.protocol.CheckpointTimings;
 import dev.weir.runtime.protocol.Failure;
 import java.io.IOException;
@@ -18,21 +19,21 @@ import org.slf4j.LoggerFactory;
  * time, and returns its thread when it has no input or no credit. Its public methods are
  * thread-safe.
  */
-public abstract sealed class Task permits SourceTask, KeyedTask {
+public abstract class Task {
   private static final Logger LOG = LoggerFactory.getLogger(Task.class);
   private static final long SLICE_NANOS = Duration.ofMillis(2).toNanos();
   private static final int MAX_STEPS_PER_SLICE = 256;
 
-  final TaskEnvironment environment;
-  final int stage;
-  final int task;
-  final OperatorChain chain;
-  final RecordPosition position;
+  protected final TaskEnvironment environment;
+  protected final int stage;
+  protected final int task;
+  protected final OperatorChain chain;
+  protected final RecordPosition position;
 
   /** The checkpoint whose barrier comes next. */
-  long checkpoint;
+  protected long checkpoint;
 
-  long recordCount;
+  protected long recordCount;
 
   /** The aligned input of a keyed task. */
   final Queue<ExchangeMessage> inbox = new ConcurrentLinkedQueue<>();
@@ -44,30 +45,30 @@ public abstract sealed class Task permits SourceTask, KeyedTask {
   private volatile boolean isCancelled;
   private boolean isStopped;
 
-  Task(TaskEnvironment environment, int stage, int task) {
+  protected Task(TaskEnvironment environment, int stage, int task) {
     this.environment = environment;
     this.stage = stage;
     this.task = task;
     chain = new OperatorChain(environment, stage, task);
     position = chain.getPosition();
     meter = chain.getMeter();
-    checkpoint = environment.deployment().firstCheckpoint();
+    checkpoint = environment.layout().firstCheckpoint();
     runner = new SerialRunner(environment.platform().scheduler().getTaskExecutor(), this::runSlice);
   }
 
   /**
    * Does a bounded amount of work, and returns false if there is none to do until the next wake-up.
    */
-  abstract boolean runStep() throws IOException;
+  protected abstract boolean runStep() throws IOException;
 
   /** Sends buffered records and the current watermark. */
-  abstract void flushProgress();
+  protected abstract void flushProgress();
 
   /** Evicts state if the worker's budget is full. Called for each wake-up before {@link #start}. */
-  void reclaimMemory() {}
+  protected void reclaimMemory() {}
 
   /** Releases the reader or store. May block. */
-  abstract void releaseResources();
+  protected abstract void releaseResources();
 
   public final TaskMeter getMeter() {
     return meter;
@@ -97,17 +98,17 @@ public abstract sealed class Task permits SourceTask, KeyedTask {
     runner.wakeUp();
   }
 
-  final long getNanos() {
+  protected final long getNanos() {
     return environment.platform().scheduler().getNanos();
   }
 
   /** Returns whether the task must not produce records at present. */
-  final boolean isBackPressured(boolean isStateFull) {
+  protected final boolean isBackPressured(boolean isStateFull) {
     return chain.isBlocked() || environment.gate().isClosed(checkpoint, isStateFull);
   }
 
   /** Hands the task's state and output to the worker, after the barrier was sent. */
-  final void completeCheckpoint(
+  protected final void completeCheckpoint(
       long completed, TaskSnapshot.State state, CheckpointTimings timings) {
     environment
         .listener()

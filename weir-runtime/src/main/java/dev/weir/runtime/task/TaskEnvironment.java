@@ -1,18 +1,33 @@
 package dev.weir.runtime.task;
 
 import dev.weir.runtime.exchange.Exchange;
+import dev.weir.runtime.exchange.ExchangeLayout;
 import dev.weir.runtime.platform.Platform;
-import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.publish.StagedOutput;
 import dev.weir.runtime.spill.SpillStore;
+import dev.weir.runtime.staging.IntakeGate;
+import dev.weir.runtime.staging.StagingContext;
+import java.util.Map;
 
 /** What the tasks of one attempt on one worker share. */
 public record TaskEnvironment(
-    Command.Deploy deployment,
+    ExchangeLayout layout,
     ExecutionPlan plan,
     Platform platform,
     Exchange exchange,
     IntakeGate gate,
     SpillStore spills,
     StagedOutput stagedOutput,
-    TaskListener listener) {}
+    Map<String, Integer> shardCounts,
+    TaskListener listener) {
+  StagingContext createStagingContext() {
+    return new StagingContext(
+        plan.getGraph().sink(),
+        shardCounts,
+        layout.placement().getParallelism(),
+        layout.firstCheckpoint(),
+        gate,
+        spills,
+        stagedOutput);
+  }
+}

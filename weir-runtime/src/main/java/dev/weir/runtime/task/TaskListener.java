@@ -6,7 +6,7 @@ import dev.weir.runtime.protocol.Failure;
 public interface TaskListener {
   void handleSnapshot(TaskSnapshot snapshot);
 
-  /** The result of {@link SourceTask#isCaughtUp} or {@link SourceTask#isFinished} has changed. */
+  /** A source task has caught up, fallen behind or finished. */
   void handleIntakeChange();
 
   /** The task has stopped. */

@@ -2,6 +2,7 @@ package dev.weir.runtime.task;
 
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.protocol.CheckpointTimings;
+import dev.weir.runtime.staging.TaskOutput;
 import dev.weir.state.PendingSnapshot;
 import java.util.List;
 import java.util.function.Supplier;

@@ -1,4 +1,4 @@
-/** Source tasks and keyed tasks, and the operators that they run. */
+/** Runs a chain of operators in cooperative slices; keyed tasks and their functions. */
 @NullMarked
 package dev.weir.runtime.task;
 

@@ -12,8 +12,8 @@ import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.publish.Chunk;
 import dev.weir.runtime.publish.StagedOutput;
+import dev.weir.runtime.staging.TaskOutput;
 import dev.weir.runtime.task.TaskEnvironment;
-import dev.weir.runtime.task.TaskOutput;
 import dev.weir.runtime.task.TaskSnapshot;
 import dev.weir.state.SnapshotBundle;
 import dev.weir.state.SnapshotPart;
@@ -169,13 +169,13 @@ final class CheckpointUploader {
     int objectIndex = objectCount++;
     String suffix =
         "bundle-"
-            + environment.deployment().workerIndex()
+            + environment.layout().workerIndex()
             + "-"
             + objectIndex
             + "-"
             + environment.platform().scheduler().createNonce();
     String name =
-        ObjectNames.createName(checkpoint, environment.deployment().attempt().epoch(), suffix);
+        ObjectNames.createName(checkpoint, environment.layout().attempt().epoch(), suffix);
     runUpload(
         "store state and staged output",
         () -> storeBundle(name, chunks, createBundle(parts)),
@@ -222,7 +222,7 @@ final class CheckpointUploader {
         thrown ->
             resultHandler.accept(
                 new Report.Failed(
-                    environment.deployment().attempt(), Failure.classifyFailure(action, thrown))));
+                    environment.layout().attempt(), Failure.classifyFailure(action, thrown))));
   }
 
   private void advanceUpload() {
@@ -243,7 +243,7 @@ final class CheckpointUploader {
             environment.platform().scheduler().getNanos() - lastSnapshotNanos);
     resultHandler.accept(
         new Report.Acknowledged(
-            environment.deployment().attempt(),
+            environment.layout().attempt(),
             checkpoint,
             List.copyOf(sourcesByTask.values()),
             List.copyOf(operatorsByTask.values()),

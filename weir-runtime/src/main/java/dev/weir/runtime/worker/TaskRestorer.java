@@ -4,12 +4,14 @@ import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.task.KeyedTask;
-import dev.weir.runtime.task.SourceTask;
 import dev.weir.runtime.task.Task;
 import dev.weir.runtime.task.TaskEnvironment;
+import dev.weir.runtime.task.source.SourceAssignment;
+import dev.weir.runtime.task.source.SourceTask;
 import dev.weir.state.KeyGroupRange;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.KeyedStore;
@@ -17,13 +19,18 @@ import dev.weir.state.StateBackend;
 import dev.weir.state.StoreSpec;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.util.Objects;
 
 /**
  * Creates tasks from the deployed checkpoint. Blocks, through outages of the snapshot store and the
  * input.
  */
 record TaskRestorer(
-    TaskEnvironment environment, StateBackend stateBackend, ObjectStore objects, Retrier retrier) {
+    Command.Deploy deployment,
+    TaskEnvironment environment,
+    StateBackend stateBackend,
+    ObjectStore objects,
+    Retrier retrier) {
   Task restoreTask(int stage, int task) throws IOException {
     environment.platform().observer().observeStep(ProtocolStep.TASK_RESTORING);
     return switch (environment.plan().getStageNode(stage)) {
@@ -37,12 +44,28 @@ record TaskRestorer(
   private <T> Task restoreSourceTask(int stage, int task, SourceNode<T> node) throws IOException {
     return retrier.callUntilSuccess(
         "read " + node.source().describeLocation(),
-        new SourceTask<>(environment, stage, task, node)::openReader);
+        new SourceTask<>(environment, stage, task, node, assignPartitions(task, node))::openReader);
+  }
+
+  private SourceAssignment assignPartitions(int task, SourceNode<?> node) {
+    int sourceIndex = environment.plan().listSources().indexOf(node);
+    int partitionCount = Objects.requireNonNull(deployment.partitionCounts().get(node.name()));
+    return new SourceAssignment(
+        deployment.sources().get(sourceIndex).partitions().stream()
+            .filter(
+                state ->
+                    deployment.placement().findTask(state.position().partition(), partitionCount)
+                        == task)
+            .toList(),
+        new ClockJumpDecisions(deployment.configuration().settings().clockJumpDecisions()),
+        deployment.operators().stream()
+            .mapToLong(OperatorSnapshot::watermark)
+            .min()
+            .orElse(Long.MIN_VALUE));
   }
 
   private <K, T, R> Task restoreKeyedTask(int stage, int task, KeyedNode<K, T, R> node)
       throws IOException {
-    Command.Deploy deployment = environment.deployment();
     OperatorSnapshot saved =
         deployment.operators().stream()
             .filter(operator -> operator.name().equals(node.name()))

@@ -28,13 +28,13 @@ import dev.weir.runtime.publish.SinkPublisher;
 import dev.weir.runtime.publish.StagedOutput;
 import dev.weir.runtime.spill.BufferBudget;
 import dev.weir.runtime.spill.SpillStore;
+import dev.weir.runtime.staging.IntakeGate;
 import dev.weir.runtime.task.ExecutionPlan;
-import dev.weir.runtime.task.IntakeGate;
-import dev.weir.runtime.task.SourceTask;
 import dev.weir.runtime.task.Task;
 import dev.weir.runtime.task.TaskEnvironment;
 import dev.weir.runtime.task.TaskListener;
 import dev.weir.runtime.task.TaskSnapshot;
+import dev.weir.runtime.task.source.SourceTask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -138,24 +138,29 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   }
 
   private void restoreTasks(ExecutionPlan plan) {
+    ExchangeLayout layout =
+        new ExchangeLayout(
+            getId(),
+            deployment.placement(),
+            deployment.workerIndex(),
+            deployment.firstCheckpoint(),
+            plan.getUpstreamStages());
     Exchange exchange =
-        new Exchange(
-            new ExchangeLayout(
-                getId(),
-                deployment.placement(),
-                deployment.workerIndex(),
-                deployment.firstCheckpoint(),
-                plan.getUpstreamStages()),
-            budget,
-            context.links(),
-            context.platform().scheduler(),
-            this);
+        new Exchange(layout, budget, context.links(), context.platform().scheduler(), this);
     String nonce = context.platform().scheduler().createNonce();
     SpillStore spills =
         new SpillStore(objects, retrier, budget, getId().epoch(), deployment.workerIndex(), nonce);
     TaskEnvironment environment =
         new TaskEnvironment(
-            deployment, plan, context.platform(), exchange, gate, spills, stagedOutput, this);
+            layout,
+            plan,
+            context.platform(),
+            exchange,
+            gate,
+            spills,
+            stagedOutput,
+            deployment.shardCounts(),
+            this);
     TaskTable tasks = new TaskTable(plan, deployment.placement(), deployment.workerIndex());
     parts =
         new Parts(
@@ -169,7 +174,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
                 context.staleWrites(),
                 this::postReport));
     if (deployment.workerIndex() == 0) getParts().publisher().openSessionEarly();
-    TaskRestorer restorer = new TaskRestorer(environment, context.stateBackend(), objects, retrier);
+    TaskRestorer restorer =
+        new TaskRestorer(deployment, environment, context.stateBackend(), objects, retrier);
     IntStream.range(0, plan.getStageCount())
         .forEach(
             stage ->

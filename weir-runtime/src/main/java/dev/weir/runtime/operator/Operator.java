@@ -1,7 +1,7 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.operator;
 
 /** The input of one operator within a task. */
 @FunctionalInterface
-interface Operator<T> {
+public interface Operator<T> {
   void processRecord(T record);
 }

@@ -1,14 +1,16 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.staging;
 
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.exchange.RecordPosition;
+import dev.weir.runtime.operator.Operator;
+import dev.weir.runtime.operator.OperatorException;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns one task's rows of one output stream to their checkpoints. It retains no record. */
-final class OutputStager<T> implements Operator<T> {
+public final class OutputStager<T> implements Operator<T> {
   private final String streamName;
   private final RecordPosition position;
   private final LongFunction<StagedRows<T>> rowsFactory;
@@ -17,18 +19,18 @@ final class OutputStager<T> implements Operator<T> {
   /** The rows before the last barrier, to which read-only callbacks still add. */
   private @Nullable StagedRows<T> closedRows;
 
-  OutputStager(
-      TaskEnvironment environment, OutputSchema<T> schema, int task, RecordPosition position) {
+  public OutputStager(
+      StagingContext context, OutputSchema<T> schema, int task, RecordPosition position) {
     streamName = schema.name();
     this.position = position;
     if (schema.isUpsert()) {
       UpsertCodec<T> codec = new UpsertCodec<>(schema);
-      rowsFactory = checkpoint -> new StagedRows.Upserts<>(environment, task, checkpoint, codec);
+      rowsFactory = checkpoint -> new StagedRows.Upserts<>(context, task, checkpoint, codec);
     } else {
-      rowsFactory = checkpoint -> new StagedRows.Appends<>(environment, task, checkpoint, schema);
+      rowsFactory = checkpoint -> new StagedRows.Appends<>(context, task, checkpoint, schema);
     }
-    openRows = rowsFactory.apply(environment.deployment().firstCheckpoint());
-    environment.spills().getBudget().registerBuffer();
+    openRows = rowsFactory.apply(context.firstCheckpoint());
+    context.spills().getBudget().registerBuffer();
   }
 
   @Override
@@ -41,18 +43,18 @@ final class OutputStager<T> implements Operator<T> {
   }
 
   /** Announces that only callbacks add to the open rows from now on. */
-  void beginBarrier() {
+  public void beginBarrier() {
     openRows.beginBarrier();
   }
 
   /** Starts the next checkpoint's rows. */
-  void closeRows() {
+  public void closeRows() {
     closedRows = openRows;
     openRows = rowsFactory.apply(openRows.checkpoint + 1);
   }
 
   /** Returns the action that finishes the closed rows. */
-  Supplier<TaskOutput> detachRows() {
+  public Supplier<TaskOutput> detachRows() {
     StagedRows<T> rows = Objects.requireNonNull(closedRows);
     closedRows = null;
     return rows::finishRows;

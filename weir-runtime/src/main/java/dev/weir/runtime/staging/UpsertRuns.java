@@ -1,4 +1,4 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.staging;
 
 import dev.weir.runtime.spill.SpillQueue;
 import dev.weir.runtime.spill.SpillStore;

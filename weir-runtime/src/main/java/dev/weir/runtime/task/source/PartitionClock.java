@@ -1,4 +1,4 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.task.source;
 
 import static dev.weir.api.source.EventTime.NO_CLOCK;
 

@@ -1,4 +1,4 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.task.source;
 
 import dev.weir.api.Durations;
 import dev.weir.api.source.EventTime;

@@ -1,4 +1,4 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.operator;
 
 import dev.weir.runtime.exchange.RecordPosition;
 
@@ -6,7 +6,7 @@ import dev.weir.runtime.exchange.RecordPosition;
  * Merges records by group in a bounded hash table, which is flushed when it is full and before each
  * watermark or barrier. Records are merged in runs, so that their cache misses overlap.
  */
-abstract sealed class GroupingOperator<T> implements Operator<T>
+public abstract sealed class GroupingOperator<T> implements Operator<T>
     permits CombinerOperator, SummationOperator {
   static final int RUN_LENGTH = 256;
   static final int INITIAL_SLOT_COUNT = 64;
@@ -57,7 +57,7 @@ abstract sealed class GroupingOperator<T> implements Operator<T>
     groupCount = 0;
   }
 
-  final void flushGroups() {
+  public final void flushGroups() {
     if (runLength > 0 || groupCount > 0) drainRun(true);
   }
 

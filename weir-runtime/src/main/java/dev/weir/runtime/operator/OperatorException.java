@@ -1,7 +1,7 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.operator;
 
 /** Carries the name of the operator that threw up to its task. */
-final class OperatorException extends RuntimeException {
+public final class OperatorException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final String operatorName;
@@ -14,13 +14,13 @@ final class OperatorException extends RuntimeException {
   /**
    * Attributes {@code exception} to an operator, unless an operator further downstream threw it.
    */
-  static OperatorException attributeTo(String operatorName, RuntimeException exception) {
+  public static OperatorException attributeTo(String operatorName, RuntimeException exception) {
     return exception instanceof OperatorException attributed
         ? attributed
         : new OperatorException(operatorName, exception);
   }
 
-  String getOperatorName() {
+  public String getOperatorName() {
     return operatorName;
   }
 }

@@ -1,4 +1,4 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.staging;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,11 +45,11 @@ public final class IntakeGate {
     return !isTriggered(requestedCheckpoint.get());
   }
 
-  boolean isTriggered(long checkpoint) {
+  public boolean isTriggered(long checkpoint) {
     return triggeredCheckpoint >= checkpoint;
   }
 
-  long getMillisSinceTrigger(long nowNanos) {
+  public long getMillisSinceTrigger(long nowNanos) {
     return TimeUnit.NANOSECONDS.toMillis(nowNanos - triggerNanos);
   }
 
@@ -59,14 +59,14 @@ public final class IntakeGate {
   }
 
   /** Returns whether a task whose next barrier is {@code checkpoint} must wait for the trigger. */
-  boolean isClosed(long checkpoint, boolean isStateFull) {
+  public boolean isClosed(long checkpoint, boolean isStateFull) {
     if (isTriggered(checkpoint)) return false;
     boolean isFull = isStateFull || stagedByteCounts.get((int) (checkpoint & 1)) > stagedLimitBytes;
     if (isFull) requestCheckpoint(checkpoint);
     return isFull;
   }
 
-  void requestCheckpoint(long checkpoint) {
+  public void requestCheckpoint(long checkpoint) {
     if (requestedCheckpoint.getAndAccumulate(checkpoint, Math::max) < checkpoint)
       requestListener.run();
   }

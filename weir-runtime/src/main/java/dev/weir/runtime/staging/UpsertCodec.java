@@ -1,4 +1,4 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.staging;
 
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;

@@ -1,4 +1,4 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.operator;
 
 import dev.weir.api.Summation;
 import dev.weir.api.graph.SummationNode;
@@ -10,7 +10,7 @@ import java.util.Objects;
  * Runs a {@link Summation}. The groups are dense and in order of appearance, so that those of one
  * time share cache lines; a slot holds a group's offset, or 0.
  */
-final class SummationOperator<T> extends GroupingOperator<T> {
+public final class SummationOperator<T> extends GroupingOperator<T> {
   /** A record of the run and a group are both a key, a time and a value. */
   private static final int FIELD_COUNT = 3;
 
@@ -24,7 +24,8 @@ final class SummationOperator<T> extends GroupingOperator<T> {
   private long[] groups = new long[INITIAL_SLOT_COUNT];
   private int groupsEnd = FIELD_COUNT;
 
-  SummationOperator(SummationNode<T> node, RecordPosition position, Operator<Object> consumer) {
+  public SummationOperator(
+      SummationNode<T> node, RecordPosition position, Operator<Object> consumer) {
     super(node.name(), position, consumer);
     summation = node.summation();
   }

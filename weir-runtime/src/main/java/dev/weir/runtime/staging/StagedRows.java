@@ -1,9 +1,8 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.staging;
 
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.checkpoint.StagedPart;
-import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.publish.Chunk;
 import dev.weir.runtime.spill.BufferBudget;
 import java.util.ArrayList;
@@ -18,15 +17,15 @@ import java.util.function.ObjIntConsumer;
  * the buffer's share and one block on the heap. It blocks to spill the rest.
  */
 abstract sealed class StagedRows<T> {
-  final TaskEnvironment environment;
+  final StagingContext context;
   final long checkpoint;
   private final int task;
   private final List<StagedPart> spilledParts = new ArrayList<>();
   private long reportedBytes;
   private long nextReportBytes;
 
-  private StagedRows(TaskEnvironment environment, int task, long checkpoint) {
-    this.environment = environment;
+  private StagedRows(StagingContext context, int task, long checkpoint) {
+    this.context = context;
     this.task = task;
     this.checkpoint = checkpoint;
   }
@@ -43,24 +42,24 @@ abstract sealed class StagedRows<T> {
   final boolean mustSpill(long heapBytes) {
     return heapBytes >= nextReportBytes
         && reportBytes(heapBytes)
-        && heapBytes > environment.spills().getBudget().getShareBytes();
+        && heapBytes > context.spills().getBudget().getShareBytes();
   }
 
   /** Returns whether the job's staged output exceeds its heap limit. */
   final boolean reportBytes(long heapBytes) {
-    BufferBudget budget = environment.spills().getBudget();
+    BufferBudget budget = context.spills().getBudget();
     long addedBytes = heapBytes - reportedBytes;
     reportedBytes = heapBytes;
     nextReportBytes = heapBytes + budget.getBlockBytes();
-    return environment.stagedOutput().addHeldBytes(addedBytes);
+    return context.stagedOutput().addHeldBytes(addedBytes);
   }
 
   final void spillChunks(ChunkBuilder<?> builder) {
     spilledParts.addAll(
-        environment
+        context
             .stagedOutput()
             .spillChunks(
-                () -> environment.spills().createName(checkpoint, "output"), builder.takeChunks()));
+                () -> context.spills().createName(checkpoint, "output"), builder.takeChunks()));
   }
 
   /** The chunks stay accounted for until they are uploaded. */
@@ -71,28 +70,26 @@ abstract sealed class StagedRows<T> {
   }
 
   final <R> ChunkBuilder<R> createBuilder(OutputSchema<R> schema) {
-    Command.Deploy deployment = environment.deployment();
-    int shardCount = Objects.requireNonNull(deployment.shardCounts().get(schema.name()));
-    int taskShard = (int) ((long) task * shardCount / deployment.placement().getParallelism());
-    return new ChunkBuilder<>(
-        environment.plan().getGraph().sink(), schema, checkpoint, shardCount, taskShard);
+    int shardCount = Objects.requireNonNull(context.shardCounts().get(schema.name()));
+    int taskShard = (int) ((long) task * shardCount / context.parallelism());
+    return new ChunkBuilder<>(context.sink(), schema, checkpoint, shardCount, taskShard);
   }
 
   /** Encodes each row for the sink at once. */
   static final class Appends<T> extends StagedRows<T> {
     private final ChunkBuilder<T> builder;
 
-    Appends(TaskEnvironment environment, int task, long checkpoint, OutputSchema<T> schema) {
-      super(environment, task, checkpoint);
+    Appends(StagingContext context, int task, long checkpoint, OutputSchema<T> schema) {
+      super(context, task, checkpoint);
       builder = createBuilder(schema);
     }
 
     @Override
     void stageRow(T row) {
       int chunkBytes = builder.appendRow(row);
-      if (chunkBytes > 0) environment.gate().addStagedBytes(checkpoint, chunkBytes);
+      if (chunkBytes > 0) context.gate().addStagedBytes(checkpoint, chunkBytes);
       if (!mustSpill(builder.getByteCount())) return;
-      environment.gate().addStagedBytes(checkpoint, builder.finishChunks());
+      context.gate().addStagedBytes(checkpoint, builder.finishChunks());
       spillChunks(builder);
       reportBytes(0);
     }
@@ -115,10 +112,10 @@ abstract sealed class StagedRows<T> {
 
     private boolean isAtBarrier;
 
-    Upserts(TaskEnvironment environment, int task, long checkpoint, UpsertCodec<T> codec) {
-      super(environment, task, checkpoint);
+    Upserts(StagingContext context, int task, long checkpoint, UpsertCodec<T> codec) {
+      super(context, task, checkpoint);
       this.codec = codec;
-      runs = new UpsertRuns(environment.spills(), checkpoint);
+      runs = new UpsertRuns(context.spills(), checkpoint);
     }
 
     /** The keys of later rows are looked up off the task's thread. */
@@ -137,7 +134,7 @@ abstract sealed class StagedRows<T> {
       }
       long tableBytes = table.getByteCount();
       if (!isAtBarrier && tableBytes > peakTableBytes) {
-        environment.gate().addStagedBytes(checkpoint, tableBytes - peakTableBytes);
+        context.gate().addStagedBytes(checkpoint, tableBytes - peakTableBytes);
         peakTableBytes = tableBytes;
       }
       if (mustSpill(tableBytes) || tableBytes > UpsertTable.MAX_BYTES) spillTable();
@@ -158,7 +155,7 @@ abstract sealed class StagedRows<T> {
           (bytes, offset) -> {
             builder.appendRow(codec.decodeRow(bytes, offset, row));
             if (!mustSpill(table.getByteCount() + builder.getByteCount())) return;
-            if (builder.getByteCount() <= environment.spills().getBudget().getShareBytes()) return;
+            if (builder.getByteCount() <= context.spills().getBudget().getShareBytes()) return;
             spillChunks(builder);
             reportBytes(table.getByteCount());
           };

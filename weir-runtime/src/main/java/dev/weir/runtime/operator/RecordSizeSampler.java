@@ -1,4 +1,4 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.operator;
 
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
@@ -8,7 +8,7 @@ import dev.weir.runtime.spill.BufferBudget;
  * Estimates the encoded size of the records that a buffer retains as objects, from a sample. The
  * larger the records are, the more of them it encodes.
  */
-final class RecordSizeSampler<T> {
+public final class RecordSizeSampler<T> {
   private static final int STRIDE_BITS = 6;
 
   private final Codec<T> codec;
@@ -19,7 +19,7 @@ final class RecordSizeSampler<T> {
   private int remainingCount = 1;
   private long byteCount;
 
-  RecordSizeSampler(Codec<T> codec, BufferBudget budget) {
+  public RecordSizeSampler(Codec<T> codec, BufferBudget budget) {
     this.codec = codec;
     this.budget = budget;
     budget.registerBuffer();

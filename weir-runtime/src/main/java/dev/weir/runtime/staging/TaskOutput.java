@@ -1,4 +1,4 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.staging;
 
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.publish.Chunk;

@@ -1,8 +1,4 @@
-package dev.weir.runtime.task;
-
-import dev.weir.runtime.checkpoint.OperatorSnapshot;
-import dev.weir.runtime.protocol.Command;
-import java.time.Duration;
+package dev.weir.runtime.task.source;
 
 /**
  * Decides how far in event time a partition may run ahead of the pace, which is the lowest
@@ -20,22 +16,7 @@ import java.time.Duration;
  * @param replayDriftMillis the limit at the start of a replay
  */
 record DriftLimit(long maxDriftMillis, long restoredWatermark, long replayDriftMillis) {
-  private static final int REPLAY_DRIFTS_PER_INTERVAL = 12;
-  private static final long MIN_REPLAY_DRIFT_MILLIS = Duration.ofSeconds(1).toMillis();
   private static final int ADVANCE_PER_EXTRA_DRIFT = 4;
-
-  static DriftLimit fromDeployment(Command.Deploy deployment, Duration maxDrift) {
-    return new DriftLimit(
-        maxDrift.toMillis(),
-        deployment.operators().stream()
-            .mapToLong(OperatorSnapshot::watermark)
-            .min()
-            .orElse(Long.MIN_VALUE),
-        Math.max(
-            MIN_REPLAY_DRIFT_MILLIS,
-            deployment.configuration().settings().checkpointIntervalMillis()
-                / REPLAY_DRIFTS_PER_INTERVAL));
-  }
 
   /**
    * Returns the limit of a replaying partition that was restored at {@code partitionWatermark}. It

@@ -1,4 +1,4 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.task.source;
 
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.source.EventTime;
@@ -10,6 +10,8 @@ import dev.weir.api.source.SourceReader;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.exchange.RecordPosition;
+import dev.weir.runtime.operator.Operator;
+import dev.weir.runtime.task.OperatorOutputs;
 import java.io.IOException;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;

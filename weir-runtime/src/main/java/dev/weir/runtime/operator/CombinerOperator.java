@@ -1,4 +1,4 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.operator;
 
 import dev.weir.api.Combiner;
 import dev.weir.api.graph.CombinerNode;
@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Combiner} on a table of records. */
-final class CombinerOperator<T> extends GroupingOperator<T> {
+public final class CombinerOperator<T> extends GroupingOperator<T> {
   private final Combiner<T> combiner;
   private final @Nullable RecordSizeSampler<T> sampler;
   private final @Nullable Object[] run = new Object[RUN_LENGTH];
@@ -25,7 +25,7 @@ final class CombinerOperator<T> extends GroupingOperator<T> {
    * sampler is null if no shuffle follows directly, so that the records have no codec; the table is
    * then flushed after each run.
    */
-  CombinerOperator(
+  public CombinerOperator(
       CombinerNode<T> node,
       RecordPosition position,
       Operator<Object> consumer,

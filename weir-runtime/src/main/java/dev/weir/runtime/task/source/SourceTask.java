@@ -1,4 +1,4 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.task.source;
 
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
@@ -7,15 +7,18 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import dev.weir.runtime.checkpoint.PartitionState;
-import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.exchange.ExchangeMessage;
+import dev.weir.runtime.operator.Operator;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.CheckpointTimings;
-import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.task.OperatorOutputs;
+import dev.weir.runtime.task.Task;
+import dev.weir.runtime.task.TaskEnvironment;
+import dev.weir.runtime.task.TaskSnapshot;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -29,6 +32,9 @@ public final class SourceTask<T> extends Task {
   private static final int MAX_READ_RECORD_COUNT = 2048;
   private static final long MAX_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** How far partitions may differ at the start and at the end of a replay. */
+  private static final Duration REPLAY_TOLERANCE = Duration.ofSeconds(1);
+
   private final Source<T> source;
   private final DriftLimit driftLimit;
   private final List<PartitionCursor<T>> cursors = new ArrayList<>();
@@ -40,27 +46,31 @@ public final class SourceTask<T> extends Task {
   private int readRecordCount = 16;
   private long sentPaceWatermark = Long.MAX_VALUE;
 
-  public SourceTask(TaskEnvironment environment, int stage, int task, SourceNode<T> node) {
+  public SourceTask(
+      TaskEnvironment environment,
+      int stage,
+      int task,
+      SourceNode<T> node,
+      SourceAssignment assignment) {
     super(environment, stage, task);
     source = node.source();
-    driftLimit = DriftLimit.fromDeployment(environment.deployment(), node.eventTime().maxDrift());
+    driftLimit =
+        new DriftLimit(
+            node.eventTime().maxDrift().toMillis(),
+            assignment.restoredWatermark(),
+            REPLAY_TOLERANCE.toMillis());
     int nodeIndex = environment.plan().getNodeIndex(stage);
     Operator<Object> consumer = chain.connectConsumers(new Port(nodeIndex, null));
     OperatorOutputs<T> outputs = new OperatorOutputs<>(chain, nodeIndex);
-    Command.Deploy deployment = environment.deployment();
     int sourceIndex = environment.plan().listSources().indexOf(node);
-    int partitionCount = Objects.requireNonNull(deployment.partitionCounts().get(node.name()));
-    ClockJumpDecisions decisions =
-        new ClockJumpDecisions(deployment.configuration().settings().clockJumpDecisions());
-    for (PartitionState state : deployment.sources().get(sourceIndex).partitions()) {
+    for (PartitionState state : assignment.partitions()) {
       int partition = state.position().partition();
-      if (deployment.placement().findTask(partition, partitionCount) != task) continue;
       cursors.add(
           new PartitionCursor<>(
               state,
               PartitionState.formatName(sourceIndex, node.name(), partition),
               node.eventTime(),
-              decisions,
+              assignment.decisions(),
               environment.platform().scheduler()::getEpochMillis,
               position,
               consumer,
@@ -68,11 +78,7 @@ public final class SourceTask<T> extends Task {
     }
     isFinished = cursors.stream().allMatch(PartitionCursor::isFinished);
     isCaughtUp = isFinished;
-    catchUp =
-        new CatchUpTracker(
-            cursors.size(),
-            TimeUnit.MILLISECONDS.toNanos(driftLimit.replayDriftMillis()),
-            getNanos());
+    catchUp = new CatchUpTracker(cursors.size(), REPLAY_TOLERANCE.toNanos(), getNanos());
     for (int index = 0; index < cursors.size(); index++) {
       if (cursors.get(index).isFinished()) catchUp.recordEnd(index);
     }
@@ -112,7 +118,7 @@ public final class SourceTask<T> extends Task {
   }
 
   @Override
-  boolean runStep() throws IOException {
+  protected boolean runStep() throws IOException {
     if (environment.gate().isTriggered(checkpoint)) injectBarrier();
     SourceReader<T> openReader = reader;
     if (openReader == null) return false;
@@ -219,7 +225,7 @@ public final class SourceTask<T> extends Task {
   }
 
   @Override
-  void flushProgress() {
+  protected void flushProgress() {
     sendProgress(ExchangeMessage.Progress.NO_BARRIER);
   }
 
@@ -239,7 +245,7 @@ public final class SourceTask<T> extends Task {
   }
 
   @Override
-  void releaseResources() {
+  protected void releaseResources() {
     Optional.ofNullable(reader).ifPresent(SourceReader::close);
   }
 }
