@@ -20,10 +20,8 @@ final class CreditLedger {
   static final class Request {
     final long sentNanos;
 
-    /** The bytes that were in flight when it was sent, and those that no earlier one covered. */
+    /** The bytes that were in flight when it was sent. */
     final long inFlightByteCount;
-
-    final long byteCount;
 
     /** The inputs that get a credit when it completes, once for each of their own requests. */
     final List<Integer> inputs;
@@ -35,7 +33,6 @@ final class CreditLedger {
     private Request(CreditLedger ledger, long nowNanos) {
       sentNanos = nowNanos;
       inFlightByteCount = ledger.inFlightByteCount;
-      byteCount = ledger.unrequestedByteCount;
       inputs = List.copyOf(ledger.waitingInputs);
       byteCounts = ledger.unrequestedByteCounts.clone();
       for (int output = 0; output < byteCounts.length; output++)
@@ -51,6 +48,7 @@ final class CreditLedger {
   private final long[] unrequestedByteCounts;
   private final List<Integer> waitingInputs = new ArrayList<>();
   private final Deque<Request> requests = new ArrayDeque<>();
+  private long sentByteCount;
   private long inFlightByteCount;
   private long unrequestedByteCount;
 
@@ -62,6 +60,7 @@ final class CreditLedger {
   void addBytes(int output, int byteCount) {
     inFlightByteCounts[output] += byteCount;
     unrequestedByteCounts[output] += byteCount;
+    sentByteCount += byteCount;
     inFlightByteCount += byteCount;
     unrequestedByteCount += byteCount;
   }
@@ -72,6 +71,10 @@ final class CreditLedger {
 
   boolean hasWaitingInputs() {
     return !waitingInputs.isEmpty();
+  }
+
+  long getSentByteCount() {
+    return sentByteCount;
   }
 
   long getInFlightByteCount() {

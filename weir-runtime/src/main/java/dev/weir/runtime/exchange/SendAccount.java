@@ -60,7 +60,7 @@ final class SendAccount {
   }
 
   void recordCredit(CreditLedger.Request request, long nowNanos) {
-    window.recordCredit(request, nowNanos);
+    window.recordCredit(request, junction.getLedger().getSentByteCount(), nowNanos);
     slowestTask = request.slowestCredit.slowestTask();
   }
 
@@ -77,7 +77,11 @@ final class SendAccount {
             MAX_PEER_BYTES);
     taskBufferBytes = (int) (Math.min(windowBytes / 4, peerBytes / 2) / senderCount);
     if (ledger.getUnrequestedByteCount() >= window.getRequestBytes()
-        || ledger.findMaxUnrequestedByteCount() >= peerBytes / 2) junction.requestCredit();
+        || ledger.findMaxUnrequestedByteCount() >= peerBytes / 2) {
+      // At once: a single request for a whole window would leave the path idle for a round trip.
+      junction.requestCredit();
+      junction.flushMessages();
+    }
 
     long inFlightBytes = ledger.findMaxInFlightByteCount();
     long heldBytes = junction.getAligner().getHeldByteCount();

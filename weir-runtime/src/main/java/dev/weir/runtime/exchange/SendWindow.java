@@ -27,7 +27,7 @@ final class SendWindow {
   private final long efficientBytes;
   private long windowBytes;
   private long sampleStartNanos;
-  private long sampleByteCount;
+  private long sampleStartByteCount;
 
   SendWindow(int localTaskCount, int linkCount, Duration targetQueueTime, long nowNanos) {
     targetNanos = targetQueueTime.toNanos();
@@ -52,28 +52,28 @@ final class SendWindow {
   }
 
   /** Adapts the window to a completed request, unless it was sent before the last adaptation. */
-  void recordCredit(CreditLedger.Request request, long nowNanos) {
-    sampleByteCount += request.byteCount;
+  void recordCredit(CreditLedger.Request request, long sentByteCount, long nowNanos) {
     if (request.sentNanos - sampleStartNanos < 0) return;
     long delayNanos = Math.max(1, nowNanos - request.sentNanos);
     long roundTripNanos =
         Math.clamp(delayNanos - request.slowestCredit.queueNanos(), 0, MAX_ROUND_TRIP_NANOS);
     double budgetNanos = (double) computeBudgetNanos(roundTripNanos);
 
-    double delayLimit = request.inFlightByteCount * budgetNanos / delayNanos;
-    if (delayNanos < budgetNanos) {
-      boolean isUsed = request.inFlightByteCount >= getRequestBytes();
-      boolean hasQueue = delayNanos - roundTripNanos >= targetNanos / 2;
-      delayLimit =
-          isUsed ? Math.max(delayLimit, (double) windowBytes * (hasQueue ? 1 : 2)) : windowBytes;
-    }
-    double rateLimit = sampleByteCount * budgetNanos / Math.max(1, nowNanos - sampleStartNanos);
+    double factor = budgetNanos / delayNanos;
+    // With no queue, the delay says nothing about the capacity.
+    if (delayNanos - roundTripNanos < targetNanos / 2) factor = Math.max(factor, 2);
+    if (request.inFlightByteCount < getRequestBytes()) factor = Math.min(factor, 1);
+    double delayLimit = windowBytes * factor;
+    double rateLimit =
+        (sentByteCount - sampleStartByteCount)
+            * budgetNanos
+            / Math.max(1, nowNanos - sampleStartNanos);
     long limit = (long) Math.min(delayLimit, Math.max(rateLimit, (double) efficientBytes));
     // One pause, of the sender or of any receiver, at most halves the window.
     windowBytes =
         Math.clamp(limit, Math.max(minBytes, windowBytes / 2), windowBytes * MAX_GROWTH_FACTOR);
     sampleStartNanos = nowNanos;
-    sampleByteCount = 0;
+    sampleStartByteCount = sentByteCount;
   }
 
   /** The extra part of the round trip lets the window of a long link grow quickly. */

@@ -37,6 +37,7 @@ final class Shuffle {
   private final SendAccount account;
   private final long flushPeriodNanos;
   private long nextFlushNanos;
+  private boolean hasNewCredit;
   private volatile long paceWatermark = Long.MAX_VALUE;
 
   Shuffle(
@@ -150,15 +151,19 @@ final class Shuffle {
    * workers only if {@code includesRemote}. Returns whether one remains due.
    */
   boolean flushJunctions(boolean includesRemote) {
-    updateLimits();
-    boolean isDue = false;
-    for (int index = 0; index < junctions.size(); index++) {
-      Junction junction = junctions.get(index);
-      boolean isLocal = index == receivers.length || receivers[index].length == 1;
-      if (junction.isFlushDue() && (includesRemote || isLocal)) junction.flushMessages();
-      isDue |= junction.isFlushDue();
+    do {
+      hasNewCredit = false;
+      updateLimits();
+      for (int index = 0; index < junctions.size(); index++) {
+        Junction junction = junctions.get(index);
+        boolean isLocal = index == receivers.length || receivers[index].length == 1;
+        if (junction.isFlushDue() && (includesRemote || isLocal)) junction.flushMessages();
+      }
+    } while (hasNewCredit);
+    for (Junction junction : junctions) {
+      if (junction.isFlushDue()) return true;
     }
-    return isDue;
+    return false;
   }
 
   /**
@@ -222,7 +227,7 @@ final class Shuffle {
     public void completeRequest(CreditLedger.Request request) {
       if (index == 0) {
         account.recordCredit(request, clock.getAsLong());
-        updateLimits();
+        hasNewCredit = true;
       }
       for (int input : request.inputs)
         sendToWorker(index - 1, senders[index - 1][input], request.slowestCredit);

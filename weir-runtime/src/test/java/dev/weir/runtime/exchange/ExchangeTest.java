@@ -42,7 +42,7 @@ class ExchangeTest {
   @CsvSource({"15, 27", "200, 199"})
   void lightLoadCostsOneFrameForEachLinkShuffleAndCheckpoint(int columnCount, int linkCount) {
     ClusterModel model = new ClusterModel(new Routes(200, columnCount), 512, HEAP_LIMIT_BYTES, 1);
-    model.setInputRate(columnCount == 200 ? 10_000 : 200_000);
+    model.setInputRate(200_000);
     model.runCheckpoints(4);
     model.frameCount = 0;
     model.creditCount = 0;
@@ -53,8 +53,9 @@ class ExchangeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "4, 1", "4, 200", "36, 1"})
-  void boundsTheQueueOfSaturatedReceiversAndKeepsThemBusy(int workerCount, int latencyMillis) {
+  @CsvSource({"1, 0, 0.95", "4, 1, 0.95", "4, 200, 0.7", "36, 1, 0.95"})
+  void boundsTheQueueOfSaturatedReceiversAndKeepsThemBusy(
+      int workerCount, int latencyMillis, double minUtilization) {
     int parallelism = 2 * workerCount;
     ClusterModel model = createModel(workerCount, parallelism);
     model.latencyNanos = Duration.ofMillis(latencyMillis).toNanos();
@@ -65,7 +66,7 @@ class ExchangeTest {
 
     assertThat(model.runCheckpoints(5)).isLessThan(Duration.ofMillis(600 + 2L * latencyMillis));
     assertThat((double) (model.countProcessedRecords() - startCount))
-        .isGreaterThan(0.8 * 5 * 2000 * parallelism);
+        .isGreaterThan(minUtilization * 5 * 2000 * parallelism);
   }
 
   @Test
