@@ -132,7 +132,7 @@ final class ClusterModel {
     for (int index = 0; index < count; index++) {
       Duration alignment = runCheckpoint();
       if (alignment.compareTo(longest) > 0) longest = alignment;
-      if (alignment.getSeconds() == 0) runFor(Duration.ofSeconds(1).minus(alignment));
+      if (alignment.toSeconds() == 0) runFor(Duration.ofSeconds(1).minus(alignment));
     }
     return longest;
   }
