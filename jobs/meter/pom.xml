@@ -18,10 +18,5 @@
       <groupId>dev.weir</groupId>
       <artifactId>weir-api</artifactId>
     </dependency>
-    <dependency>
-      <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-java</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

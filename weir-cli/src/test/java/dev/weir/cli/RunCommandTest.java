@@ -39,7 +39,7 @@ class RunCommandTest extends ProcessTest {
     JsonNode states =
         weir.readJson(
             "state get meter --directory state --function meters --key " + readFirstMeterId());
-    assertThat(states.at("/states/meter/billing/readingCount").asInt()).isEqualTo(130);
+    assertThat(states.at("/states/latest/billing/readingCount").asInt()).isEqualTo(130);
 
     assertThat(weir.readJson("state inspect meter --directory state").get("verified").asBoolean())
         .isTrue();

@@ -24,12 +24,12 @@ final class FeederFunction implements KeyedFunction<Long, FeederEnergy, AlarmRow
 
   @Override
   public void processRecord(FeederEnergy energy, KeyedContext<Long, AlarmRow> context) {
-    Long sumMilliwh = energyByMinuteEnd.getValue(energy.getMinuteEnd());
+    Long sumMilliwh = energyByMinuteEnd.getValue(energy.minuteEnd());
     if (sumMilliwh == null) {
-      context.registerTimer(energy.getMinuteEnd());
+      context.registerTimer(energy.minuteEnd());
       sumMilliwh = 0L;
     }
-    energyByMinuteEnd.putValue(energy.getMinuteEnd(), sumMilliwh + energy.getEnergyMilliwh());
+    energyByMinuteEnd.putValue(energy.minuteEnd(), sumMilliwh + energy.energyMilliwh());
   }
 
   @Override

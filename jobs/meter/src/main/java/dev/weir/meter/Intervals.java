@@ -1,30 +1,36 @@
 package dev.weir.meter;
 
-import dev.weir.api.codec.BinaryInput;
-import dev.weir.api.codec.BinaryOutput;
+import java.time.Instant;
 
-/** The UTC-aligned periods of the job. All times are non-negative epoch milliseconds. */
+/**
+ * The UTC-aligned periods of the job. All times are non-negative epoch milliseconds, and a window's
+ * index is the number of windows before it since the epoch.
+ */
 final class Intervals {
   static final long READING_MILLIS = 15_000;
   static final long MINUTE_MILLIS = 60_000;
   static final long WINDOW_MILLIS = 900_000;
 
+  private static final long MIN_TIME = Instant.parse("2000-01-01T00:00:00Z").toEpochMilli();
+  private static final long END_TIME = Instant.parse("2100-01-01T00:00:00Z").toEpochMilli();
+
   private Intervals() {}
+
+  static void checkTime(String fieldName, long time) {
+    if (time < MIN_TIME || time >= END_TIME)
+      throw new IllegalArgumentException(
+          fieldName + " is absent or outside the years 2000 to 2099");
+  }
 
   static long computeMinuteEnd(long timestamp) {
     return (timestamp / MINUTE_MILLIS + 1) * MINUTE_MILLIS;
   }
 
-  static long computeWindowEnd(long timestamp) {
-    return (timestamp / WINDOW_MILLIS + 1) * WINDOW_MILLIS;
+  static int computeWindowIndex(long timestamp) {
+    return (int) (timestamp / WINDOW_MILLIS);
   }
 
-  /** Writes a window end, or 0, in four bytes. */
-  static void writeWindowEnd(long windowEnd, BinaryOutput output) {
-    output.writeInt((int) (windowEnd / WINDOW_MILLIS));
-  }
-
-  static long readWindowEnd(BinaryInput input) {
-    return input.readInt() * WINDOW_MILLIS;
+  static long computeWindowEnd(int windowIndex) {
+    return (windowIndex + 1) * WINDOW_MILLIS;
   }
 }

@@ -2,37 +2,49 @@ package dev.weir.meter;
 
 import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
-import dev.weir.api.state.EncodedValue;
+import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
+import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import dev.weir.meter.TariffCalendar.Tariff;
+import java.time.Duration;
 
 /**
  * Rejects a meter's duplicates, and adds its other readings to billing, usage and its feeder's load
  * (rules 5 and 6).
  *
- * <p>A reading that is on time touches only the {@link MeterState}. A window or billing period that
- * is not in that state is in an archive; if it is in both, the archived copy is stale. Each open
- * window has a timer at its end. A checkpoint callback is scheduled if and only if the current
- * billing period changed since the last checkpoint.
+ * <p>The latest window and billing period are in the {@link MeterState}, so a usual reading touches
+ * nothing else. An earlier window is in {@link #openWindows} until it closes, and then in {@link
+ * #closedWindows}. Each open window has a timer at its end. A checkpoint callback is scheduled if
+ * and only if the latest billing period changed since the last checkpoint.
  */
 final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> {
   private final ValueState<MeterState> meterState;
-  private final TimeMapState<Window.Archived> archivedWindows;
-  private final TimeMapState<BillingTotals> archivedPeriods;
+  private final MapState<Integer, Window> openWindows;
+  private final TimeMapState<Window> closedWindows;
+  private final TimeMapState<BillingTotals> earlierPeriods;
   private final TariffCalendar calendar;
 
-  /** Emitted for every reading; a summation keeps no record. */
-  private final FeederEnergy feederEnergy = new FeederEnergy();
-
   MeterFunction(StateRegistry registry, MeterParameters parameters) {
-    meterState = registry.declareValueState("meter", MeterState.createReusingCodec());
-    archivedWindows =
-        registry.declareTimeMapState("windows", Window.Archived.CODEC, parameters.retention());
-    archivedPeriods =
-        registry.declareTimeMapState("periods", BillingTotals.CODEC, parameters.retention());
+    Duration retention = parameters.retention();
+    Codec<Window> windowCodec = Codecs.forCompactRecord(Window.class);
+    meterState = registry.declareValueState("latest", MeterState.class);
+    openWindows =
+        registry.declareMapState("open-windows", Codecs.forClass(Integer.class), windowCodec);
+    closedWindows =
+        FirstStateFormat.migrateWindows(
+            registry,
+            retention,
+            registry.declareTimeMapState("closed-windows", windowCodec, retention));
+    earlierPeriods =
+        FirstStateFormat.migratePeriods(
+            registry,
+            retention,
+            registry.declareTimeMapState(
+                "earlier-periods", Codecs.forCompactRecord(BillingTotals.class), retention));
+    FirstStateFormat.migrateMeters(registry, meterState, openWindows);
     calendar = new TariffCalendar(parameters.timeZone());
   }
 
@@ -40,69 +52,39 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   public void prefetchState(Reading reading, KeyedContext<Long, FeederEnergy> context) {
     long windowEnd = reading.computeWindowEnd();
     if (windowEnd <= context.getRecordWatermark()) {
-      archivedWindows.prefetchValue(windowEnd);
-      archivedPeriods.prefetchValue(
-          calendar.getTariff(reading.getTimestamp()).period().archiveTime());
+      closedWindows.prefetchValue(windowEnd);
+      earlierPeriods.prefetchValue(calendar.getTariff(reading.timestamp()).period().archiveTime());
     }
   }
 
   @Override
   public void processRecord(Reading reading, KeyedContext<Long, FeederEnergy> context) {
-    if (!tryAddInPlace(reading, context) && !tryAddDecoded(reading, context)) {
+    Tariff tariff = calendar.getTariff(reading.timestamp());
+    boolean isAccepted =
+        addUsualReading(reading, tariff, context)
+            || (advanceState(reading, tariff, context) && addUsualReading(reading, tariff, context))
+            || addOtherReading(reading, tariff, context);
+    if (!isAccepted) {
       RejectedRow.rejectReading(reading, RejectedRow.Reason.DUPLICATE, context);
       return;
     }
-    long minuteEnd = Intervals.computeMinuteEnd(reading.getTimestamp());
+    long minuteEnd = Intervals.computeMinuteEnd(reading.timestamp());
     if (minuteEnd > context.getRecordWatermark()) {
-      context.emitRecord(
-          feederEnergy.setFields(reading.getFeederId(), minuteEnd, reading.getEnergyMilliwh()));
+      context.emitRecord(new FeederEnergy(reading.feederId(), minuteEnd, reading.energyMilliwh()));
     } else {
       context.countEvent("reading_left_out_of_alarms");
     }
   }
 
-  /** Adds the usual reading: new, on time, and in the meter's latest window and billing period. */
-  private boolean tryAddInPlace(Reading reading, KeyedContext<Long, ?> context) {
-    if (reading.computeWindowEnd() <= context.getRecordWatermark()) return false;
-    EncodedValue state = meterState.editInPlace();
-    if (state == null
-        || !MeterState.tryAddInPlace(state, reading, calendar.getTariff(reading.getTimestamp())))
-      return false;
-    context.requestCheckpointCallback();
-    return true;
-  }
-
-  /** Adds any reading, and returns false if it is a duplicate. */
-  private boolean tryAddDecoded(Reading reading, KeyedContext<Long, ?> context) {
-    MeterState state = meterState.getValue();
-    if (state == null) state = new MeterState();
-    Window window = findWindow(state, reading.computeWindowEnd());
-    if (window != null && window.hasReading(reading)) return false;
-    // A window is closed before its end only if the meter moved from a partition that is ahead.
-    if (reading.computeWindowEnd() <= context.getRecordWatermark()
-        || (window != null && !window.isOpen())) {
-      addLateUsage(state, window, reading, context);
-    } else {
-      addOnTimeUsage(state, window, reading, context);
-    }
-    addBilling(state, reading, context);
-    meterState.setValue(state);
-    return true;
-  }
-
   @Override
   public void processTimer(long windowEnd, KeyedContext<Long, FeederEnergy> context) {
-    MeterState state = Objects.requireNonNull(meterState.getValue());
-    Window window = Objects.requireNonNull(findWindow(state, windowEnd));
-    context.emitRecord(UsageRow.TAG, window.createNextRevision(context.getKey()));
-    archiveWindow(state, window);
-    meterState.setValue(state);
+    int windowIndex = Intervals.computeWindowIndex(windowEnd - 1);
+    storeWindow(windowIndex, emitRevision(findWindow(windowIndex), windowIndex, context));
   }
 
   @Override
   public void processCheckpoint(KeyedContext<Long, FeederEnergy> context) {
-    MeterState state = Objects.requireNonNull(meterState.getValue());
-    context.emitRecord(BillingRow.TAG, state.getBilling().createRow(context.getKey()));
+    context.emitRecord(BillingRow.TAG, getState().billing().createRow(context.getKey()));
   }
 
   @Override
@@ -110,66 +92,128 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     return true;
   }
 
-  private @Nullable Window findWindow(MeterState state, long windowEnd) {
-    Window window = state.findWindow(windowEnd);
-    if (window != null || !state.mayHaveArchived(windowEnd)) return window;
-    Window.Archived archived = archivedWindows.getValue(windowEnd);
-    return archived == null ? null : new Window(windowEnd, archived);
+  private MeterState getState() {
+    return meterState.getValueOrDefault(MeterState.INITIAL);
   }
 
-  private void addOnTimeUsage(
-      MeterState state, @Nullable Window window, Reading reading, KeyedContext<Long, ?> context) {
-    if (window == null) {
-      window = new Window(reading.computeWindowEnd());
-      context.registerTimer(window.getEnd());
+  /**
+   * Starts the reading's window and period, and returns false if neither is later than the latest.
+   */
+  private boolean advanceState(Reading reading, Tariff tariff, KeyedContext<Long, ?> context) {
+    MeterState state = getState();
+    if (!state.precedesReading(reading, tariff)) return false;
+    if (reading.computeWindowIndex() > state.windowIndex()) {
+      if (!state.window().isEmpty()) storeEarlierWindow(state.windowIndex(), state.window());
+      state = state.withWindow(reading.computeWindowIndex(), Window.EMPTY);
     }
-    window.addReading(reading);
-    Window excessWindow = state.putWindow(window);
-    if (excessWindow != null) archiveWindow(state, excessWindow);
-  }
-
-  private void addLateUsage(
-      MeterState state, @Nullable Window window, Reading reading, KeyedContext<Long, ?> context) {
-    if (window == null) {
-      window = Window.createClosedWindow(reading.computeWindowEnd());
-    } else if (window.isOpen()) {
-      context.deleteTimer(window.getEnd());
-      context.emitRecord(UsageRow.TAG, window.createNextRevision(reading.getMeterId()));
+    BillingTotals billing = state.billing();
+    if (tariff.period().index() > billing.periodIndex()) {
+      boolean hasUnreportedChange = !context.requestCheckpointCallback();
+      if (hasUnreportedChange)
+        context.emitRecord(BillingRow.TAG, billing.createRow(reading.meterId()));
+      if (billing.readingCount() > 0) storeEarlierPeriod(billing);
+      state = state.withBilling(BillingTotals.createEmpty(tariff.period().index()));
     }
-    window.addReading(reading);
-    context.emitRecord(UsageRow.TAG, window.createNextRevision(reading.getMeterId()));
-    archiveWindow(state, window);
+    meterState.setValue(state);
+    return true;
   }
 
-  private void archiveWindow(MeterState state, Window window) {
-    archivedWindows.putValue(window.getEnd(), window.createArchived());
-    state.markArchived(window.getEnd());
+  /**
+   * Adds a reading that is new, on time, and in the latest window and period, and returns false for
+   * any other. Its records reach no rarely called method, so the JIT does not allocate them.
+   */
+  private boolean addUsualReading(Reading reading, Tariff tariff, KeyedContext<Long, ?> context) {
+    MeterState state = meterState.getValueOrDefault(MeterState.INITIAL);
+    Window window = state.window();
+    if (!state.coversReading(reading, tariff)
+        || window.hasReading(reading)
+        || isLate(reading, window, context)) return false;
+    if (window.isEmpty()) context.registerTimer(reading.computeWindowEnd());
+    meterState.setValue(
+        new MeterState(
+            state.billing().addReading(reading, tariff.isPeak()),
+            state.windowIndex(),
+            window.addReading(reading)));
+    context.requestCheckpointCallback();
+    return true;
   }
 
-  private void addBilling(MeterState state, Reading reading, KeyedContext<Long, ?> context) {
-    TariffCalendar.Tariff tariff = calendar.getTariff(reading.getTimestamp());
-    BillingTotals current = state.getBilling();
-    if (tariff.period().index() < current.getPeriodIndex()) {
-      BillingTotals earlier = archivedPeriods.getValue(tariff.period().archiveTime());
-      if (earlier == null) earlier = new BillingTotals(tariff.period().index());
-      earlier.addReading(reading, tariff.isPeak());
-      archivePeriod(earlier);
-      context.emitRecord(BillingRow.TAG, earlier.createRow(reading.getMeterId()));
+  /** Adds a reading to any window and period, and returns false if it is a duplicate. */
+  private boolean addOtherReading(Reading reading, Tariff tariff, KeyedContext<Long, ?> context) {
+    int windowIndex = reading.computeWindowIndex();
+    Window window = findWindow(windowIndex);
+    if (window.hasReading(reading)) return false;
+    if (isLate(reading, window, context)) {
+      window = closeWindow(window, reading, context).addReading(reading);
+      storeWindow(windowIndex, emitRevision(window, windowIndex, context));
+    } else {
+      if (window.isEmpty()) context.registerTimer(reading.computeWindowEnd());
+      storeWindow(windowIndex, window.addReading(reading));
+    }
+    addBilling(reading, tariff, context);
+    return true;
+  }
+
+  /** A window is closed before its end only if the meter moved from a partition that is ahead. */
+  private static boolean isLate(Reading reading, Window window, KeyedContext<Long, ?> context) {
+    return reading.computeWindowEnd() <= context.getRecordWatermark() || window.isClosed();
+  }
+
+  /** Returns the window of a late reading after its revision 0, which an empty window skips. */
+  private static Window closeWindow(Window window, Reading reading, KeyedContext<Long, ?> context) {
+    if (window.isClosed()) return window;
+    if (window.isEmpty()) return window.advanceRevision();
+    context.deleteTimer(reading.computeWindowEnd());
+    return emitRevision(window, reading.computeWindowIndex(), context);
+  }
+
+  private static Window emitRevision(
+      Window window, int windowIndex, KeyedContext<Long, ?> context) {
+    context.emitRecord(UsageRow.TAG, window.createRow(context.getKey(), windowIndex));
+    return window.advanceRevision();
+  }
+
+  private Window findWindow(int windowIndex) {
+    MeterState state = getState();
+    if (windowIndex == state.windowIndex()) return state.window();
+    Window window = openWindows.getValue(windowIndex);
+    if (window == null) window = closedWindows.getValue(Intervals.computeWindowEnd(windowIndex));
+    return window == null ? Window.EMPTY : window;
+  }
+
+  private void storeWindow(int windowIndex, Window window) {
+    MeterState state = getState();
+    if (windowIndex == state.windowIndex()) {
+      meterState.setValue(state.withWindow(windowIndex, window));
+    } else {
+      storeEarlierWindow(windowIndex, window);
+    }
+  }
+
+  private void storeEarlierWindow(int windowIndex, Window window) {
+    if (window.isClosed()) {
+      openWindows.removeValue(windowIndex);
+      closedWindows.putValue(Intervals.computeWindowEnd(windowIndex), window);
+    } else {
+      openWindows.putValue(windowIndex, window);
+    }
+  }
+
+  private void addBilling(Reading reading, Tariff tariff, KeyedContext<Long, ?> context) {
+    MeterState state = getState();
+    if (tariff.period().index() == state.billing().periodIndex()) {
+      meterState.setValue(state.withBilling(state.billing().addReading(reading, tariff.isPeak())));
+      context.requestCheckpointCallback();
       return;
     }
-    boolean hasUnreportedChange = !context.requestCheckpointCallback();
-    if (tariff.period().index() > current.getPeriodIndex()) {
-      if (hasUnreportedChange)
-        context.emitRecord(BillingRow.TAG, current.createRow(reading.getMeterId()));
-      if (!current.isEmpty()) archivePeriod(current);
-      current = new BillingTotals(tariff.period().index());
-      state.setBilling(current);
-    }
-    current.addReading(reading, tariff.isPeak());
+    BillingTotals earlier = earlierPeriods.getValue(tariff.period().archiveTime());
+    if (earlier == null) earlier = BillingTotals.createEmpty(tariff.period().index());
+    earlier = earlier.addReading(reading, tariff.isPeak());
+    storeEarlierPeriod(earlier);
+    context.emitRecord(BillingRow.TAG, earlier.createRow(reading.meterId()));
   }
 
-  private void archivePeriod(BillingTotals totals) {
-    archivedPeriods.putValue(
-        BillingPeriod.fromIndex(totals.getPeriodIndex()).archiveTime(), totals);
+  private void storeEarlierPeriod(BillingTotals totals) {
+    earlierPeriods.putValue(BillingPeriod.fromIndex(totals.periodIndex()).archiveTime(), totals);
   }
 }

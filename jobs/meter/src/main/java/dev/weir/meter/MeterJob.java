@@ -7,6 +7,7 @@ import dev.weir.api.Job;
 import dev.weir.api.JobArguments;
 import dev.weir.api.Pipeline;
 import dev.weir.api.SourceStream;
+import dev.weir.api.codec.Codecs;
 import dev.weir.api.source.EventTime;
 
 /**
@@ -32,14 +33,14 @@ public final class MeterJob implements Job {
     MeterParameters parameters = MeterParameters.parseArguments(arguments);
     Pipeline pipeline = new Pipeline(Connectors.createSink(arguments, "output"));
 
-    SourceStream<Reading> readings =
+    SourceStream<InputRecord> readings =
         pipeline.readSource(
             "readings",
-            Connectors.createSource(arguments, "input", new ReadingFormat()),
-            EventTime.fromClock(Reading::getReceivedAt, parameters.allowedDelay())
+            Connectors.createSource(arguments, "input", InputRecord.FORMAT),
+            EventTime.fromClock(InputRecord::receivedAt, parameters.allowedDelay())
                 .withClockConfirmation(parameters.clockConfirmation())
                 .withClockLimits(parameters.maxClockJump(), parameters.retention())
-                .withFutureLimit(Reading::getTimestamp, ScreenFunction.MAX_FUTURE)
+                .withFutureLimit(InputRecord::timestamp, ScreenFunction.MAX_FUTURE)
                 .withRetention(parameters.retention())
                 .withMaxDrift(arguments.getSetting("max-drift", "10m", Durations::parseDuration)));
 
@@ -47,12 +48,12 @@ public final class MeterJob implements Job {
 
     FunctionStream<FeederEnergy> meters =
         screened
-            .partitionByLongKey(Reading::getMeterId, Reading.CODEC)
+            .partitionByLongKey(Reading::meterId, Codecs.forRecord(Reading.class))
             .applyFunction("meters", registry -> new MeterFunction(registry, parameters));
 
     meters
         .sumRecords(FeederEnergy.SUMMATION)
-        .partitionByLongKey(FeederEnergy::getFeederId, FeederEnergy.CODEC)
+        .partitionByLongKey(FeederEnergy::feederId, Codecs.forRecord(FeederEnergy.class))
         .<AlarmRow>applyFunction(
             "feeders", registry -> new FeederFunction(registry, parameters.feederLimits()))
         .writeAppends("alarms", AlarmRow.FORMAT, "feeder_id");

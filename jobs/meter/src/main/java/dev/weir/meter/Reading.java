@@ -1,81 +1,24 @@
 package dev.weir.meter;
 
-import dev.weir.api.codec.BinaryInput;
-import dev.weir.api.codec.BinaryOutput;
-import dev.weir.api.codec.Codec;
+/** The energy that one meter measured in 15 seconds. Import is positive, and export negative. */
+record Reading(long meterId, long feederId, long timestamp, long receivedAt, int energyMilliwh)
+    implements InputRecord {
+  private static final int MAX_ENERGY_MILLIWH = 100_000_000;
 
-/**
- * A valid input record: the energy that one meter measured in 15 seconds, or a heartbeat, in which
- * only {@code receivedAt} is not zero. The engine decodes each record into the previous one, so
- * nothing may keep a reading.
- */
-final class Reading {
-  static final Codec<Reading> CODEC =
-      new Codec<>() {
-        @Override
-        public void writeValue(Reading reading, BinaryOutput output) {
-          output.writeLong(reading.meterId);
-          output.writeLong(reading.feederId);
-          output.writeInt((int) (reading.timestamp / Intervals.READING_MILLIS));
-          output.writeLong(reading.receivedAt);
-          output.writeInt(reading.energyMilliwh);
-        }
-
-        @Override
-        public Reading readValue(BinaryInput input) {
-          return readValue(input, new Reading());
-        }
-
-        @Override
-        public Reading readValue(BinaryInput input, Reading previous) {
-          return previous.setFields(
-              input.readLong(),
-              input.readLong(),
-              input.readInt() * Intervals.READING_MILLIS,
-              input.readLong(),
-              input.readInt());
-        }
-
-        @Override
-        public String getSchema() {
-          return "meter.Reading/1";
-        }
-      };
-
-  private long meterId;
-  private long feederId;
-  private long timestamp;
-  private long receivedAt;
-  private int energyMilliwh;
-
-  Reading setFields(
-      long meterId, long feederId, long timestamp, long receivedAt, int energyMilliwh) {
-    this.meterId = meterId;
-    this.feederId = feederId;
-    this.timestamp = timestamp;
-    this.receivedAt = receivedAt;
-    this.energyMilliwh = energyMilliwh;
-    return this;
+  Reading {
+    checkArgument(meterId > 0, "meter_id is absent or not positive");
+    checkArgument(feederId > 0, "feeder_id is absent or not positive");
+    Intervals.checkTime("timestamp", timestamp);
+    checkArgument(
+        timestamp % Intervals.READING_MILLIS == 0, "timestamp is not a multiple of 15000");
+    Intervals.checkTime("received_at", receivedAt);
+    checkArgument(
+        energyMilliwh >= -MAX_ENERGY_MILLIWH && energyMilliwh <= MAX_ENERGY_MILLIWH,
+        "the magnitude of energy_milliwh exceeds " + MAX_ENERGY_MILLIWH);
   }
 
-  long getMeterId() {
-    return meterId;
-  }
-
-  long getFeederId() {
-    return feederId;
-  }
-
-  long getTimestamp() {
-    return timestamp;
-  }
-
-  long getReceivedAt() {
-    return receivedAt;
-  }
-
-  int getEnergyMilliwh() {
-    return energyMilliwh;
+  private static void checkArgument(boolean isValid, String violation) {
+    if (!isValid) throw new IllegalArgumentException(violation);
   }
 
   int getImportMilliwh() {
@@ -86,12 +29,12 @@ final class Reading {
     return Math.max(-energyMilliwh, 0);
   }
 
-  boolean isHeartbeat() {
-    return meterId == 0;
+  int computeWindowIndex() {
+    return Intervals.computeWindowIndex(timestamp);
   }
 
   long computeWindowEnd() {
-    return Intervals.computeWindowEnd(timestamp);
+    return Intervals.computeWindowEnd(computeWindowIndex());
   }
 
   /** Returns the fields under their names in the input. */

@@ -8,8 +8,6 @@ import dev.weir.api.OutputTag;
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
-import dev.weir.api.codec.LittleEndian;
-import dev.weir.api.state.EncodedValue;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
@@ -19,11 +17,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -32,6 +32,14 @@ import org.junit.jupiter.api.Test;
 class MeterFunctionTest {
   private static final long START = Instant.parse("2027-01-04T10:00:00Z").toEpochMilli();
   private static final long END = START + Intervals.WINDOW_MILLIS;
+
+  /** In the first state format: 3 readings in 2027-01, with 19 imported, 4 at peak, 9 exported. */
+  private static final String JANUARY_TOTALS =
+      "03001405" + "1300000000000000" + "0400000000000000" + "0900000000000000";
+
+  /** In the first state format, after the window's end: one reading, with 7 imported. */
+  private static final String OPEN_WINDOW =
+      "0100000000000000" + "0700000000000000" + "0000000000000000";
 
   private final OneMeterTask task = new OneMeterTask();
 
@@ -101,62 +109,121 @@ class MeterFunctionTest {
 
   /** The readings cross the end of the peak hours or of a billing period. */
   @Property(tries = 200, seed = "2")
-  void givesTheSameRowsAndStateInPlace(@ForAll long seed) {
-    OneMeterTask inPlaceTask = runRandomReadings(seed, true);
-    OneMeterTask decodingTask = runRandomReadings(seed, false);
-
-    assertThat(inPlaceTask.rows).isEqualTo(decodingTask.rows);
-    assertThat(inPlaceTask.encodedValues).containsExactlyEntriesOf(decodingTask.encodedValues);
-  }
-
-  private static OneMeterTask runRandomReadings(long seed, boolean editsInPlace) {
+  void billsEachPeriodAndTariffInAnyOrder(@ForAll long seed) {
     Random random = new Random(seed);
     OneMeterTask randomTask = new OneMeterTask();
-    randomTask.editsInPlace = editsInPlace;
+    boolean endsPeak = random.nextBoolean();
     long boundary =
-        Instant.parse(random.nextBoolean() ? "2027-01-04T19:00:00Z" : "2027-02-01T00:00:00Z")
-            .toEpochMilli();
+        Instant.parse(endsPeak ? "2027-01-04T19:00:00Z" : "2027-02-01T00:00:00Z").toEpochMilli();
+    Map<Long, Integer> energiesByTimestamp = new HashMap<>();
     for (int count = 0; count < 200; count++) {
       long timestamp = boundary + (count - 100 + random.nextInt(-40, 10)) * 15_000L;
+      int energyMilliwh = random.nextInt(-99, 99);
+      energiesByTimestamp.putIfAbsent(timestamp, energyMilliwh);
       randomTask.processReading(
-          timestamp, random.nextInt(100) == 0 ? Long.MAX_VALUE : START, random.nextInt(-99, 99));
+          timestamp, random.nextInt(100) == 0 ? Long.MAX_VALUE : START, energyMilliwh);
       if (random.nextInt(5) == 0) randomTask.runCheckpointCallback();
     }
-    randomTask.fireTimers();
-    return randomTask;
+    randomTask.runCheckpointCallback();
+
+    Map<String, BillingRow> expectedRows = new HashMap<>();
+    energiesByTimestamp.forEach(
+        (timestamp, energy) -> {
+          String period = endsPeak || timestamp < boundary ? "2027-01" : "2027-02";
+          BillingRow row = expectedRows.getOrDefault(period, new BillingRow(1, period, 0, 0, 0, 0));
+          int imported = Math.max(0, energy);
+          expectedRows.put(
+              period,
+              new BillingRow(
+                  1,
+                  period,
+                  row.importMilliwh() + imported,
+                  row.peakImportMilliwh() + (endsPeak && timestamp < boundary ? imported : 0),
+                  row.exportMilliwh() + imported - energy,
+                  row.readingCount() + 1));
+        });
+    Map<String, BillingRow> lastRows = new HashMap<>();
+    randomTask.selectRows(BillingRow.class).forEach(row -> lastRows.put(row.period(), row));
+    assertThat(lastRows).isEqualTo(expectedRows);
   }
 
-  private static final class ArrayValue implements EncodedValue {
-    private final byte[] bytes;
+  @Test
+  void storesFullClosedWindowInFifteenBytes() {
+    for (long timestamp = START; timestamp <= END; timestamp += 15_000)
+      task.processReading(timestamp, START, 10_000);
+    task.fireTimers();
 
-    ArrayValue(byte[] bytes) {
-      this.bytes = bytes;
-    }
+    assertThat(task.encodedValues.get("closed-windows" + END)).hasSize(15);
+  }
 
-    @Override
-    public int getLength() {
-      return bytes.length;
-    }
+  /**
+   * The meter has two open windows in its row, and an open and a closed one in the archive. Each
+   * has one reading, at its start.
+   */
+  @Test
+  void continuesFromTheFirstStateFormat() {
+    long december = Instant.parse("2026-12-31T12:00:00Z").toEpochMilli();
+    long earliestStart = START - Intervals.WINDOW_MILLIS;
+    Map<String, String> savedValues =
+        Map.of(
+            "meter0",
+            JANUARY_TOTALS
+                + "68801e00"
+                + "02"
+                + "69801e00"
+                + OPEN_WINDOW
+                + "6a801e00"
+                + OPEN_WINDOW,
+            "windows" + START,
+            "0100000000000000" + "05" + "00" + "00",
+            "windows" + (december + Intervals.WINDOW_MILLIS),
+            "0100000000000000" + "00" + "ac02" + "01",
+            "periods" + Instant.parse("2027-01-02T00:00:00Z").toEpochMilli(),
+            "01001005" + "0000000000000000" + "0000000000000000" + "2c01000000000000");
+    OneMeterTask upgraded = new OneMeterTask(savedValues);
+    upgraded.timers.addAll(List.of(START, END, END + Intervals.WINDOW_MILLIS));
 
-    @Override
-    public int getInt(int offset) {
-      return LittleEndian.getInt(bytes, offset);
+    for (long start : List.of(december, earliestStart, START, END)) {
+      upgraded.processReading(start, earliestStart);
+      upgraded.processReading(start + 15_000, earliestStart);
     }
+    upgraded.fireTimers();
+    upgraded.runCheckpointCallback();
 
-    @Override
-    public long getLong(int offset) {
-      return LittleEndian.getLong(bytes, offset);
-    }
+    assertThat(upgraded.selectRows(RejectedRow.class)).hasSize(4);
+    assertThat(upgraded.selectRows(UsageRow.class))
+        .containsExactly(
+            new UsageRow(1, december, 1, 1, 300, 2),
+            new UsageRow(1, earliestStart, 0, 6, 0, 2),
+            new UsageRow(1, START, 0, 8, 0, 2),
+            new UsageRow(1, END, 0, 8, 0, 2));
+    assertThat(upgraded.selectRows(BillingRow.class))
+        .containsExactly(
+            new BillingRow(1, "2026-12", 1, 0, 300, 2), new BillingRow(1, "2027-01", 22, 4, 9, 6));
+    assertThat(upgraded.encodedValues).doesNotContainKey("meter0");
+  }
 
-    @Override
-    public void putInt(int offset, int value) {
-      LittleEndian.putInt(bytes, offset, value);
-    }
+  @Test
+  void findsWindowOfTheFirstStateFormatThatClosedAfterAllOpenOnes() {
+    OneMeterTask upgraded =
+        new OneMeterTask(
+            Map.of(
+                "meter0",
+                JANUARY_TOTALS + "6a801e00" + "01" + "69801e00" + OPEN_WINDOW,
+                "windows" + (END + Intervals.WINDOW_MILLIS),
+                "0100000000000000" + "05" + "00" + "02"));
+    upgraded.timers.add(END);
 
-    @Override
-    public void putLong(int offset, long value) {
-      LittleEndian.putLong(bytes, offset, value);
-    }
+    upgraded.fireTimers();
+    upgraded.processReading(END + 15_000, START);
+    upgraded.processReading(END + Intervals.WINDOW_MILLIS, START);
+    upgraded.fireTimers();
+
+    assertThat(upgraded.selectRows(UsageRow.class))
+        .containsExactly(
+            new UsageRow(1, START, 0, 7, 0, 1),
+            new UsageRow(1, END, 2, 6, 0, 2),
+            new UsageRow(1, END + Intervals.WINDOW_MILLIS, 0, 1, 0, 1));
   }
 
   /** Runs the function for meter 1, with state that passes through its codecs. */
@@ -166,12 +233,22 @@ class MeterFunctionTest {
     private final Map<String, byte[]> encodedValues = new HashMap<>();
     private final TreeSet<Long> timers = new TreeSet<>();
     private final List<Object> rows = new ArrayList<>();
-    private final MeterFunction function =
-        new MeterFunction(this, MeterParameters.parseArguments(new JobArguments(Map.of())));
+    private final List<Runnable> migrations = new ArrayList<>();
+    private final MeterFunction function;
     private long watermark;
     private int maxValueLength;
-    private boolean editsInPlace = true;
     private boolean isMarked;
+
+    OneMeterTask() {
+      this(Map.of());
+    }
+
+    /** The keys are a state's name and a time, which is 0 for a value; the values are hex. */
+    OneMeterTask(Map<String, String> savedValues) {
+      savedValues.forEach((key, hex) -> encodedValues.put(key, HexFormat.of().parseHex(hex)));
+      function =
+          new MeterFunction(this, MeterParameters.parseArguments(new JobArguments(Map.of())));
+    }
 
     void processReading(long timestamp, long recordWatermark) {
       processReading(timestamp, recordWatermark, 1);
@@ -179,8 +256,8 @@ class MeterFunctionTest {
 
     void processReading(long timestamp, long recordWatermark, int energyMilliwh) {
       watermark = recordWatermark;
-      function.processRecord(
-          new Reading().setFields(1, 1, timestamp, timestamp, energyMilliwh), this);
+      migrations.forEach(Runnable::run);
+      function.processRecord(new Reading(1, 1, timestamp, timestamp, energyMilliwh), this);
     }
 
     void runCheckpointCallback() {
@@ -189,7 +266,8 @@ class MeterFunctionTest {
     }
 
     void fireTimers() {
-      timers.forEach(timestamp -> function.processTimer(timestamp, this));
+      migrations.forEach(Runnable::run);
+      while (!timers.isEmpty()) function.processTimer(timers.pollFirst(), this);
     }
 
     <T> List<T> selectRows(Class<T> type) {
@@ -211,14 +289,8 @@ class MeterFunctionTest {
         }
 
         @Override
-        public EncodedValue editInPlace() {
-          byte[] bytes = encodedValues.get(name + 0);
-          return bytes == null || !editsInPlace ? null : new ArrayValue(bytes);
-        }
-
-        @Override
         public void clearValue() {
-          throw new UnsupportedOperationException();
+          encodedValues.remove(name + 0);
         }
       };
     }
@@ -226,7 +298,46 @@ class MeterFunctionTest {
     @Override
     public <K, V> MapState<K, V> declareMapState(
         String name, Codec<K> keyCodec, Codec<V> valueCodec) {
-      throw new UnsupportedOperationException();
+      Map<K, V> entries = new HashMap<>();
+      return new MapState<>() {
+        @Override
+        public V getValue(K key) {
+          return entries.get(key);
+        }
+
+        @Override
+        public void putValue(K key, V value) {
+          entries.put(key, value);
+        }
+
+        @Override
+        public void removeValue(K key) {
+          entries.remove(key);
+        }
+
+        @Override
+        public void forEachEntry(BiConsumer<? super K, ? super V> action) {
+          entries.forEach(action);
+        }
+
+        @Override
+        public void clearEntries() {
+          entries.clear();
+        }
+
+        @Override
+        public void prefetchValue(K key) {}
+      };
+    }
+
+    @Override
+    public boolean hasSavedState(String name) {
+      return encodedValues.keySet().stream().anyMatch(key -> key.startsWith(name));
+    }
+
+    @Override
+    public void addKeyMigration(Runnable migration) {
+      migrations.add(migration);
     }
 
     @Override
@@ -301,7 +412,7 @@ class MeterFunctionTest {
 
     @Override
     public void emitRecord(FeederEnergy energy) {
-      rows.add(List.of(energy.getMinuteEnd(), energy.getEnergyMilliwh()));
+      rows.add(List.of(energy.minuteEnd(), energy.energyMilliwh()));
     }
 
     @Override

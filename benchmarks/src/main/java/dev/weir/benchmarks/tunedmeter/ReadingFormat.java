@@ -1,4 +1,4 @@
-package dev.weir.meter;
+package dev.weir.benchmarks.tunedmeter;
 
 import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InputFormat;

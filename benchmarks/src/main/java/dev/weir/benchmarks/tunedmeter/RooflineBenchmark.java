@@ -1,4 +1,4 @@
-package dev.weir.meter;
+package dev.weir.benchmarks.tunedmeter;
 
 import dev.weir.api.JobArguments;
 import dev.weir.api.source.PartitionPosition;
@@ -18,7 +18,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import org.jspecify.annotations.NullMarked;
 
 /**
  * Drains a topic of readings with the least work that the meter job needs for each event: fetching,
@@ -27,7 +26,6 @@ import org.jspecify.annotations.NullMarked;
  *
  * <p>Arguments: {@code kafka://HOST:PORT/TOPIC THREAD_COUNT MAX_METERS_PER_THREAD}.
  */
-@NullMarked
 public final class RooflineBenchmark implements RecordConsumer<Reading> {
   private static final int RUN_LENGTH = 128;
   private static final int ROW_LONGS = 16;

@@ -1,4 +1,4 @@
-package dev.weir.meter;
+package dev.weir.benchmarks.tunedmeter;
 
 import dev.weir.api.source.InvalidRecordException;
 import java.time.Instant;

@@ -1,0 +1,42 @@
+package dev.weir.benchmarks.tunedmeter;
+
+import java.time.Instant;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.stream.IntStream;
+
+/**
+ * A calendar month that a valid timestamp can fall in, in any time zone.
+ *
+ * @param index the number of months since 1999-12
+ * @param name the month as {@code YYYY-MM}
+ * @param archiveTime a time after the end of the month's last window in every time zone, so that
+ *     the totals outlive every window of the month
+ */
+record BillingPeriod(int index, String name, long archiveTime) {
+  private static final YearMonth FIRST_MONTH = YearMonth.of(1999, 12);
+  private static final YearMonth LAST_MONTH = YearMonth.of(2100, 1);
+  private static final BillingPeriod[] PERIODS =
+      IntStream.rangeClosed(0, computeIndex(LAST_MONTH))
+          .mapToObj(BillingPeriod::createPeriod)
+          .toArray(BillingPeriod[]::new);
+
+  static BillingPeriod fromIndex(int index) {
+    return PERIODS[index];
+  }
+
+  static BillingPeriod fromMonth(YearMonth month) {
+    return PERIODS[computeIndex(month)];
+  }
+
+  private static int computeIndex(YearMonth month) {
+    return (int) FIRST_MONTH.until(month, ChronoUnit.MONTHS);
+  }
+
+  private static BillingPeriod createPeriod(int index) {
+    YearMonth month = FIRST_MONTH.plusMonths(index);
+    Instant archiveTime = month.plusMonths(1).atDay(2).atStartOfDay(ZoneOffset.UTC).toInstant();
+    return new BillingPeriod(index, month.toString(), archiveTime.toEpochMilli());
+  }
+}

@@ -1,0 +1,73 @@
+package dev.weir.benchmarks.tunedmeter;
+
+import dev.weir.api.Connectors;
+import dev.weir.api.Durations;
+import dev.weir.api.FunctionStream;
+import dev.weir.api.Job;
+import dev.weir.api.JobArguments;
+import dev.weir.api.Pipeline;
+import dev.weir.api.SourceStream;
+import dev.weir.api.source.EventTime;
+
+/**
+ * The job of docs/meter-job.md, with its own decoder and codecs, reused records and updates at byte
+ * offsets. It shows what those gain over the plain job (journal/plain-job.md).
+ *
+ * <pre>
+ * readings -> screen =by meter=> meters -> sum =by feeder=> feeders -> alarms
+ *    |          |                  |-> billing, usage
+ *    +----------+------------------+-> rejected
+ * </pre>
+ *
+ * Every decision depends only on a record, its partition's watermark and expiry limit, and the
+ * earlier records of its meter, so neither timing nor parallelism can change a row.
+ */
+public final class MeterJob implements Job {
+  @Override
+  public String getName() {
+    return "tuned-meter";
+  }
+
+  @Override
+  public Pipeline buildPipeline(JobArguments arguments) {
+    MeterParameters parameters = MeterParameters.parseArguments(arguments);
+    Pipeline pipeline = new Pipeline(Connectors.createSink(arguments, "output"));
+
+    SourceStream<Reading> readings =
+        pipeline.readSource(
+            "readings",
+            Connectors.createSource(arguments, "input", new ReadingFormat()),
+            EventTime.fromClock(Reading::getReceivedAt, parameters.allowedDelay())
+                .withClockConfirmation(parameters.clockConfirmation())
+                .withClockLimits(parameters.maxClockJump(), parameters.retention())
+                .withFutureLimit(Reading::getTimestamp, ScreenFunction.MAX_FUTURE)
+                .withRetention(parameters.retention())
+                .withMaxDrift(arguments.getSetting("max-drift", "10m", Durations::parseDuration)));
+
+    FunctionStream<Reading> screened = readings.applyFunction("screen", new ScreenFunction());
+
+    FunctionStream<FeederEnergy> meters =
+        screened
+            .partitionByLongKey(Reading::getMeterId, Reading.CODEC)
+            .applyFunction("meters", registry -> new MeterFunction(registry, parameters));
+
+    meters
+        .sumRecords(FeederEnergy.SUMMATION)
+        .partitionByLongKey(FeederEnergy::getFeederId, FeederEnergy.CODEC)
+        .<AlarmRow>applyFunction(
+            "feeders", registry -> new FeederFunction(registry, parameters.feederLimits()))
+        .writeAppends("alarms", AlarmRow.FORMAT, "feeder_id");
+
+    meters
+        .getSideOutput(BillingRow.TAG)
+        .writeUpserts("billing", BillingRow.FORMAT, "meter_id", "period");
+    meters.getSideOutput(UsageRow.TAG).writeAppends("usage", UsageRow.FORMAT, "meter_id");
+    readings
+        .getInvalidRecords()
+        .mapRecords(RejectedRow::fromInvalidRecord)
+        .unionWith(screened.getSideOutput(RejectedRow.TAG))
+        .unionWith(meters.getSideOutput(RejectedRow.TAG))
+        .writeAppends("rejected", RejectedRow.FORMAT);
+    return pipeline;
+  }
+}

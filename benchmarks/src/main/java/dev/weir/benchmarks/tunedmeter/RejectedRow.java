@@ -1,0 +1,43 @@
+package dev.weir.benchmarks.tunedmeter;
+
+import dev.weir.api.OutputTag;
+import dev.weir.api.RecordContext;
+import dev.weir.api.sink.RowFormat;
+import dev.weir.api.source.InvalidRecord;
+
+/** A row of the {@code rejected} stream. */
+record RejectedRow(int partition, long offset, String reason, String detail) {
+  static final OutputTag<RejectedRow> TAG = new OutputTag<>("rejected");
+  static final RowFormat<RejectedRow> FORMAT =
+      new RowFormat<RejectedRow>()
+          .withLong("partition", RejectedRow::partition)
+          .withLong("offset", RejectedRow::offset)
+          .withString("reason", RejectedRow::reason)
+          .withString("detail", RejectedRow::detail);
+
+  /** Why a valid reading is rejected. */
+  enum Reason {
+    FUTURE("future", "timestamp is more than 5 minutes after received_at"),
+    EXPIRED("expired", "the window is older than the retention"),
+    DUPLICATE("duplicate", "the meter already has a reading with this timestamp");
+
+    private final String label;
+    private final String cause;
+
+    Reason(String label, String cause) {
+      this.label = label;
+      this.cause = cause;
+    }
+  }
+
+  static RejectedRow fromInvalidRecord(InvalidRecord record) {
+    return new RejectedRow(record.partition(), record.offset(), "invalid", record.detail());
+  }
+
+  /** Emits the row for the current record of {@code context}. */
+  static void rejectReading(Reading reading, Reason reason, RecordContext<?> context) {
+    String detail = reason.cause + ": " + reading.describeFields();
+    context.emitRecord(
+        TAG, new RejectedRow(context.getPartition(), context.getOffset(), reason.label, detail));
+  }
+}
