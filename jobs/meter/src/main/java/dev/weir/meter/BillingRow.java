@@ -12,12 +12,5 @@ record BillingRow(
     long exportMilliwh,
     int readingCount) {
   static final OutputTag<BillingRow> TAG = new OutputTag<>("billing");
-  static final RowFormat<BillingRow> FORMAT =
-      new RowFormat<BillingRow>()
-          .withLong("meter_id", BillingRow::meterId)
-          .withString("period", BillingRow::period)
-          .withLong("import_milliwh", BillingRow::importMilliwh)
-          .withLong("peak_import_milliwh", BillingRow::peakImportMilliwh)
-          .withLong("export_milliwh", BillingRow::exportMilliwh)
-          .withLong("reading_count", BillingRow::readingCount);
+  static final RowFormat<BillingRow> FORMAT = RowFormat.forRecord(BillingRow.class);
 }

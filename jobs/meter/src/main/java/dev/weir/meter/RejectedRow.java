@@ -8,12 +8,7 @@ import dev.weir.api.source.InvalidRecord;
 /** A row of the {@code rejected} stream. */
 record RejectedRow(int partition, long offset, String reason, String detail) {
   static final OutputTag<RejectedRow> TAG = new OutputTag<>("rejected");
-  static final RowFormat<RejectedRow> FORMAT =
-      new RowFormat<RejectedRow>()
-          .withLong("partition", RejectedRow::partition)
-          .withLong("offset", RejectedRow::offset)
-          .withString("reason", RejectedRow::reason)
-          .withString("detail", RejectedRow::detail);
+  static final RowFormat<RejectedRow> FORMAT = RowFormat.forRecord(RejectedRow.class);
 
   /** Why a valid reading is rejected. */
   enum Reason {

@@ -12,12 +12,5 @@ record UsageRow(
     long exportMilliwh,
     int readingCount) {
   static final OutputTag<UsageRow> TAG = new OutputTag<>("usage");
-  static final RowFormat<UsageRow> FORMAT =
-      new RowFormat<UsageRow>()
-          .withLong("meter_id", UsageRow::meterId)
-          .withLong("window_start", UsageRow::windowStart)
-          .withLong("revision", UsageRow::revision)
-          .withLong("import_milliwh", UsageRow::importMilliwh)
-          .withLong("export_milliwh", UsageRow::exportMilliwh)
-          .withLong("reading_count", UsageRow::readingCount);
+  static final RowFormat<UsageRow> FORMAT = RowFormat.forRecord(UsageRow.class);
 }
