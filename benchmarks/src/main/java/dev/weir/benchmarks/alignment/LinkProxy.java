@@ -14,8 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Forwards ports of {@link #HOST} to the same ports of 127.0.0.1, with a delay or a rate limit. */
-final class LinkProxy implements AutoCloseable {
-  static final String HOST = "127.0.0.2";
+public final class LinkProxy implements AutoCloseable {
+  public static final String HOST = "127.0.0.2";
   private static final int BUFFER_BYTES = 16 << 10;
 
   private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
@@ -23,7 +23,7 @@ final class LinkProxy implements AutoCloseable {
   private volatile long delayNanos;
   private volatile double nanosPerByte;
 
-  void forwardPort(int port) throws IOException {
+  public void forwardPort(int port) throws IOException {
     ServerSocket listener = new ServerSocket(port, 16, InetAddress.ofLiteral(HOST));
     listeners.add(listener);
     Thread.ofPlatform().daemon().start(() -> acceptConnections(listener));
@@ -35,7 +35,7 @@ final class LinkProxy implements AutoCloseable {
   }
 
   /** Delays each direction. */
-  void setDelay(Duration delay) {
+  public void setDelay(Duration delay) {
     delayNanos = delay.toNanos();
   }
 

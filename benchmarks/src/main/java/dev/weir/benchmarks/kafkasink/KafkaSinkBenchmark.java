@@ -8,26 +8,35 @@ import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.sink.SessionContext;
 import dev.weir.api.sink.Shard;
+import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.sink.KafkaSink;
+import dev.weir.servers.ServerProcess;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -35,19 +44,28 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
 /**
- * Encodes and publishes billing-like rows, and prints the cost of each step. It then counts the
- * rows with a stock consumer.
+ * Encodes and publishes billing-like rows on {@link LocalBrokers}, and prints the cost of each
+ * step. Each shard has a writer of its own, as in a large cluster. It then counts the rows with a
+ * stock consumer.
  *
- * <p>Arguments: an unused {@code kafka://} output, the writer, the rows in a checkpoint, the
- * uncompressed chunk size in bytes, and the number of checkpoints.
+ * <p>The first argument is an unused directory. The others have the form {@code NAME=VALUE}; see
+ * {@link #DEFAULT_OPTIONS}.
  */
 public final class KafkaSinkBenchmark {
   private record Row(
       long meterId, String period, long imported, long peak, long exported, long count) {}
 
-  private static final int SHARD_COUNT = 8;
-  private static final int SMALL_COMMIT_COUNT = 100;
-  private static final int SESSION_COUNT = 20;
+  private static final Map<String, String> DEFAULT_OPTIONS =
+      Map.of(
+          "writer", "direct",
+          "brokers", "3",
+          "delay-millis", "0",
+          "shards", "32",
+          "rows", "200000",
+          "chunk-bytes", "65000",
+          "checkpoints", "100",
+          "recoveries", "5",
+          "silent-brokers", "0");
   private static final RowFormat<Row> FORMAT =
       new RowFormat<Row>()
           .withLong("meter_id", Row::meterId)
@@ -59,8 +77,6 @@ public final class KafkaSinkBenchmark {
   private static final OutputSchema<Row> STREAM =
       new OutputSchema<>(
           "billing", FORMAT, FORMAT.findColumns(List.of("meter_id", "period")), true);
-  private static final List<Shard> SHARDS =
-      IntStream.range(0, SHARD_COUNT).mapToObj(index -> new Shard(STREAM.name(), index)).toList();
   private static final OperatingSystemMXBean OPERATING_SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
@@ -72,76 +88,173 @@ public final class KafkaSinkBenchmark {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final SessionContext context = new Context("benchmark", 1, List.of(STREAM));
+  private final Map<String, List<Double>> samplesByLabel = new LinkedHashMap<>();
+  private final Map<Shard, ShardWriter> writers = new ConcurrentHashMap<>();
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+  private final Map<String, String> options;
+  private final LocalBrokers brokers;
+  private final KafkaLocation location;
   private final Sink sink;
+  private final List<Shard> shards;
   private final int chunkBytes;
-  private long checkpoint;
-  private long totalRowCount;
-  private int shardRowCount;
+  private final int shardRowCount;
+  private long checkpoint = 1;
 
-  private KafkaSinkBenchmark(Sink sink, int chunkBytes) {
-    this.sink = sink;
-    this.chunkBytes = chunkBytes;
-  }
-
-  public static void main(String[] arguments) throws Exception {
-    if (arguments.length != 5) {
-      throw new IllegalArgumentException(
-          "Expected OUTPUT WRITER ROW_COUNT CHUNK_BYTES CHECKPOINT_COUNT");
-    }
-    KafkaLocation location = KafkaLocation.parseLocation(arguments[0]);
-    Sink sink =
+  private KafkaSinkBenchmark(Map<String, String> options, LocalBrokers brokers) {
+    this.options = options;
+    this.brokers = brokers;
+    location = KafkaLocation.parseLocation("kafka://" + brokers.getBootstrapServers() + "/output");
+    sink =
         new KafkaSink(
             location,
             KafkaClientConfig.EMPTY,
-            new JobArguments(Map.of("kafka-writer", arguments[1])));
-    KafkaSinkBenchmark benchmark = new KafkaSinkBenchmark(sink, Integer.parseInt(arguments[3]));
-    benchmark.measureLatencies();
-    benchmark.measureThroughput(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[4]));
-    benchmark.checkRowCount(location);
+            new JobArguments(
+                Map.of(
+                    "kafka-writer",
+                    Objects.requireNonNull(options.get("writer")),
+                    "output-partitions",
+                    "" + getCount(options, "shards"))));
+    shards =
+        IntStream.range(0, getCount(options, "shards"))
+            .mapToObj(index -> new Shard(STREAM.name(), index))
+            .toList();
+    chunkBytes = getCount(options, "chunk-bytes");
+    shardRowCount = getCount(options, "rows") / shards.size();
   }
 
-  private void measureLatencies() throws Exception {
-    printDurations("prepare topics", 1, () -> sink.prepareStreams(List.of(STREAM), SHARD_COUNT));
-    try (SinkSession session = sink.openSession(context)) {
-      printDurations(
-          "small commit",
-          SMALL_COMMIT_COUNT,
-          () -> publishChunks(session, encodeRows(SHARD_COUNT * 10)));
+  public static void main(String[] arguments) throws Exception {
+    Map<String, String> options = new HashMap<>(DEFAULT_OPTIONS);
+    for (String argument : Arrays.stream(arguments).skip(1).toList()) {
+      String[] pair = argument.split("=", 2);
+      if (pair.length != 2 || options.put(pair[0], pair[1]) == null) {
+        throw new IllegalArgumentException(argument + " is not one of " + DEFAULT_OPTIONS);
+      }
     }
-    printDurations(
-        "open and close session",
-        SESSION_COUNT,
-        () -> {
-          try (SinkSession session = sink.openSession(context)) {
-            return session.getLastCommit().orElseThrow();
-          }
-        });
+    try (LocalBrokers brokers =
+        new LocalBrokers(
+            Path.of(arguments[0]),
+            getCount(options, "brokers"),
+            Duration.ofMillis(getCount(options, "delay-millis")))) {
+      KafkaSinkBenchmark benchmark = new KafkaSinkBenchmark(options, brokers);
+      benchmark.sink.prepareStreams(List.of(STREAM), 1);
+      benchmark.measureCommits();
+      benchmark.measureRecoveries();
+      benchmark.measureSilentBrokers();
+      benchmark.checkRowCount();
+      benchmark.printSamples();
+    }
   }
 
-  private void measureThroughput(int rowCount, int checkpointCount) throws Exception {
+  private static int getCount(Map<String, String> options, String name) {
+    return Integer.parseInt(Objects.requireNonNull(options.get(name)));
+  }
+
+  /** The first half of the checkpoints only warms the JVMs up. */
+  private void measureCommits() throws Exception {
+    int checkpointCount = getCount(options, "checkpoints");
+    BlockingQueue<Long> visibilityNanos = new LinkedBlockingQueue<>();
+    Future<?> observer = executor.submit(() -> observeCommits(checkpointCount, visibilityNanos));
     try (SinkSession session = sink.openSession(context)) {
       for (int index = 0; index < checkpointCount; index++) {
+        if (index == checkpointCount / 2) samplesByLabel.clear();
+        Map<Shard, ArrayDeque<byte[]>> chunks = encodeRows();
         long startCpuNanos = OPERATING_SYSTEM.getProcessCpuTime();
-        List<ArrayDeque<byte[]>> chunks = encodeRows(rowCount);
-        long encodedCpuNanos = OPERATING_SYSTEM.getProcessCpuTime();
-        double byteCount =
-            chunks.stream().flatMap(Collection::stream).mapToLong(chunk -> chunk.length).sum();
+        long startBrokerCpuNanos = brokers.measureCpuNanos();
         long startNanos = System.nanoTime();
-        publishChunks(session, chunks);
-        System.out.printf(
-            "encode %d CPU ns/row, %.1f bytes/row; publish %d CPU ns/row, %d ms%n",
-            (encodedCpuNanos - startCpuNanos) / rowCount,
-            byteCount / rowCount,
-            (OPERATING_SYSTEM.getProcessCpuTime() - encodedCpuNanos) / rowCount,
-            (System.nanoTime() - startNanos) / 1_000_000);
+        SinkTransaction transaction = beginTransaction(session);
+        long begunNanos = System.nanoTime();
+        writeChunks(transaction, chunks);
+        long writtenNanos = System.nanoTime();
+        transaction.commitTransaction();
+        long endNanos = System.nanoTime();
+        checkpoint++;
+        addSample("begin", begunNanos - startNanos);
+        addSample("write", writtenNanos - begunNanos);
+        addSample("written to visible", visibilityNanos.take() - writtenNanos);
+        addSample("written to confirmed", endNanos - writtenNanos);
+        addSample("whole transaction", endNanos - startNanos);
+        addSample("client and proxy CPU", OPERATING_SYSTEM.getProcessCpuTime() - startCpuNanos);
+        addSample("broker CPU", brokers.measureCpuNanos() - startBrokerCpuNanos);
+      }
+    }
+    observer.get();
+  }
+
+  private Object observeCommits(int commitCount, BlockingQueue<Long> visibilityNanos)
+      throws IOException {
+    try (var consumer =
+        createConsumer(List.of(new TopicPartition(location.name() + ".commits", 0)))) {
+      for (int seenCount = 0; seenCount < commitCount; ) {
+        for (var _ : consumer.poll(Duration.ofSeconds(1))) {
+          visibilityNanos.add(System.nanoTime());
+          seenCount++;
+        }
+      }
+    }
+    return commitCount;
+  }
+
+  private void measureRecoveries() throws Exception {
+    for (int index = 0; index < getCount(options, "recoveries"); index++) {
+      long startNanos = System.nanoTime();
+      try (SinkSession session = sink.openSession(context)) {
+        addSample("open after a commit", System.nanoTime() - startNanos);
+        writeChunks(beginTransaction(session), encodeRows());
+      }
+      startNanos = System.nanoTime();
+      try (SinkSession session = sink.openSession(context)) {
+        addSample("open after written rows", System.nanoTime() - startNanos);
+        publishCheckpoint(session);
       }
     }
   }
 
-  private List<ArrayDeque<byte[]>> encodeRows(int rowCount) {
-    checkpoint++;
-    shardRowCount = rowCount / SHARD_COUNT;
-    return SHARDS.stream().map(_ -> encodeShard(shardRowCount)).toList();
+  /** Pauses one broker after the other, each at a random time in a series of commits. */
+  private void measureSilentBrokers() throws Exception {
+    for (int index = 0; index < getCount(options, "silent-brokers"); index++) {
+      int brokerIndex = index % brokers.listBrokers().size();
+      ServerProcess broker = brokers.listBrokers().get(brokerIndex);
+      long pauseDelayMillis = 10_000 + random.nextLong(1000);
+      Future<Long> failover =
+          executor.submit(
+              () -> {
+                Thread.sleep(pauseDelayMillis);
+                broker.pause();
+                long pauseNanos = System.nanoTime();
+                brokers.waitUntilFenced(brokerIndex);
+                return System.nanoTime() - pauseNanos;
+              });
+      long gapNanos = publishUntilDone(failover);
+      System.out.printf(
+          "broker %d: fenced after %d ms, no commit for %d ms%n",
+          brokerIndex, failover.get() / 1_000_000, gapNanos / 1_000_000);
+      broker.resume();
+    }
+  }
+
+  /** Publishes until a commit has begun after {@code event}, and returns the longest gap. */
+  private long publishUntilDone(Future<?> event) throws Exception {
+    long maxGapNanos = 0;
+    long commitNanos = System.nanoTime();
+    while (true) {
+      try (SinkSession session = sink.openSession(context)) {
+        checkpoint = session.getLastCommit().orElseThrow().checkpoint() + 1;
+        for (boolean isLast = false; !isLast; commitNanos = System.nanoTime()) {
+          isLast = event.isDone();
+          publishCheckpoint(session);
+          maxGapNanos = Math.max(maxGapNanos, System.nanoTime() - commitNanos);
+        }
+        return maxGapNanos;
+      } catch (IOException | ExecutionException exception) {
+        System.out.println("Opening a new session after: " + exception);
+      }
+    }
+  }
+
+  private Map<Shard, ArrayDeque<byte[]>> encodeRows() {
+    return shards.stream()
+        .collect(Collectors.toMap(shard -> shard, _ -> encodeShard(shardRowCount)));
   }
 
   private ArrayDeque<byte[]> encodeShard(int rowCount) {
@@ -162,72 +275,91 @@ public final class KafkaSinkBenchmark {
       if (encoder.getBufferedByteCount() >= chunkBytes || index == rowCount - 1)
         chunks.add(encoder.finishChunk());
     }
-    totalRowCount += rowCount;
     return chunks;
   }
 
-  private CommitRecord publishChunks(SinkSession session, List<ArrayDeque<byte[]>> chunks)
-      throws Exception {
-    CommitRecord commit =
-        new CommitRecord(checkpoint, Map.of(), List.of(), context.getJobId(), context.getEpoch());
-    SinkTransaction transaction =
-        session.beginTransaction(
-            commit,
-            SHARDS.stream().collect(Collectors.toMap(shard -> shard, _ -> (long) shardRowCount)));
-    try (ExecutorService executor = Executors.newFixedThreadPool(transaction.getMaxConcurrency())) {
-      List<Future<?>> writes = new ArrayList<>();
-      for (Shard shard : SHARDS) {
-        writes.add(
-            executor.submit(
-                () -> {
-                  transaction.writeShard(shard, chunks.get(shard.index())::poll);
-                  return shard;
-                }));
-      }
-      for (Future<?> write : writes) write.get();
-    }
+  private void publishCheckpoint(SinkSession session) throws Exception {
+    SinkTransaction transaction = beginTransaction(session);
+    writeChunks(transaction, encodeRows());
     transaction.commitTransaction();
-    return commit;
+    checkpoint++;
   }
 
-  private void checkRowCount(KafkaLocation location) throws IOException {
+  private SinkTransaction beginTransaction(SinkSession session) throws IOException {
+    return session.beginTransaction(
+        new CommitRecord(checkpoint, Map.of(), List.of(), context.getJobId(), context.getEpoch()),
+        shards.stream().collect(Collectors.toMap(shard -> shard, _ -> (long) shardRowCount)));
+  }
+
+  private void writeChunks(SinkTransaction transaction, Map<Shard, ArrayDeque<byte[]>> chunks)
+      throws Exception {
+    List<Callable<Shard>> writes = new ArrayList<>();
+    chunks.forEach(
+        (shard, shardChunks) ->
+            writes.add(
+                () -> {
+                  getWriter(transaction, shard).writeShard(shard, shardChunks::poll);
+                  return shard;
+                }));
+    for (Future<?> write : executor.invokeAll(writes)) write.get();
+  }
+
+  private ShardWriter getWriter(SinkTransaction transaction, Shard shard) throws IOException {
+    byte[] handle = transaction.getSharedHandle().orElse(null);
+    if (handle == null) return transaction;
+    ShardWriter writer = writers.get(shard);
+    if (writer != null && writer.joinTransaction(handle)) return writer;
+    if (writer != null) writer.close();
+    writer = sink.openWriter(handle);
+    writers.put(shard, writer);
+    return writer;
+  }
+
+  private void checkRowCount() throws IOException {
     List<TopicPartition> partitions =
-        SHARDS.stream()
+        shards.stream()
             .map(shard -> new TopicPartition(location.name() + "." + shard.stream(), shard.index()))
             .toList();
     long rowCount = 0;
-    try (var consumer =
-        KafkaClientConfig.EMPTY.createClient(
-            location,
-            properties ->
-                new KafkaConsumer<>(
-                    properties, new StringDeserializer(), new StringDeserializer()))) {
-      consumer.assign(partitions);
-      consumer.seekToBeginning(partitions);
+    try (var consumer = createConsumer(partitions)) {
       Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
       while (endOffsets.entrySet().stream()
           .anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
         rowCount += consumer.poll(Duration.ofMillis(100)).count();
       }
     }
-    if (rowCount != totalRowCount) {
+    long expectedRowCount = (checkpoint - 1) * shardRowCount * shards.size();
+    if (rowCount != expectedRowCount) {
       throw new IllegalStateException(
-          "Read %d rows, expected %d".formatted(rowCount, totalRowCount));
+          "Read %d rows, expected %d".formatted(rowCount, expectedRowCount));
     }
     System.out.printf("read back %d rows%n", rowCount);
   }
 
-  private static void printDurations(String label, int runCount, Callable<?> action)
-      throws Exception {
-    double[] durationsMillis = new double[runCount];
-    for (int index = 0; index < runCount; index++) {
-      long startNanos = System.nanoTime();
-      action.call();
-      durationsMillis[index] = (System.nanoTime() - startNanos) / 1e6;
-    }
-    Arrays.sort(durationsMillis);
-    System.out.printf(
-        "%s: median %.1f ms, maximum %.1f ms%n",
-        label, durationsMillis[runCount / 2], durationsMillis[runCount - 1]);
+  private KafkaConsumer<String, String> createConsumer(List<TopicPartition> partitions)
+      throws IOException {
+    var consumer =
+        KafkaClientConfig.EMPTY.createClient(
+            location,
+            properties ->
+                new KafkaConsumer<>(
+                    properties, new StringDeserializer(), new StringDeserializer()));
+    consumer.assign(partitions);
+    consumer.seekToBeginning(partitions);
+    return consumer;
+  }
+
+  private void addSample(String label, long nanos) {
+    samplesByLabel.computeIfAbsent(label, _ -> new ArrayList<>()).add(nanos / 1e6);
+  }
+
+  private void printSamples() {
+    samplesByLabel.forEach(
+        (label, samples) -> {
+          List<Double> sorted = samples.stream().sorted().toList();
+          System.out.printf(
+              "%s: median %.0f ms, maximum %.0f ms%n",
+              label, sorted.get(sorted.size() / 2), sorted.getLast());
+        });
   }
 }

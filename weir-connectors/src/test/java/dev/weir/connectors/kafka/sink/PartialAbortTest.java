@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -188,9 +189,18 @@ class PartialAbortTest extends TransactionLogFixture {
     TestOutput output = createOutput("opening", "direct");
     commitWithAbortedPartitions(output, SHARD_COUNT);
     output.openSession(1).close();
-    // Holds the last such request of the opening, which follows the first partition's count.
+    var _ = proxy.takeRequestKeys();
+    createProxiedOutput(output).openSession(1).close();
+    List<ApiKeys> keys = proxy.takeRequestKeys();
+    // Holds the last read of the opening. Offsets that it read after the count would hide the loss.
+    ApiKeys lastKey =
+        keys.stream()
+            .filter(List.of(ApiKeys.LIST_OFFSETS, ApiKeys.FETCH)::contains)
+            .toList()
+            .getLast();
     Future<byte[]> request =
-        proxy.injectFault(ApiKeys.LIST_OFFSETS, RequestProxy.Fault.HOLD_REQUEST, 2 + SHARD_COUNT);
+        proxy.injectFault(
+            lastKey, RequestProxy.Fault.HOLD_REQUEST, Collections.frequency(keys, lastKey) - 1);
     FutureTask<Void> publication =
         new FutureTask<>(
             () -> {

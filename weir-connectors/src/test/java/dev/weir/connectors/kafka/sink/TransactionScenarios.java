@@ -17,12 +17,15 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.TopicPartition;
@@ -218,6 +221,34 @@ abstract class TransactionScenarios {
         assertThat(getProxy().takeRequestKeys()).containsExactly(ApiKeys.PRODUCE);
         second.commitTransaction();
       }
+    }
+    output.assertPublished(1, 2);
+  }
+
+  @Test
+  void readsOnlyEndsOfAbortedTransactions() throws IOException {
+    TestOutput output = prepareOutput("direct");
+    output.publishInNewSession(1);
+    Random random = new Random(1);
+    int batchCount = 30;
+    for (int attempt = 0; attempt < 2; attempt++) {
+      // A fetch returns only one of these batches.
+      List<List<TestOutput.Row>> rows =
+          Stream.generate(() -> new TestOutput.Row(1, TestOutput.generateText(random, 600_000)))
+              .limit(batchCount)
+              .map(List::of)
+              .toList();
+      try (SinkSession session = output.openSession(1)) {
+        output
+            .writeCheckpoint(session, 2, 0)
+            .writeShard(SHARDS.getFirst(), output.stageRows(2, rows));
+      }
+    }
+    var _ = getProxy().takeRequestKeys();
+    try (SinkSession session = output.openSession(1)) {
+      assertThat(Collections.frequency(getProxy().takeRequestKeys(), ApiKeys.FETCH))
+          .isLessThan(batchCount);
+      output.publishCheckpoint(session, 2);
     }
     output.assertPublished(1, 2);
   }

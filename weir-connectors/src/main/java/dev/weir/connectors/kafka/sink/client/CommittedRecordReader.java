@@ -3,12 +3,15 @@ package dev.weir.connectors.kafka.sink.client;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -38,6 +41,7 @@ public final class CommittedRecordReader {
   private static final short MAX_FETCH_VERSION = 12;
 
   private static final int MAX_FETCH_BYTES = 1 << 20;
+  private static final int MAX_FETCHED_PARTITION_COUNT = 64;
   private static final int MAX_FETCH_WAIT_MILLIS = 500;
 
   /** The size of a control batch with a transaction marker. */
@@ -49,6 +53,9 @@ public final class CommittedRecordReader {
     boolean matchesBatch(RecordBatch batch, boolean isVisible);
   }
 
+  /** The offsets from {@code startOffset} up to, but excluding, {@code endOffset}. */
+  public record OffsetRange(long startOffset, long endOffset) {}
+
   private final RetryingClient client;
 
   public CommittedRecordReader(RetryingClient client) {
@@ -56,13 +63,14 @@ public final class CommittedRecordReader {
   }
 
   public long readStartOffset(TopicPartition partition) throws IOException {
-    return Objects.requireNonNull(
-            listOffsets(
-                    List.of(partition),
-                    ListOffsetsRequest.EARLIEST_TIMESTAMP,
-                    IsolationLevel.READ_UNCOMMITTED)
-                .get(partition))
-        .offset();
+    return Objects.requireNonNull(readStartOffsets(List.of(partition)).get(partition));
+  }
+
+  public Map<TopicPartition, Long> readStartOffsets(List<TopicPartition> partitions)
+      throws IOException {
+    return getOffsets(
+        listOffsets(
+            partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED));
   }
 
   public long readEndOffset(TopicPartition partition, IsolationLevel isolation) throws IOException {
@@ -72,9 +80,13 @@ public final class CommittedRecordReader {
   /** Returns last stable offsets for {@code READ_COMMITTED}, and high watermarks otherwise. */
   public Map<TopicPartition, Long> readEndOffsets(
       List<TopicPartition> partitions, IsolationLevel isolation) throws IOException {
+    return getOffsets(listOffsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP, isolation));
+  }
+
+  private static Map<TopicPartition, Long> getOffsets(
+      Map<TopicPartition, ListOffsetsPartitionResponse> results) {
     Map<TopicPartition, Long> offsets = new HashMap<>();
-    listOffsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP, isolation)
-        .forEach((partition, result) -> offsets.put(partition, result.offset()));
+    results.forEach((partition, result) -> offsets.put(partition, result.offset()));
     return offsets;
   }
 
@@ -161,12 +173,7 @@ public final class CommittedRecordReader {
 
   private static FetchRequest.Builder createMarkerFetch(
       List<TopicPartition> partitions, Map<TopicPartition, Long> offsets, boolean awaitsMarkers) {
-    Map<TopicPartition, FetchRequest.PartitionData> positions = new HashMap<>();
-    for (TopicPartition partition : partitions) {
-      positions.put(
-          partition,
-          createPosition(Objects.requireNonNull(offsets.get(partition)), 2 * MARKER_BYTES));
-    }
+    var positions = createPositions(partitions, offsets, 2 * MARKER_BYTES);
     if (!awaitsMarkers) return FetchRequest.Builder.forConsumer(MAX_FETCH_VERSION, 0, 0, positions);
     return FetchRequest.Builder.forConsumer(
             MAX_FETCH_VERSION, MAX_FETCH_WAIT_MILLIS, partitions.size() * MARKER_BYTES, positions)
@@ -184,7 +191,9 @@ public final class CommittedRecordReader {
   public RecordBatch readUncommittedBatch(TopicPartition partition, long offset)
       throws IOException {
     return FetchResponse.recordsOrFail(
-            fetchBatches(partition, offset, IsolationLevel.READ_UNCOMMITTED))
+            Objects.requireNonNull(
+                fetchBatches(Map.of(partition, offset), IsolationLevel.READ_UNCOMMITTED)
+                    .get(partition)))
         .batchIterator()
         .next();
   }
@@ -242,7 +251,7 @@ public final class CommittedRecordReader {
   }
 
   /** Is like {@link #findBatch}, but passes each batch and its visibility to {@code visitor}. */
-  public void visitBatches(
+  private void visitBatches(
       TopicPartition partition,
       long startOffset,
       long endOffset,
@@ -273,24 +282,59 @@ public final class CommittedRecordReader {
       IsolationLevel isolation,
       BatchMatcher matcher)
       throws IOException {
-    for (long offset = startOffset; offset < endOffset; ) {
-      FetchResponseData.PartitionData fetched = fetchBatches(partition, offset, isolation);
-      List<AbortedTransaction> abortedTransactions =
-          new ArrayList<>(Objects.requireNonNullElse(fetched.abortedTransactions(), List.of()));
-      for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
-        if (batch.baseOffset() >= endOffset) return Optional.empty();
-        batch.ensureValid();
-        if (batch.isControlBatch()) {
-          abortedTransactions.removeIf(transaction -> isInTransaction(batch, transaction));
+    return Optional.ofNullable(
+        findBatches(
+                Map.of(partition, new OffsetRange(startOffset, endOffset)), isolation, _ -> matcher)
+            .get(partition));
+  }
+
+  /** Is like {@link #findBatch} for several partitions, which it reads at the same time. */
+  public Map<TopicPartition, RecordBatch> findBatches(
+      Map<TopicPartition, OffsetRange> ranges,
+      IsolationLevel isolation,
+      Function<TopicPartition, BatchMatcher> matchers)
+      throws IOException {
+    Map<TopicPartition, RecordBatch> matches = new HashMap<>();
+    Map<TopicPartition, OffsetRange> unreadRanges = new LinkedHashMap<>(ranges);
+    while (true) {
+      unreadRanges.values().removeIf(range -> range.startOffset() >= range.endOffset());
+      unreadRanges.keySet().removeAll(matches.keySet());
+      if (unreadRanges.isEmpty()) return matches;
+      Map<TopicPartition, Long> offsets =
+          unreadRanges.entrySet().stream()
+              .limit(MAX_FETCHED_PARTITION_COUNT)
+              .collect(
+                  Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().startOffset()));
+      for (var fetched : fetchBatches(offsets, isolation).entrySet()) {
+        TopicPartition partition = fetched.getKey();
+        long endOffset = Objects.requireNonNull(ranges.get(partition)).endOffset();
+        long nextOffset = 0;
+        for (RecordBatch batch : FetchResponse.recordsOrFail(fetched.getValue()).batches()) {
+          nextOffset = batch.nextOffset();
         }
-        boolean isAborted =
-            batch.isTransactional()
-                && abortedTransactions.stream()
-                    .anyMatch(transaction -> isInTransaction(batch, transaction));
-        if (matcher.matchesBatch(batch, !batch.isControlBatch() && !isAborted)) {
-          return Optional.of(batch);
-        }
-        offset = batch.nextOffset();
+        unreadRanges.put(partition, new OffsetRange(nextOffset, endOffset));
+        findFetchedBatch(fetched.getValue(), endOffset, matchers.apply(partition))
+            .ifPresent(batch -> matches.put(partition, batch));
+      }
+    }
+  }
+
+  private static Optional<RecordBatch> findFetchedBatch(
+      FetchResponseData.PartitionData fetched, long endOffset, BatchMatcher matcher) {
+    List<AbortedTransaction> abortedTransactions =
+        new ArrayList<>(Objects.requireNonNullElse(fetched.abortedTransactions(), List.of()));
+    for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
+      if (batch.baseOffset() >= endOffset) break;
+      batch.ensureValid();
+      if (batch.isControlBatch()) {
+        abortedTransactions.removeIf(transaction -> isInTransaction(batch, transaction));
+      }
+      boolean isAborted =
+          batch.isTransactional()
+              && abortedTransactions.stream()
+                  .anyMatch(transaction -> isInTransaction(batch, transaction));
+      if (matcher.matchesBatch(batch, !batch.isControlBatch() && !isAborted)) {
+        return Optional.of(batch);
       }
     }
     return Optional.empty();
@@ -302,32 +346,50 @@ public final class CommittedRecordReader {
         && transaction.firstOffset() <= batch.baseOffset();
   }
 
-  /** Returns at least one batch. */
-  private FetchResponseData.PartitionData fetchBatches(
-      TopicPartition partition, long offset, IsolationLevel isolation) throws IOException {
-    FetchRequest.PartitionData position = createPosition(offset, MAX_FETCH_BYTES);
-    FetchRequest.Builder request =
-        FetchRequest.Builder.forConsumer(
-                MAX_FETCH_VERSION, MAX_FETCH_WAIT_MILLIS, 1, Map.of(partition, position))
-            .isolationLevel(isolation);
+  /** Returns the partitions that have a batch to read, of which there is at least one. */
+  private Map<TopicPartition, FetchResponseData.PartitionData> fetchBatches(
+      Map<TopicPartition, Long> offsets, IsolationLevel isolation) throws IOException {
+    Map.Entry<TopicPartition, Long> first = offsets.entrySet().iterator().next();
     return client.executeWithRetries(
-        "read %s at offset %d".formatted(partition, offset),
-        () ->
-            client
-                .executeRequest(client.findLeader(partition), request, FetchResponse.class)
-                .data()
-                .responses()
-                .stream()
-                .flatMap(topic -> topic.partitions().stream())
-                .filter(
-                    fetched -> FetchResponse.recordsOrFail(fetched).batches().iterator().hasNext())
-                .findFirst()
-                .orElseThrow(() -> new IOException("a transaction is open there")));
+        "read %s at offset %d".formatted(first.getKey(), first.getValue()),
+        () -> {
+          Map<TopicPartition, FetchResponseData.PartitionData> results = new HashMap<>();
+          for (FetchResponse response :
+              client.executeOnLeaders(
+                  offsets.keySet(),
+                  group ->
+                      FetchRequest.Builder.forConsumer(
+                              MAX_FETCH_VERSION,
+                              MAX_FETCH_WAIT_MILLIS,
+                              1,
+                              createPositions(group, offsets, MAX_FETCH_BYTES))
+                          .isolationLevel(isolation),
+                  FetchResponse.class)) {
+            KafkaErrors.checkResponse(response);
+            results.putAll(response.responseData(Map.of(), MAX_FETCH_VERSION));
+          }
+          results
+              .values()
+              .removeIf(fetched -> !FetchResponse.recordsOrFail(fetched).batchIterator().hasNext());
+          if (results.isEmpty()) throw new IOException("a transaction is open there");
+          return results;
+        });
   }
 
-  private static FetchRequest.PartitionData createPosition(long offset, int maxBytes) {
-    return new FetchRequest.PartitionData(
-        Uuid.ZERO_UUID, offset, FetchRequest.INVALID_LOG_START_OFFSET, maxBytes, Optional.empty());
+  private static Map<TopicPartition, FetchRequest.PartitionData> createPositions(
+      List<TopicPartition> partitions, Map<TopicPartition, Long> offsets, int maxBytes) {
+    Map<TopicPartition, FetchRequest.PartitionData> positions = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      positions.put(
+          partition,
+          new FetchRequest.PartitionData(
+              Uuid.ZERO_UUID,
+              Objects.requireNonNull(offsets.get(partition)),
+              FetchRequest.INVALID_LOG_START_OFFSET,
+              maxBytes,
+              Optional.empty()));
+    }
+    return positions;
   }
 
   private Map<TopicPartition, ListOffsetsPartitionResponse> listOffsets(

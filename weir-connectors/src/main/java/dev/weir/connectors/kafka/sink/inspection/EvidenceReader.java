@@ -2,6 +2,7 @@ package dev.weir.connectors.kafka.sink.inspection;
 
 import dev.weir.connectors.kafka.sink.chunk.RowBatchEncoder;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
+import dev.weir.connectors.kafka.sink.client.CommittedRecordReader.OffsetRange;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.commit.CommitEntry;
@@ -116,7 +117,7 @@ final class EvidenceReader {
       throws IOException {
     List<CommitEntry> attempts = new ArrayList<>(abortedEntries);
     visibleEntry.ifPresent(attempts::add);
-    Map<TopicPartition, PartitionLog> logs = new LinkedHashMap<>();
+    Map<TopicPartition, OffsetRange> ranges = new LinkedHashMap<>();
     for (TopicPartition partition : partitions) {
       if (!endOffsets.containsKey(partition)) continue;
       long endOffset = Objects.requireNonNull(endOffsets.get(partition));
@@ -132,10 +133,11 @@ final class EvidenceReader {
                     .map(position -> position.rowEndOffset() - Math.max(1, position.rowCount()))
                     .orElse(startOffset));
       }
-      logs.put(partition, logReader.readLog(partition, startOffset, endOffset));
+      ranges.put(partition, new OffsetRange(startOffset, endOffset));
     }
     long previousCheckpoint = previous.map(entry -> entry.commit().checkpoint()).orElse(0L);
-    return new PublicationEvidence(previousCheckpoint, abortedEntries, visibleEntry, logs);
+    return new PublicationEvidence(
+        previousCheckpoint, abortedEntries, visibleEntry, logReader.readLogs(ranges));
   }
 
   /** Returns an offset that precedes all rows of checkpoints after that of {@code previous}. */

@@ -5,7 +5,8 @@ import java.util.List;
 
 /**
  * What remains of a range of one partition in which no transaction is open. An offset from {@code
- * retainedOffset} on that is in no run was removed by compaction.
+ * retainedOffset} on that is in no run was removed by compaction. A run of aborted records may
+ * include such offsets, if they are known to have had aborted records.
  *
  * @param startOffset the start of the range
  * @param retainedOffset the first offset of the range that retention has not deleted
