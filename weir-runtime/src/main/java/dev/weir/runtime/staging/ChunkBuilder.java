@@ -29,6 +29,11 @@ final class ChunkBuilder<T> {
   /** The encoders share this size, so a task that writes to many shards has smaller chunks. */
   private static final int BUFFER_BYTES = 2 << 20;
 
+  /** Below this size, a task's rows without a key cost less than a commit's work for a shard. */
+  private static final int SPARSE_BYTES = 16 << 10;
+
+  private static final int SPARSE_SHARD_COUNT = 4;
+
   private final Sink sink;
   private final OutputSchema<T> schema;
   private final long checkpoint;
@@ -107,6 +112,19 @@ final class ChunkBuilder<T> {
     chunks = new ArrayList<>();
     byteCount = 0;
     return takenChunks;
+  }
+
+  /**
+   * Moves a task's few rows without a key to a shard that other tasks use too.
+   *
+   * @param allChunks all of the task's rows of the checkpoint, so that they keep their order
+   */
+  List<Chunk> gatherSparseChunks(List<Chunk> allChunks) {
+    if (shardColumn != null || Chunk.countBytes(allChunks) >= SPARSE_BYTES) return allChunks;
+    int index = taskShard - taskShard % Math.ceilDiv(encoders.length, SPARSE_SHARD_COUNT);
+    return allChunks.stream()
+        .map(chunk -> new Chunk(new Shard(schema.name(), index), chunk.bytes(), chunk.rowCount()))
+        .toList();
   }
 
   private int finishChunk(int shard) {

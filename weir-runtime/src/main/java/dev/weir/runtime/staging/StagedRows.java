@@ -66,7 +66,8 @@ abstract sealed class StagedRows<T> {
   final TaskOutput takeOutput(ChunkBuilder<?> builder) {
     List<Chunk> chunks = builder.takeChunks();
     reportBytes(Chunk.countBytes(chunks));
-    return new TaskOutput(spilledParts, chunks);
+    return new TaskOutput(
+        spilledParts, spilledParts.isEmpty() ? builder.gatherSparseChunks(chunks) : chunks);
   }
 
   final <R> ChunkBuilder<R> createBuilder(OutputSchema<R> schema) {

@@ -7,10 +7,12 @@ import dev.weir.api.sink.Shard;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.platform.ThreadScheduler;
+import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.spill.BufferBudget;
 import dev.weir.runtime.storage.DirectoryObjectStore;
 import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,6 +48,45 @@ class StagedOutputTest {
       output.releaseCopiesAboveLimit();
       assertThatThrownBy(output.openChunks(parts, new HashMap<>())::readChunk)
           .hasMessageContaining("checksum");
+    }
+  }
+
+  @Test
+  void usesReceivedCopyOfRetriedUploadOnlyIfItIsIntact(@TempDir Path directory) throws IOException {
+    try (ThreadScheduler scheduler = new ThreadScheduler(1);
+        DirectoryObjectStore objects = new DirectoryObjectStore(directory)) {
+      ByteBuffer frame = ByteBuffer.allocate(200);
+      StagedOutput sender =
+          new StagedOutput(
+              objects,
+              new Retrier(scheduler),
+              new BufferBudget(1000),
+              (name, bytes, parts) ->
+                  OutputCopy.encodeMessage(
+                          new AttemptId("job", 1), name, bytes, parts.subList(1, 2))
+                      .forEach(frame::put));
+      String firstName = ObjectNames.createName(1, 1, "rows");
+      byte[] rows = {5, 6, 7};
+      List<StagedPart> parts =
+          sender.uploadObject(
+              firstName,
+              // A corrupt object shows which copy is read.
+              bytes -> objects.uploadObject(() -> firstName + "-try2", new byte[bytes.length]),
+              new ArrayList<>(
+                  List.of(
+                      new Chunk(new Shard("rows", 0), new byte[] {1, 2}, 1),
+                      new Chunk(new Shard("rows", 1), rows, 1))));
+      StagedOutput receiver =
+          new StagedOutput(
+              objects, new Retrier(scheduler), new BufferBudget(1000), (_, _, _) -> {});
+      receiver.addCopy(OutputCopy.decodeMessage(frame.array(), 0).copy());
+
+      assertThat(receiver.openChunks(parts.subList(1, 2), new HashMap<>()).readChunk())
+          .isEqualTo(rows);
+      assertThatThrownBy(() -> receiver.loadPart(parts.getFirst()))
+          .hasMessageContaining("checksum");
+      frame.put(frame.position() - 1, (byte) 0);
+      assertThatThrownBy(() -> receiver.loadPart(parts.getLast())).hasMessageContaining("checksum");
     }
   }
 }

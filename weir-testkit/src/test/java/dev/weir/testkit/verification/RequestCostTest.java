@@ -3,10 +3,7 @@ package dev.weir.testkit.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.runtime.checkpoint.JobRecord;
-import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.control.JobStatus;
-import dev.weir.runtime.protocol.MessageCodec;
-import dev.weir.runtime.protocol.Report;
 import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.EventLoop;
@@ -53,7 +50,6 @@ final class RequestCostTest {
       new MonitoredJob("ledger", cluster, SETTINGS, input.getSources(), null);
   private final Operator operator = new Operator(cluster, SETTINGS, job);
   private int recordWriteCount;
-  private int stagedPartCount;
 
   @AfterEach
   void closeCluster() {
@@ -76,7 +72,6 @@ final class RequestCostTest {
               .isTrue();
           waitUntilPublished(WARM_UP_COUNT);
           objects.takeRequestCounts();
-          cluster.addFrameObserver((_, frame) -> countStagedParts(frame));
           cluster
               .getMetadata()
               .addWriteObserver(
@@ -87,19 +82,13 @@ final class RequestCostTest {
         });
   }
 
-  private void countStagedParts(byte[] frame) {
-    if (RecordJson.readHeader(frame).equals(MessageCodec.VERSION_PREFIX + "Acknowledged"))
-      stagedPartCount +=
-          ((Report.Acknowledged) MessageCodec.REPORTS.decodeMessage(frame)).output().size();
-  }
-
   private void checkRequests(Map<String, Integer> counts) {
     assertThat(counts.get("put"))
         .as("a bundle for each worker, and a manifest")
         .isBetween(WORKER_COUNT * CHECKPOINT_COUNT, (WORKER_COUNT + 1) * CHECKPOINT_COUNT);
     assertThat(counts.getOrDefault("get", 0))
-        .as("only staged output is read")
-        .isLessThanOrEqualTo(stagedPartCount);
+        .as("only the leader's periodic probe reads; the writer receives the staged output")
+        .isLessThan(CHECKPOINT_COUNT / 3);
     assertThat(counts.get("list")).as("the pauses between sweeps double").isLessThanOrEqualTo(3);
     assertThat(counts.get("delete")).isLessThanOrEqualTo(CHECKPOINT_COUNT + 3);
     assertThat(recordWriteCount).isLessThanOrEqualTo(2 * CHECKPOINT_COUNT);
