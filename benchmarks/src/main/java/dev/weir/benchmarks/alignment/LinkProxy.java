@@ -24,7 +24,7 @@ public final class LinkProxy implements AutoCloseable {
   private volatile double nanosPerByte;
 
   public void forwardPort(int port) throws IOException {
-    ServerSocket listener = new ServerSocket(port, 16, InetAddress.ofLiteral(HOST));
+    ServerSocket listener = new ServerSocket(port, 1024, InetAddress.ofLiteral(HOST));
     listeners.add(listener);
     Thread.ofPlatform().daemon().start(() -> acceptConnections(listener));
   }
