@@ -80,4 +80,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Each test class has its own servers, and mostly waits for them to start. -->
+          <forkCount>0.25C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

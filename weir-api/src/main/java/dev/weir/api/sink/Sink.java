@@ -76,6 +76,13 @@ public interface Sink {
   }
 
   /**
+   * Does the slow, one-time work of a process's first {@link #openWriter}, such as loading a client
+   * library. Any worker may have to write after a recovery, so each one calls it at the start of an
+   * attempt. A failure is ignored.
+   */
+  default void warmUpWriter() throws IOException {}
+
+  /**
    * Opens a writer, on another worker, for the transaction of {@link
    * SinkTransaction#getSharedHandle}.
    */

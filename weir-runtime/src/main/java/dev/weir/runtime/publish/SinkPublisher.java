@@ -90,11 +90,21 @@ public final class SinkPublisher implements SessionContext {
   }
 
   /**
-   * Fences the previous attempt now, and takes the cost of opening off the first publication, which
-   * retries a failure.
+   * Takes work off the first publication, which retries a failure. The primary opens its session,
+   * which fences the previous attempt.
    */
-  public void openSessionEarly() {
-    runStep(NO_TRY_NUMBER, () -> getOrOpenSession());
+  public void preparePublication() {
+    if (deployment.workerIndex() == 0) {
+      runStep(NO_TRY_NUMBER, () -> getOrOpenSession());
+    } else if (graph.sink().hasSharedTransactions()) {
+      loop.runBlocking(
+          () -> {
+            graph.sink().warmUpWriter();
+            return true;
+          },
+          _ -> {},
+          failure -> LOG.debug("Cannot warm up a writer of job {}", deployment.jobName(), failure));
+    }
   }
 
   public void beginPublication(Command.BeginPublication command) {

@@ -173,7 +173,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
                 stagedOutput,
                 context.staleWrites(),
                 this::postReport));
-    if (deployment.workerIndex() == 0) getParts().publisher().openSessionEarly();
+    getParts().publisher().preparePublication();
     TaskRestorer restorer =
         new TaskRestorer(deployment, environment, context.stateBackend(), objects, retrier);
     IntStream.range(0, plan.getStageCount())

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -46,6 +47,8 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * PREFIX.commits}, in one transaction for each checkpoint. A shard is a partition. Thread-safe.
  */
 public final class KafkaSink implements Sink {
+  private static final AtomicBoolean IS_WARMED_UP = new AtomicBoolean();
+
   private final SinkSettings settings;
   private final Map<RowFormat<?>, JsonRowEncoder<?>> valueEncoders = new ConcurrentHashMap<>();
 
@@ -158,6 +161,15 @@ public final class KafkaSink implements Sink {
   @Override
   public boolean hasSharedTransactions() {
     return settings.writerType() == SinkSettings.WriterType.DIRECT;
+  }
+
+  /** A process's first request takes about a second of CPU, mostly to load classes. */
+  @Override
+  public void warmUpWriter() throws IOException {
+    if (IS_WARMED_UP.getAndSet(true)) return;
+    try (RetryingClient client = createClient()) {
+      var _ = client.fetchMetadata(List.of(settings.getCommitsTopicName()));
+    }
   }
 
   @Override

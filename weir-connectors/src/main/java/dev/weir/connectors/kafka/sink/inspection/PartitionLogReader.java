@@ -113,7 +113,9 @@ final class PartitionLogReader {
     }
   }
 
-  /** Moves cursors to the start of their aborted transactions, and returns those with more to read. */
+  /**
+   * Moves cursors to the start of their aborted transactions, and returns those with more to read.
+   */
   private List<Cursor> skipAbortedRecords(List<Cursor> cursors) throws IOException {
     List<Cursor> candidates =
         cursors.stream().filter(cursor -> cursor.findAbortedSuffix().isPresent()).toList();
