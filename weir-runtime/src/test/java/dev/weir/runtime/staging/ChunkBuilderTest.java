@@ -1,4 +1,4 @@
-package dev.weir.runtime.task;
+package dev.weir.runtime.staging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
