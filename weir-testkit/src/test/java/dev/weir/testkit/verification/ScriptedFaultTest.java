@@ -92,6 +92,11 @@ final class ScriptedFaultTest {
           long savepoint =
               client.sendRequest(control -> control.stopJob(job.getName()), TIMEOUT).orElseThrow();
           invertState(damagesTables);
+          // A worker that keeps running has intact roots in its memory.
+          for (int index = 0; index < SETTINGS.cluster().workerCount(); index++) {
+            cluster.crashNode("worker" + index, Duration.ofSeconds(1).toNanos());
+          }
+          loop.sleepFor(Duration.ofSeconds(10).toNanos());
 
           operator.resumeJob();
           loop.waitUntil(() -> !getStatus().state().isActive(), TIMEOUT);
