@@ -4,18 +4,16 @@ import java.time.Duration;
 import java.util.Arrays;
 
 /**
- * Decides when a slow request gets a <em>hedge</em>, which is a concurrent further attempt: after
- * twice the median latency of recent requests, if the budget has a token. Thread-safe. See
- * journal/snapshot-stores.md.
+ * Decides when a slow request gets a <em>hedge</em>, which is a concurrent second attempt: after
+ * twice the median latency of recent requests, or twice the latest if that is longer, and only if
+ * the budget has a token. Thread-safe. See journal/snapshot-stores.md.
  *
- * <p>Invariant: only a hedge that wins within the usual latency returns its request's tokens. A
- * store that is slow for all requests therefore gets one hedge for {@link #REQUESTS_PER_TOKEN}
- * requests once the budget is spent, and a store with a frozen part gets as many as are needed.
+ * <p>Invariant: only a hedge that wins returns its token. A store that is slow for all requests
+ * therefore gets one hedge for {@link #REQUESTS_PER_TOKEN} requests once the budget is spent, and a
+ * store with a frozen part gets as many as are needed.
  */
 final class HedgePolicy {
-  /** Enough for the slowest of hundreds of uploads if half of all names are on frozen servers. */
-  static final int MAX_TOKEN_COUNT = 16;
-
+  static final int MAX_TOKEN_COUNT = 4;
   static final int REQUESTS_PER_TOKEN = 10;
 
   /** A shorter delay would measure the pauses of this process. */
@@ -42,8 +40,10 @@ final class HedgePolicy {
   synchronized long computeDelayNanos(long byteCount) {
     double[] sortedNanos = sampleNanos.clone();
     Arrays.sort(sortedNanos);
-    double medianNanos = sortedNanos[SAMPLE_COUNT / 2] * computeScale(byteCount);
-    return Math.max(MIN_DELAY.toNanos(), Math.round(2 * medianNanos));
+    double latestNanos = sampleNanos[Math.floorMod(nextSampleIndex - 1, SAMPLE_COUNT)];
+    double expectedNanos =
+        Math.max(latestNanos, sortedNanos[SAMPLE_COUNT / 2]) * computeScale(byteCount);
+    return Math.max(MIN_DELAY.toNanos(), Math.round(2 * expectedNanos));
   }
 
   synchronized boolean tryTakeToken() {
@@ -53,10 +53,8 @@ final class HedgePolicy {
   }
 
   /** {@code latencyNanos} is that of the successful attempt alone. */
-  synchronized void recordSuccess(long byteCount, long latencyNanos, int takenTokenCount) {
-    // A first attempt that wins against a hedge has taken longer than the delay.
-    boolean isUsual = latencyNanos < computeDelayNanos(byteCount);
-    balance += 1 + (isUsual ? takenTokenCount * REQUESTS_PER_TOKEN : 0);
+  synchronized void recordSuccess(long byteCount, long latencyNanos, boolean isHedge) {
+    balance += 1 + (isHedge ? REQUESTS_PER_TOKEN : 0);
     balance = Math.min(balance, MAX_TOKEN_COUNT * REQUESTS_PER_TOKEN);
     sampleNanos[nextSampleIndex] = (double) latencyNanos / computeScale(byteCount);
     nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;

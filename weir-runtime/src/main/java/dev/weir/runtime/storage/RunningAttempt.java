@@ -1,42 +1,69 @@
 package dev.weir.runtime.storage;
 
+import dev.weir.runtime.storage.S3Requester.Attempt;
+import dev.weir.runtime.storage.S3Requester.Request;
 import java.io.IOException;
 import java.util.Queue;
-import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
 
-/**
- * One attempt of an S3 request. It must run on a virtual thread, whose interrupt closes a socket.
- */
-final class RunningAttempt<T> extends FutureTask<T> {
+/** One attempt of an S3 request, on a virtual thread, whose interrupt closes its socket. */
+final class RunningAttempt<T> {
   final S3Endpoint endpoint;
-  final long startNanos = System.nanoTime();
-  private final AtomicBoolean isAbandoned;
-  private final Queue<RunningAttempt<T>> endedAttempts;
+  private final FutureTask<T> task;
+  private volatile long startNanos = System.nanoTime();
+  private volatile boolean hasPassedProbe;
+
+  private RunningAttempt(
+      S3Endpoint endpoint, Attempt attempt, Request<T> request, boolean isHedge) {
+    this.endpoint = endpoint;
+    task = new FutureTask<>(() -> sendRequest(attempt, request, isHedge));
+  }
 
   /** The attempt adds itself to {@code endedAttempts} when it ends. */
-  RunningAttempt(
+  static <T> RunningAttempt<T> startAttempt(
       S3Endpoint endpoint,
-      AtomicBoolean isAbandoned,
-      Queue<RunningAttempt<T>> endedAttempts,
-      Callable<T> request) {
-    super(request);
-    this.endpoint = endpoint;
-    this.isAbandoned = isAbandoned;
-    this.endedAttempts = endedAttempts;
+      Attempt attempt,
+      Request<T> request,
+      boolean isHedge,
+      Queue<RunningAttempt<T>> endedAttempts) {
+    RunningAttempt<T> running = new RunningAttempt<>(endpoint, attempt, request, isHedge);
+    Thread.ofVirtual()
+        .name("weir-s3-request")
+        .start(
+            () -> {
+              running.task.run();
+              endedAttempts.add(running);
+            });
+    return running;
+  }
+
+  boolean hasPassedProbe() {
+    return hasPassedProbe;
+  }
+
+  /** Returns the time since the attempt began, without that of its probe. */
+  long getLatencyNanos() {
+    return System.nanoTime() - startNanos;
   }
 
   /** Aborts the attempt without counting that as a failure of its endpoint. */
   void abandonAttempt() {
-    isAbandoned.set(true);
-    if (cancel(true)) endpoint.recordAbandonment();
+    if (task.cancel(true)) endpoint.recordAbandonment();
+  }
+
+  boolean isSuccess() {
+    return task.state() == Future.State.SUCCESS;
+  }
+
+  boolean isRefused() {
+    return task.state() == Future.State.FAILED && !S3Requester.isTransient(task.exceptionNow());
   }
 
   /** Returns the result of an ended attempt, or throws its failure. */
   T getResult() throws IOException {
-    if (state() == State.SUCCESS) return resultNow();
-    switch (exceptionNow()) {
+    if (isSuccess()) return task.resultNow();
+    switch (task.exceptionNow()) {
       case IOException failure -> throw failure;
       case RuntimeException failure -> throw failure;
       case Error failure -> throw failure;
@@ -44,8 +71,19 @@ final class RunningAttempt<T> extends FutureTask<T> {
     }
   }
 
-  @Override
-  protected void done() {
-    endedAttempts.add(this);
+  private T sendRequest(Attempt attempt, Request<T> request, boolean isHedge) throws IOException {
+    Request<T> probedRequest =
+        _ -> {
+          if (isHedge) request.sendProbe(attempt);
+          hasPassedProbe = true;
+          startNanos = System.nanoTime();
+          return request.sendAttempt(attempt);
+        };
+    endpoint.beginAttempt(attempt.index());
+    try {
+      return S3Requester.sendAndRecord(endpoint, attempt, probedRequest, task::isCancelled);
+    } finally {
+      endpoint.endAttempt();
+    }
   }
 }

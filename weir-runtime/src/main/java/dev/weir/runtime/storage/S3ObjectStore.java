@@ -90,7 +90,10 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   static S3Requester.Request<?> createProbe(String bucket, String keyPrefix) {
-    String key = keyPrefix + StoreProbe.ABSENT_OBJECT;
+    return createHead(bucket, keyPrefix + StoreProbe.ABSENT_OBJECT);
+  }
+
+  private static S3Requester.Request<?> createHead(String bucket, String key) {
     return attempt ->
         attempt
             .client()
@@ -127,11 +130,23 @@ final class S3ObjectStore implements ObjectStore {
             () -> new ByteArrayInputStream(bytes, offset, length),
             length,
             "application/octet-stream");
-    return attempt -> {
-      attempt
-          .client()
-          .putObject(request.overrideConfiguration(attempt.limitTime(length)).build(), body);
-      return name;
+    return new S3Requester.Request<>() {
+      @Override
+      public String sendAttempt(S3Requester.Attempt attempt) {
+        attempt
+            .client()
+            .putObject(request.overrideConfiguration(attempt.limitTime(length)).build(), body);
+        return name;
+      }
+
+      @Override
+      public void sendProbe(S3Requester.Attempt attempt) throws IOException {
+        try {
+          var _ = createHead(bucket, resolveName(name)).sendAttempt(attempt);
+        } catch (S3Exception e) {
+          if (S3Requester.isTransient(e)) throw e; // Any other answer, usually 404, is a success.
+        }
+      }
     };
   }
 

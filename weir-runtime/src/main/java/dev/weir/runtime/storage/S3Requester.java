@@ -8,13 +8,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +29,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * that fail or hang. The first attempt has a short timeout, so that a hung server costs seconds;
  * the time doubles after each failure, so that a slow server still succeeds.
  *
- * <p>Invariant: a request has at most two attempts in flight. A hedge replaces the previous hedge
- * and never the oldest attempt, which a slow store will complete first.
+ * <p>Invariant: between two failures, a request transfers its bytes at most twice. A hedge first
+ * sends its request's probe, which has no body, and only a hedge whose probe is unanswered is
+ * replaced by another. So a store that is slow for all requests gets few further bytes.
  */
 final class S3Requester implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(S3Requester.class);
@@ -41,10 +40,21 @@ final class S3Requester implements AutoCloseable {
   private static final long MIN_BYTES_PER_MILLI = 4 << 10;
   private static final long BASE_BACKOFF_MILLIS = 50;
 
+  /** Enough for the slowest of hundreds of uploads if half of all names are on frozen servers. */
+  static final int MAX_HEDGE_COUNT = 16;
+
+  /** MinIO answers a probe for a name on a frozen server after 1 s, and then holds the upload. */
+  private static final long MAX_PROBE_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** A hedge deals with a hang, and a timeout would discard the progress of an overloaded store. */
+  private static final int MIN_HEDGED_TIMEOUT_DOUBLINGS = 2;
+
   /** One attempt of a request; {@code index} counts the failures before it. */
-  record Attempt(S3Client client, int index) {
+  record Attempt(S3Client client, int index, int timeoutDoublingCount) {
     Duration computeTimeout(long byteCount) {
-      return BASE_TIMEOUT.plusMillis(byteCount / MIN_BYTES_PER_MILLI).multipliedBy(1L << index);
+      return BASE_TIMEOUT
+          .plusMillis(byteCount / MIN_BYTES_PER_MILLI)
+          .multipliedBy(1L << timeoutDoublingCount);
     }
 
     AwsRequestOverrideConfiguration limitTime(long byteCount) {
@@ -57,6 +67,9 @@ final class S3Requester implements AutoCloseable {
   /** An idempotent request. */
   interface Request<T> {
     T sendAttempt(Attempt attempt) throws IOException;
+
+    /** Returns once the servers that this request needs have answered something small. */
+    default void sendProbe(Attempt attempt) throws IOException {}
   }
 
   private record Hedging(HedgePolicy policy, long byteCount) {}
@@ -131,55 +144,41 @@ final class S3Requester implements AutoCloseable {
     List<RunningAttempt<T>> attempts = new ArrayList<>();
     long delayNanos =
         hedging == null ? Long.MAX_VALUE : hedging.policy().computeDelayNanos(hedging.byteCount());
-    int hedgeCount = 0;
+    int doublingCount = Math.max(attemptIndex, hedging == null ? 0 : MIN_HEDGED_TIMEOUT_DOUBLINGS);
+    BiFunction<S3Endpoint, Boolean, RunningAttempt<T>> starter =
+        (endpoint, isHedge) ->
+            RunningAttempt.startAttempt(
+                endpoint,
+                new Attempt(endpoint.getClient(), attemptIndex, doublingCount),
+                requests.get(),
+                isHedge,
+                endedAttempts);
+    RunningAttempt<T> first = starter.apply(monitor.selectEndpoint(), false);
+    attempts.add(first);
+    RunningAttempt<T> hedge = null;
     try {
-      attempts.add(
-          startAttempt(monitor.selectEndpoint(), attemptIndex, requests.get(), endedAttempts));
-      while (true) {
+      for (int hedgeCount = 0; ; ) {
         RunningAttempt<T> ended = endedAttempts.poll(delayNanos, TimeUnit.NANOSECONDS);
-        if (ended == null) {
-          if (hedging == null || !hedging.policy().tryTakeToken()) continue;
+        if (ended == null && hedging != null && hedgeCount < MAX_HEDGE_COUNT) {
+          if (hedge == null ? !hedging.policy().tryTakeToken() : hedge.hasPassedProbe()) continue;
+          if (hedge != null && attempts.remove(hedge)) hedge.abandonAttempt();
+          hedge = starter.apply(monitor.selectOtherEndpoint(first.endpoint), true);
+          attempts.add(hedge);
           hedgeCount++;
-          if (attempts.size() == 2) attempts.removeLast().abandonAttempt();
-          S3Endpoint endpoint = monitor.selectOtherEndpoint(attempts.getFirst().endpoint);
-          attempts.add(startAttempt(endpoint, attemptIndex, requests.get(), endedAttempts));
-        } else if (attempts.remove(ended)) {
-          boolean isSuccess = ended.state() == Future.State.SUCCESS;
+          delayNanos = Math.min(delayNanos, MAX_PROBE_NANOS);
+        } else if (ended != null && attempts.remove(ended)) {
+          boolean isSuccess = ended.isSuccess();
           if (isSuccess && hedging != null) {
             hedging
                 .policy()
-                .recordSuccess(
-                    hedging.byteCount(), System.nanoTime() - ended.startNanos, hedgeCount);
+                .recordSuccess(hedging.byteCount(), ended.getLatencyNanos(), ended.equals(hedge));
           }
-          if (isSuccess || attempts.isEmpty() || !isTransient(ended.exceptionNow())) return ended;
+          if (isSuccess || attempts.isEmpty() || ended.isRefused()) return ended;
         }
       }
     } finally {
       attempts.forEach(RunningAttempt::abandonAttempt);
     }
-  }
-
-  private static <T> RunningAttempt<T> startAttempt(
-      S3Endpoint endpoint,
-      int attemptIndex,
-      Request<T> request,
-      Queue<RunningAttempt<T>> endedAttempts) {
-    AtomicBoolean isAbandoned = new AtomicBoolean();
-    RunningAttempt<T> attempt =
-        new RunningAttempt<>(
-            endpoint,
-            isAbandoned,
-            endedAttempts,
-            () -> {
-              endpoint.beginAttempt(attemptIndex);
-              try {
-                return sendAndRecord(endpoint, attemptIndex, request, isAbandoned::get);
-              } finally {
-                endpoint.endAttempt();
-              }
-            });
-    Thread.ofVirtual().name("weir-s3-request").start(attempt);
-    return attempt;
   }
 
   @Override
@@ -190,17 +189,17 @@ final class S3Requester implements AutoCloseable {
 
   private static void sendProbe(S3Endpoint endpoint, Request<?> probe) {
     try {
-      var _ = sendAndRecord(endpoint, 0, probe, () -> false);
+      var _ = sendAndRecord(endpoint, new Attempt(endpoint.getClient(), 0, 0), probe, () -> false);
     } catch (IOException | RuntimeException _) {
       // The endpoint has recorded the outcome, or its client is closed.
     }
   }
 
-  private static <T> T sendAndRecord(
-      S3Endpoint endpoint, int attemptIndex, Request<T> request, BooleanSupplier isAbandoned)
+  static <T> T sendAndRecord(
+      S3Endpoint endpoint, Attempt attempt, Request<T> request, BooleanSupplier isAbandoned)
       throws IOException {
     try {
-      T result = request.sendAttempt(new Attempt(endpoint.getClient(), attemptIndex));
+      T result = request.sendAttempt(attempt);
       endpoint.recordResponse();
       return result;
     } catch (SdkException | IOException e) {
@@ -213,7 +212,7 @@ final class S3Requester implements AutoCloseable {
     }
   }
 
-  private static boolean isTransient(Throwable failure) {
+  static boolean isTransient(Throwable failure) {
     if (!(failure instanceof S3Exception response)) {
       return !(failure instanceof ObjectNotFoundException);
     }

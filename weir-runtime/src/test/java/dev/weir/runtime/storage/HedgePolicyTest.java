@@ -3,7 +3,6 @@ package dev.weir.runtime.storage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class HedgePolicyTest {
@@ -12,36 +11,34 @@ class HedgePolicyTest {
   private final HedgePolicy policy = new HedgePolicy();
 
   @Test
-  void waitsForTwiceTheMedianAndLongerForMoreBytes() {
+  void waitsForTwiceTheMedianOrTheLatestAndLongerForMoreBytes() {
     for (int index = 0; index < 100; index++) {
-      policy.recordSuccess(0, index % 4 == 0 ? 50 * LATENCY_NANOS : LATENCY_NANOS, 0);
+      policy.recordSuccess(0, index % 4 == 0 ? 50 * LATENCY_NANOS : LATENCY_NANOS, false);
     }
+    policy.recordSuccess(0, 1, false);
     assertThat(policy.computeDelayNanos(0)).isEqualTo(2 * LATENCY_NANOS);
     assertThat(policy.computeDelayNanos(3 << 20)).isEqualTo(8 * LATENCY_NANOS);
+    policy.recordSuccess(0, 30 * LATENCY_NANOS, false);
+    assertThat(policy.computeDelayNanos(0)).isEqualTo(60 * LATENCY_NANOS);
   }
 
   @Test
-  void boundsHedgesWhileEachRequestIsSlowerThanTheLast() {
+  void boundsHedgesThatLose() {
     int requestCount = 100;
     int hedgeCount = 0;
     for (int index = 0; index < requestCount; index++) {
-      int tokenCount = 0;
-      while (policy.tryTakeToken()) tokenCount++;
-      policy.recordSuccess(0, policy.computeDelayNanos(0), tokenCount);
-      hedgeCount += tokenCount;
+      if (policy.tryTakeToken()) hedgeCount++;
+      policy.recordSuccess(0, LATENCY_NANOS, false);
     }
-    assertThat(hedgeCount)
-        .isLessThanOrEqualTo(
-            HedgePolicy.MAX_TOKEN_COUNT + requestCount / HedgePolicy.REQUESTS_PER_TOKEN);
+    int earnedCount = requestCount / HedgePolicy.REQUESTS_PER_TOKEN;
+    assertThat(hedgeCount).isBetween(earnedCount, HedgePolicy.MAX_TOKEN_COUNT + earnedCount);
   }
 
   @Test
-  void keepsItsTokensWhileHalfOfAllAttemptsHang() {
-    SplittableRandom random = new SplittableRandom(1);
+  void permitsAnyNumberOfHedgesThatWin() {
     for (int index = 0; index < 1000; index++) {
-      int tokenCount = 0;
-      for (; random.nextBoolean(); tokenCount++) assertThat(policy.tryTakeToken()).isTrue();
-      policy.recordSuccess(0, LATENCY_NANOS, tokenCount);
+      assertThat(policy.tryTakeToken()).isTrue();
+      policy.recordSuccess(0, LATENCY_NANOS, true);
     }
   }
 }

@@ -134,25 +134,26 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
-  void hedgesUploadUnderNewNamesUntilOneIsAnswered() throws IOException {
-    List<String> paths = new CopyOnWriteArrayList<>();
+  void hedgesUploadUnderTheFirstNameWhoseProbeIsAnswered() throws IOException {
+    List<String> writtenPaths = new CopyOnWriteArrayList<>();
     runWithMockServer(
         exchange -> {
-          paths.add(exchange.getRequestURI().getPath());
+          String path = exchange.getRequestURI().getPath();
+          boolean isUpload = exchange.getRequestMethod().equals("PUT");
+          if (isUpload && path.contains("slow")) writtenPaths.add(path);
           exchange.getRequestBody().readAllBytes();
           // More names hang than a request has attempts after failures.
-          if (paths.getLast().matches(".*/slow(-try[2-7])?")) return;
-          exchange.sendResponseHeaders(200, -1);
+          if (path.matches(".*/slow(-try[2-7])?")) return;
+          exchange.sendResponseHeaders(isUpload ? 200 : 404, -1);
           exchange.close();
         },
         mocked -> {
           for (int index = 0; index < 10; index++) {
             mocked.uploadObject(new UploadNames("object/fast-" + index), new byte[1]);
           }
-          assertThat(mocked.uploadObject(new UploadNames("object/slow"), new byte[1]))
-              .matches("object/slow-try([89]|\\d\\d)");
+          String name = mocked.uploadObject(new UploadNames("object/slow"), new byte[1]);
+          assertThat(writtenPaths).containsExactly("/weir/object/slow", "/weir/" + name);
         });
-    assertThat(paths).doesNotHaveDuplicates();
   }
 
   @Test

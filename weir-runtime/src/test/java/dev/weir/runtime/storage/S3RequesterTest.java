@@ -22,6 +22,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.sync.RequestBody;
 
 /** The timeout of each upload exceeds that of the test, so only an abort can end an attempt. */
@@ -156,22 +158,29 @@ class S3RequesterTest {
     }
   }
 
-  @Test
-  void keepsFirstAttemptAndStopsHedgingWhileAllEndpointsAreSlow() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsAtMostOneMoreBodyWhileAllEndpointsAreSlow(boolean answersProbes) throws Exception {
     first.uploadGate = second.uploadGate = new CompletableFuture<>();
     HedgePolicy policy = new HedgePolicy();
-    for (int index = 0; index < 100; index++) policy.recordSuccess(0, 1, 0);
+    for (int index = 0; index < 100; index++) policy.recordSuccess(0, 1, false);
     AtomicInteger attemptCount = new AtomicInteger();
-    AtomicInteger failureCount = new AtomicInteger();
     Supplier<S3Requester.Request<Integer>> requests =
         () -> {
-          int attemptNumber = attemptCount.incrementAndGet();
-          return attempt -> {
-            try {
+          attemptCount.incrementAndGet();
+          return new S3Requester.Request<>() {
+            @Override
+            public Integer sendAttempt(S3Requester.Attempt attempt) throws IOException {
               return createUpload(1).sendAttempt(attempt);
-            } catch (RuntimeException e) {
-              failureCount.addAndGet(attemptNumber == 1 ? 1 : 0);
-              throw e;
+            }
+
+            @Override
+            public void sendProbe(S3Requester.Attempt attempt) throws IOException {
+              try {
+                if (!answersProbes) Thread.sleep(TIMEOUT);
+              } catch (InterruptedException e) {
+                throw new IOException(e);
+              }
             }
           };
         };
@@ -179,14 +188,21 @@ class S3RequesterTest {
       FutureTask<Integer> upload =
           new FutureTask<>(() -> requester.sendHedged("write", policy, 1, requests));
       Thread.ofPlatform().daemon().start(upload);
-      Polling.waitUntil(attemptCount::get, count -> count > HedgePolicy.MAX_TOKEN_COUNT, TIMEOUT);
+      int expectedBodyCount = answersProbes ? 2 : 1;
+      Polling.waitUntil(
+          () -> first.uploadCount.get() + second.uploadCount.get(),
+          count -> count >= expectedBodyCount,
+          TIMEOUT);
+      if (!answersProbes)
+        Polling.waitUntil(attemptCount::get, count -> count > S3Requester.MAX_HEDGE_COUNT, TIMEOUT);
       int probeCount = first.probeCount.get() + second.probeCount.get();
+      // The monitor's probes show that many further delays have passed.
       Polling.waitUntil(
           () -> first.probeCount.get() + second.probeCount.get(),
-          count -> count > probeCount + 2,
+          count -> count > probeCount + 1,
           TIMEOUT);
-      assertThat(attemptCount).hasValue(1 + HedgePolicy.MAX_TOKEN_COUNT);
-      assertThat(failureCount).as("failures of the first attempt").hasValue(0);
+      assertThat(attemptCount).hasValueLessThanOrEqualTo(1 + S3Requester.MAX_HEDGE_COUNT);
+      assertThat(first.uploadCount.get() + second.uploadCount.get()).isEqualTo(expectedBodyCount);
       first.uploadGate.complete(true);
       assertThat(upload.get()).isZero();
     }
