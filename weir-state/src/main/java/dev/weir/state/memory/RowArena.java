@@ -49,6 +49,7 @@ public final class RowArena {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final ArrayDeque<Page> pagesByAge = new ArrayDeque<>(2);
   private final BitSet usedPageIndexes = new BitSet();
+  private final long[] scanAddresses = new long[32];
   private @Nullable Page[] pages = new Page[2];
   private long[] pageAddresses = new long[2];
   private @Nullable Page tailPage;
@@ -74,7 +75,22 @@ public final class RowArena {
    */
   void prefetchRows(int[] rows, long[] addresses, int count) {
     for (int i = 0; i < count; i++) addresses[i] = getAddress(rows[i]);
-    NativeMemory.prefetchRanges(addresses, count, Math.min(liveBytes / rowCount, PADDING_BYTES));
+    NativeMemory.prefetchRanges(addresses, count, getPrefetchBytes());
+  }
+
+  /** Loads some rows of a set from {@code bitIndex} on into the CPU cache; returns their count. */
+  int prefetchSetRows(Page page, int setIndex, int bitIndex) {
+    BitSet bits = page.rowSets[setIndex];
+    int count = 0;
+    for (int bit = bitIndex; bit >= 0 && count < scanAddresses.length; bit = bits.nextSetBit(bit + 1))
+      scanAddresses[count++] = getAddress(page.getRow(bit));
+    NativeMemory.prefetchRanges(scanAddresses, count, getPrefetchBytes());
+    return count;
+  }
+
+  /** Returns the size of a usual row, as far as it is safe to read behind any row's address. */
+  long getPrefetchBytes() {
+    return Math.min(liveBytes / rowCount, PADDING_BYTES);
   }
 
   static int getBitIndex(int row) {

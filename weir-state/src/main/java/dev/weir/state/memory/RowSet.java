@@ -3,12 +3,15 @@ package dev.weir.state.memory;
 /**
  * A subset of an arena's rows.
  *
- * <p>Invariant: a row has the set's flag exactly if its bit is set in the set's part of its page.
- * The flag makes the test cheap, and the bits make the scan sequential.
+ * <p>Invariant: a row has the set's flag exactly if it is pending or its bit is set in the set's
+ * part of its page. The flag makes the test cheap, and the bits make the scan sequential. Bits are
+ * set, and scanned rows are loaded, in batches, so that their cache misses overlap.
  */
 final class RowSet {
   /** The number of sets of one arena. Set {@code i} has the flag {@code 1 << i}. */
   static final int COUNT = 4;
+
+  private static final int MAX_BATCH_LENGTH = 64;
 
   private final RowArena arena;
   private final int setIndex;
@@ -16,6 +19,11 @@ final class RowSet {
   private long byteCount;
   private int scanPageIndex;
   private int scanBitIndex;
+  private int[] pendingRows = new int[2];
+  private int pendingCount;
+
+  /** The number of rows ahead of the scan that are in the CPU cache. */
+  private int prefetchedCount;
 
   RowSet(RowArena arena, int flag) {
     this.arena = arena;
@@ -36,9 +44,21 @@ final class RowSet {
     long address = arena.getAddress(row);
     if (Rows.hasAnyFlag(address, flag)) return false;
     Rows.addFlag(address, flag);
-    arena.getPage(row).rowSets[setIndex].set(RowArena.getBitIndex(row));
     byteCount += Rows.getRowBytes(address);
+    pendingRows[pendingCount++] = row;
+    if (pendingCount == pendingRows.length) {
+      setPendingBits();
+      if (pendingRows.length < MAX_BATCH_LENGTH) pendingRows = new int[2 * pendingRows.length];
+    }
     return true;
+  }
+
+  private void setPendingBits() {
+    for (int index = 0; index < pendingCount; index++) {
+      int row = pendingRows[index];
+      arena.getPage(row).rowSets[setIndex].set(RowArena.getBitIndex(row));
+    }
+    pendingCount = 0;
   }
 
   /** Removes {@code row}, and returns whether the set had it. */
@@ -46,6 +66,7 @@ final class RowSet {
     long address = arena.getAddress(row);
     if (!Rows.hasAnyFlag(address, flag)) return false;
     Rows.removeFlag(address, flag);
+    if (pendingCount > 0) setPendingBits();
     arena.getPage(row).rowSets[setIndex].clear(RowArena.getBitIndex(row));
     byteCount -= Rows.getRowBytes(address);
     return true;
@@ -60,16 +81,20 @@ final class RowSet {
 
   /** Removes and returns the next row in address order, or returns {@link RowTable#NO_ROW}. */
   int takeNextRow() {
+    if (pendingCount > 0) setPendingBits();
     while (byteCount > 0) {
       RowArena.Page page = arena.findPage(scanPageIndex);
       int bitIndex = page == null ? -1 : page.rowSets[setIndex].nextSetBit(scanBitIndex);
       if (page != null && bitIndex >= 0) {
+        if (prefetchedCount == 0) prefetchedCount = arena.prefetchSetRows(page, setIndex, bitIndex);
+        prefetchedCount--;
         scanBitIndex = bitIndex + 1;
         int row = page.getRow(bitIndex);
         removeRow(row);
         return row;
       }
       scanPageIndex = (scanPageIndex + 1) % arena.getPageIndexLimit();
+      prefetchedCount = 0;
       scanBitIndex = 0;
     }
     scanPageIndex = 0;

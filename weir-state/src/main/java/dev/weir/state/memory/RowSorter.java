@@ -57,6 +57,8 @@ public final class RowSorter implements AutoCloseable {
       int count = Math.min(rowCount - index, PREFETCH_COUNT);
       for (int i = 0; i < count; i++) addresses[i] = getAddress(index + i);
       NativeMemory.prefetchRanges(addresses, count, NativeMemory.CACHE_LINE_BYTES + Long.BYTES);
+      // A copied row is not aligned, so it may end in a third cache line.
+      NativeMemory.prefetchRanges(addresses, count, arena.getPrefetchBytes());
     }
     return getAddress(index);
   }
