@@ -5,6 +5,9 @@ import java.util.Objects;
 
 /** A {@link BinaryOutput} over an array that grows as needed. */
 public final class ByteArrayOutput implements BinaryOutput {
+  /** Above this length, an intermediate array costs less than a loop over the characters. */
+  private static final int MAX_SHORT_STRING_LENGTH = 48;
+
   private byte[] bytes;
   private int length;
 
@@ -39,6 +42,27 @@ public final class ByteArrayOutput implements BinaryOutput {
   public void writeBytes(byte[] source, int sourceOffset, int count) {
     int offset = reserveBytes(count);
     System.arraycopy(source, sourceOffset, bytes, offset, count);
+  }
+
+  @Override
+  public void writeString(String value) {
+    if (value.length() > MAX_SHORT_STRING_LENGTH || !tryWriteAscii(value))
+      BinaryOutput.super.writeString(value);
+  }
+
+  private boolean tryWriteAscii(String value) {
+    int offset = reserveBytes(1 + value.length());
+    byte[] target = bytes;
+    target[offset] = (byte) value.length();
+    int allBits = 0;
+    for (int index = 0; index < value.length(); index++) {
+      char character = value.charAt(index);
+      target[offset + 1 + index] = (byte) character;
+      allBits |= character;
+    }
+    if (allBits <= Byte.MAX_VALUE) return true;
+    length = offset;
+    return false;
   }
 
   /** Extends the length by {@code count} bytes of unspecified content and returns their offset. */

@@ -103,8 +103,14 @@ abstract sealed class StagedRows<T> {
 
   /** Keeps the last row of each key, and encodes it for the sink after the barrier. */
   static final class Upserts<T> extends StagedRows<T> {
+    private static final int MAX_PENDING_BYTES = 4 << 10;
+
     private final UpsertCodec<T> codec;
-    private final ByteArrayOutput encodedRow = new ByteArrayOutput(0);
+
+    /** Rows enter the table in batches, so that their cache misses overlap. */
+    private final ByteArrayOutput pendingRows = new ByteArrayOutput(0);
+
+    private final long maxPendingBytes;
     private final UpsertRuns runs;
     private UpsertTable table = new UpsertTable();
 
@@ -116,6 +122,7 @@ abstract sealed class StagedRows<T> {
     Upserts(StagingContext context, int task, long checkpoint, UpsertCodec<T> codec) {
       super(context, task, checkpoint);
       this.codec = codec;
+      maxPendingBytes = Math.min(MAX_PENDING_BYTES, context.spills().getBudget().getBlockBytes());
       runs = new UpsertRuns(context.spills(), checkpoint);
     }
 
@@ -127,12 +134,17 @@ abstract sealed class StagedRows<T> {
 
     @Override
     void stageRow(T row) {
-      codec.encodeRow(row, encodedRow);
+      codec.encodeRow(row, pendingRows);
+      if (pendingRows.getLength() >= maxPendingBytes) addPendingRows();
+    }
+
+    private void addPendingRows() {
       if (isAtBarrier) {
-        table.deferRow(encodedRow.getArray(), 0);
+        table.deferRows(pendingRows);
       } else {
-        table.putRow(encodedRow.getArray(), 0);
+        table.putRows(pendingRows);
       }
+      pendingRows.truncateTo(0);
       long tableBytes = table.getByteCount();
       if (!isAtBarrier && tableBytes > peakTableBytes) {
         context.gate().addStagedBytes(checkpoint, tableBytes - peakTableBytes);
@@ -150,6 +162,8 @@ abstract sealed class StagedRows<T> {
 
     @Override
     TaskOutput finishRows() {
+      beginBarrier();
+      if (pendingRows.getLength() > 0) addPendingRows();
       ChunkBuilder<UpsertCodec.DecodedRow> builder = createBuilder(codec.getDecodedSchema());
       UpsertCodec.DecodedRow row = codec.createDecodedRow();
       ObjIntConsumer<byte[]> rowWriter =

@@ -34,6 +34,7 @@ final class UpsertCodec<T> {
     private DecodedRow(int columnCount) {
       numbers = new long[columnCount];
       strings = new String[columnCount];
+      Arrays.fill(strings, "");
     }
   }
 
@@ -109,25 +110,34 @@ final class UpsertCodec<T> {
     return new DecodedRow(columns.length);
   }
 
-  /** Replaces the content of {@code output} with {@code row}. */
+  /** Appends {@code row} to {@code output}, which is unchanged if a column's getter throws. */
   void encodeRow(T row, ByteArrayOutput output) {
-    output.truncateTo(0);
-    output.reserveBytes(HEADER_BYTES);
-    for (int index = 0; index < keyColumnCount; index++) writeValue(columns[index], row, output);
-    LittleEndian.putInt(output.getArray(), KEY_LENGTH_OFFSET, output.getLength() - HEADER_BYTES);
-    for (int index = keyColumnCount; index < columns.length; index++)
-      writeValue(columns[index], row, output);
-    LittleEndian.putInt(output.getArray(), 0, output.getLength());
+    int offset = output.reserveBytes(HEADER_BYTES);
+    int keyEnd = output.getLength();
+    try {
+      for (int index = 0; index < columns.length; index++) {
+        writeValue(columns[index], row, output);
+        if (index < keyColumnCount) keyEnd = output.getLength();
+      }
+    } catch (RuntimeException exception) {
+      output.truncateTo(offset);
+      throw exception;
+    }
+    LittleEndian.putInt(output.getArray(), offset, output.getLength() - offset);
+    LittleEndian.putInt(
+        output.getArray(), offset + KEY_LENGTH_OFFSET, keyEnd - offset - HEADER_BYTES);
   }
 
   /** As in state, 0.0 and -0.0 are two keys, and all NaNs are one. */
   private void writeValue(Column<T> column, T row, ByteArrayOutput output) {
-    switch (column) {
-      case Column.OfLong<T> longs -> output.writeLong(longs.getter().applyAsLong(row));
-      case Column.OfString<T> strings -> output.writeString(strings.getter().apply(row));
-      case Column.OfDouble<T> doubles ->
-          output.writeLong(Double.doubleToLongBits(doubles.getter().applyAsDouble(row)));
-      case Column.OfBoolean<T> booleans -> output.writeLong(booleans.getter().test(row) ? 1 : 0);
+    if (column instanceof Column.OfLong<T> longs) {
+      output.writeLong(longs.getter().applyAsLong(row));
+    } else if (column instanceof Column.OfString<T> strings) {
+      output.writeString(strings.getter().apply(row));
+    } else if (column instanceof Column.OfDouble<T> doubles) {
+      output.writeLong(Double.doubleToLongBits(doubles.getter().applyAsDouble(row)));
+    } else {
+      output.writeLong(((Column.OfBoolean<T>) column).getter().test(row) ? 1 : 0);
     }
   }
 
@@ -136,12 +146,24 @@ final class UpsertCodec<T> {
     target.input.resetTo(bytes, offset + HEADER_BYTES);
     for (int index = 0; index < columns.length; index++) {
       if (columns[index] instanceof Column.OfString<T>) {
-        target.strings[index] = target.input.readString();
+        if (!trySkipString(bytes, target.input, target.strings[index]))
+          target.strings[index] = target.input.readString();
       } else {
         target.numbers[index] = target.input.readLong();
       }
     }
     return target;
+  }
+
+  /** Skips the next string if it is {@code text} in ASCII, so that a repeated value is shared. */
+  private static boolean trySkipString(byte[] bytes, ByteArrayInput input, String text) {
+    int offset = input.getPosition();
+    if (bytes[offset++] != text.length()) return false;
+    for (int index = 0; index < text.length(); index++) {
+      if (bytes[offset++] != text.charAt(index)) return false;
+    }
+    input.setPosition(offset);
+    return true;
   }
 
   static int getRowLength(byte[] bytes, int offset) {

@@ -21,6 +21,11 @@ final class UpsertTable {
   private static final int MIN_PAGE_BYTES = 256;
   private static final int MIN_SLOT_COUNT = 8;
 
+  /** A table with fewer slots stays in the CPU cache. */
+  private static final int MIN_PREFETCHED_SLOT_COUNT = 1 << 11;
+
+  private static final int PREFETCH_ROW_COUNT = 64;
+
   /** A row's address is its page index and offset. A row above the page size has its own page. */
   private final List<ByteArrayOutput> pages = new ArrayList<>();
 
@@ -30,6 +35,7 @@ final class UpsertTable {
    */
   private long[] slots = new long[MIN_SLOT_COUNT];
 
+  private final int[] prefetchHashes = new int[PREFETCH_ROW_COUNT];
   private int keyCount;
   private int deferredCount;
   private int firstDeferredAddress;
@@ -42,8 +48,17 @@ final class UpsertTable {
     return pageBytes + Long.BYTES * (slots.length + 2L * deferredCount);
   }
 
-  /** Adds or replaces a row. No row may be deferred. */
-  void putRow(byte[] bytes, int offset) {
+  /** Adds or replaces each row of {@code rows}, in order. No row may be deferred. */
+  void putRows(ByteArrayOutput rows) {
+    byte[] bytes = rows.getArray();
+    for (int offset = 0; offset < rows.getLength(); ) {
+      for (int end = prefetchSlots(rows, offset);
+          offset < end;
+          offset += UpsertCodec.getRowLength(bytes, offset)) putRow(bytes, offset);
+    }
+  }
+
+  private void putRow(byte[] bytes, int offset) {
     int hash = UpsertCodec.hashKey(bytes, offset);
     int slot = findSlot(hash, bytes, offset);
     int length = UpsertCodec.getRowLength(bytes, offset);
@@ -58,10 +73,15 @@ final class UpsertTable {
     if (replacedBytes > rowBytes / 2) compactPages();
   }
 
-  /** Adds a row without a lookup of its key, which the visiting methods make up for. */
-  void deferRow(byte[] bytes, int offset) {
-    int address = appendRow(bytes, offset);
-    if (deferredCount++ == 0) firstDeferredAddress = address;
+  /** Adds rows without a lookup of their keys, which the visiting methods make up for. */
+  void deferRows(ByteArrayOutput rows) {
+    byte[] bytes = rows.getArray();
+    for (int offset = 0;
+        offset < rows.getLength();
+        offset += UpsertCodec.getRowLength(bytes, offset)) {
+      int address = appendRow(bytes, offset);
+      if (deferredCount++ == 0) firstDeferredAddress = address;
+    }
   }
 
   /** Passes the last row of each key to {@code action}, and frees the pages. Ends the table. */
@@ -106,15 +126,45 @@ final class UpsertTable {
     int maxKeyCount = keyCount + deferredCount;
     int slotCount = Integer.highestOneBit(maxKeyCount + maxKeyCount / 2 + 4) * 2;
     if (deferredCount > 0 && slotCount > slots.length) resizeSlots(slotCount);
-    for (int address = firstDeferredAddress; deferredCount > 0; deferredCount--) {
-      byte[] page = getPage(address);
-      int offset = getOffset(address);
-      int hash = UpsertCodec.hashKey(page, offset);
-      setSlot(findSlot(hash, page, offset), hash, address);
-      int length = UpsertCodec.getRowLength(page, offset);
-      boolean isLast = offset + length == pages.get(address >>> PAGE_BITS).getLength();
-      address += isLast ? MAX_PAGE_BYTES - offset : length;
+    int pageIndex = firstDeferredAddress >>> PAGE_BITS;
+    for (int offset = getOffset(firstDeferredAddress); deferredCount > 0; ) {
+      ByteArrayOutput page = pages.get(pageIndex);
+      byte[] bytes = page.getArray();
+      for (int end = prefetchSlots(page, offset); offset < end; deferredCount--) {
+        int hash = UpsertCodec.hashKey(bytes, offset);
+        setSlot(findSlot(hash, bytes, offset), hash, (pageIndex << PAGE_BITS) | offset);
+        offset += UpsertCodec.getRowLength(bytes, offset);
+      }
+      if (offset == page.getLength()) {
+        pageIndex++;
+        offset = 0;
+      }
     }
+  }
+
+  /**
+   * Loads the slots of the next few of {@code rows}, and the rows that they may replace, into the
+   * CPU cache, in short loops whose misses overlap. Returns the offset behind those few.
+   */
+  private int prefetchSlots(ByteArrayOutput rows, int startOffset) {
+    if (slots.length < MIN_PREFETCHED_SLOT_COUNT) return rows.getLength();
+    int[] hashes = prefetchHashes;
+    int count = 0;
+    int offset = startOffset;
+    while (offset < rows.getLength() && count < hashes.length) {
+      hashes[count++] = UpsertCodec.hashKey(rows.getArray(), offset);
+      offset += UpsertCodec.getRowLength(rows.getArray(), offset);
+    }
+    int mask = slots.length - 1;
+    long sink = 0;
+    for (int index = 0; index < count; index++) sink += slots[hashes[index] & mask];
+    for (int index = 0; index < count; index++) {
+      long entry = slots[hashes[index] & mask];
+      if ((int) (entry >>> 32) == hashes[index] && entry != 0)
+        sink += getPage(getAddress(entry))[getOffset(getAddress(entry))];
+    }
+    if (sink == Long.MIN_VALUE) Thread.onSpinWait(); // The compiler would remove unused loads.
+    return offset;
   }
 
   private int appendRow(byte[] bytes, int offset) {

@@ -41,8 +41,28 @@ class UpsertTableTest {
     List<Row> rows = generateRows(new SplittableRandom(seed));
     UpsertTable table = new UpsertTable();
     for (Row row : rows) {
-      if (row.version() < firstDeferredVersion) table.putRow(encodeRow(CODEC, row), 0);
-      else table.deferRow(encodeRow(CODEC, row), 0);
+      if (row.version() < firstDeferredVersion) table.putRows(encodeRow(CODEC, row));
+      else table.deferRows(encodeRow(CODEC, row));
+    }
+    assertLastRows(decodeRows(CODEC, table::drainRows), rows);
+  }
+
+  /** The table is large enough for its prefetch, and a batch may exceed a page. */
+  @Property(seed = "1", tries = 20)
+  void keepsTheLastRowOfEachKeyInBatches(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Row> rows = new ArrayList<>();
+    UpsertTable table = new UpsertTable();
+    int firstDeferredBatch = random.nextInt(21);
+    for (int batchIndex = 0; batchIndex < 20; batchIndex++) {
+      ByteArrayOutput batch = new ByteArrayOutput(0);
+      for (int count = random.nextInt(1000); count > 0; count--) {
+        String text = NAMES.get(random.nextInt(NAMES.size())).repeat(random.nextInt(3) * 24);
+        rows.add(new Row(random.nextInt(5000), rows.size(), "", true, text));
+        CODEC.encodeRow(rows.getLast(), batch);
+      }
+      if (batchIndex < firstDeferredBatch) table.putRows(batch);
+      else table.deferRows(batch);
     }
     assertLastRows(decodeRows(CODEC, table::drainRows), rows);
   }
@@ -57,8 +77,8 @@ class UpsertTableTest {
       UpsertRuns runs = new UpsertRuns(fixture.createStore(16 << 10), 1);
       UpsertTable table = new UpsertTable();
       for (Row row : rows) {
-        if (row.version() < VERSION_COUNT / 2) table.putRow(encodeRow(CODEC, row), 0);
-        else table.deferRow(encodeRow(CODEC, row), 0);
+        if (row.version() < VERSION_COUNT / 2) table.putRows(encodeRow(CODEC, row));
+        else table.deferRows(encodeRow(CODEC, row));
         if (random.nextInt(meanRunLength) > 0) continue;
         runs.spillTable(table);
         table = new UpsertTable();
@@ -73,7 +93,7 @@ class UpsertTableTest {
     UpsertTable table = new UpsertTable();
     for (int version = 0; version < VERSION_COUNT; version++) {
       Row row = new Row(version % 10, version, "", true, "x".repeat(10_000 + version));
-      table.putRow(encodeRow(CODEC, row), 0);
+      table.putRows(encodeRow(CODEC, row));
       if (version >= 10) assertThat(table.getByteCount()).isBetween(100_000L, 400_000L);
     }
   }
@@ -85,7 +105,7 @@ class UpsertTableTest {
     double otherNaN = Double.longBitsToDouble(Double.doubleToRawLongBits(Double.NaN) + 1);
     long id = 0;
     for (double key : List.of(0.0, Double.NaN, -0.0, otherNaN))
-      table.putRow(encodeRow(codec, new Row(id++, key, "", true, "")), 0);
+      table.putRows(encodeRow(codec, new Row(id++, key, "", true, "")));
     assertThat(decodeRows(codec, table::drainRows))
         .containsExactlyInAnyOrder(
             new Row(0, 0.0, "", true, ""),
@@ -127,7 +147,7 @@ class UpsertTableTest {
   private static List<Long> findCollidingIds() {
     Map<Integer, Long> idsByHash = new HashMap<>();
     for (long id = 1; ; id++) {
-      byte[] bytes = encodeRow(CODEC, new Row(id, 0, "", false, ""));
+      byte[] bytes = encodeRow(CODEC, new Row(id, 0, "", false, "")).getArray();
       Long earlierId = idsByHash.put(UpsertCodec.hashKey(bytes, 0), id);
       if (earlierId != null) return List.of(earlierId, id);
     }
@@ -138,10 +158,10 @@ class UpsertTableTest {
         new OutputSchema<>("rows", FORMAT, FORMAT.findColumns(List.of(keyColumns)), true));
   }
 
-  private static byte[] encodeRow(UpsertCodec<Row> codec, Row row) {
+  private static ByteArrayOutput encodeRow(UpsertCodec<Row> codec, Row row) {
     ByteArrayOutput output = new ByteArrayOutput(0);
     codec.encodeRow(row, output);
-    return output.toByteArray();
+    return output;
   }
 
   private static List<Row> decodeRows(
