@@ -1,7 +1,10 @@
 package dev.weir.benchmarks.alignment;
 
+import dev.weir.api.ConnectorFactory;
+import dev.weir.api.Job;
 import dev.weir.benchmarks.alignment.job.CounterJob;
 import dev.weir.benchmarks.alignment.job.PacedMeterJob;
+import dev.weir.benchmarks.jar.JobJar;
 import dev.weir.cli.cluster.ClusterDirectory;
 import dev.weir.cli.cluster.Launcher;
 import dev.weir.cli.http.ApiClient;
@@ -13,14 +16,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
-import java.util.spi.ToolProvider;
 import org.jspecify.annotations.Nullable;
 
 /** ZooKeeper, a coordinator and workers, as processes that end with this one. */
 final class BenchmarkCluster implements AutoCloseable {
-  private static final String SOURCE_DIRECTORY = "../benchmarks/src/main/java";
   private static final Pattern HEAP_AFTER_GC = Pattern.compile("Pause Full.*->(\\d+)M\\(");
   private static final Pattern RESIDENT_SIZE = Pattern.compile("VmRSS:\\s+(\\d+) kB");
 
@@ -132,30 +134,14 @@ final class BenchmarkCluster implements AutoCloseable {
   }
 
   private Path buildJobJar() throws IOException {
-    Path sources =
-        Path.of(System.getProperty("weir.launcher"))
-            .resolveSibling(SOURCE_DIRECTORY)
-            .resolve(CounterJob.class.getPackageName().replace('.', '/'));
-    Path classes = directory.root().resolve("job-classes");
-    Path services = Files.createDirectories(classes.resolve("META-INF/services"));
-    String meterJob = PacedMeterJob.class.getName();
-    Files.write(
-        services.resolve("dev.weir.api.Job"), List.of(CounterJob.class.getName(), meterJob));
-    Files.writeString(services.resolve("dev.weir.api.ConnectorFactory"), meterJob);
-    List<String> arguments = new ArrayList<>(List.of("-proc:none", "-d", classes.toString()));
-    try (var files = Files.list(sources)) {
-      files.forEach(file -> arguments.add(file.toString()));
-    }
-    runTool("javac", arguments);
-    Path jar = directory.root().resolve("job.jar");
-    runTool("jar", List.of("--create", "--file", jar.toString(), "-C", classes.toString(), "."));
-    return jar;
-  }
-
-  private static void runTool(String name, List<String> arguments) throws IOException {
-    ToolProvider tool = ToolProvider.findFirst(name).orElseThrow();
-    if (tool.run(System.err, System.err, arguments.toArray(String[]::new)) != 0)
-      throw new IOException("Failed: " + name + " " + arguments);
+    return JobJar.buildJar(
+        directory.root(),
+        CounterJob.class.getPackageName(),
+        Map.of(
+            Job.class,
+            List.of(CounterJob.class, PacedMeterJob.class),
+            ConnectorFactory.class,
+            List.of(PacedMeterJob.class)));
   }
 
   private Process startNode(String role, String name, List<String> flags, String javaOptions)

@@ -155,15 +155,13 @@ final class LiveBenchmark extends Scenario {
   private List<LiveEngine> listEngines() {
     String interval = checkpointInterval.toMillis() + "ms";
     List<String> jobFlags = addEngineFlags("--checkpoint-interval=" + interval);
-    Map<String, Path> launchers = new LinkedHashMap<>(Map.of("weir", Testbed.LAUNCHER));
-    checkoutsByName.forEach(
-        (name, directory) -> launchers.put(name, directory.resolve("bin/weir")));
     List<LiveEngine> engines = new ArrayList<>();
-    launchers.forEach(
-        (name, launcher) ->
-            engines.add(
-                new LiveEngine.Checkout(
-                    name, launcher, workerCount, clusterFlags, jobFlags, secondChecker)));
+    Testbed.listLaunchers(checkoutsByName)
+        .forEach(
+            (name, launcher) ->
+                engines.add(
+                    new LiveEngine.Checkout(
+                        name, launcher, workerCount, clusterFlags, jobFlags, secondChecker)));
     peerCommandsByName.forEach(
         (name, command) ->
             engines.add(

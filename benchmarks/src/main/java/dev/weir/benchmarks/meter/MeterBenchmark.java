@@ -12,10 +12,10 @@ import picocli.CommandLine.Command;
       DrainBenchmark.class,
       LiveBenchmark.class,
       FailureBenchmark.class,
+      OrderBenchmark.class,
       PathBenchmark.class
     },
-    description =
-        "Run the meter job, verify all of its output, and print the figures as one JSON line.")
+    description = "Run a job, verify all of its output, and print the figures as one JSON line.")
 public final class MeterBenchmark {
   private MeterBenchmark() {}
 

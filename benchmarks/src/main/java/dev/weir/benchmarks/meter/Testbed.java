@@ -4,6 +4,7 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.servers.KafkaCluster;
 import dev.weir.servers.MinioServer;
+import dev.weir.servers.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -178,6 +180,22 @@ final class Testbed implements AutoCloseable {
     CoreLayout.pinProcess(minio.getProcess().getPid(), cores.servers());
     environment.putAll(minio.getClientEnvironment());
     return "s3://" + MinioServer.BUCKET + "/snapshots";
+  }
+
+  /** Starts PostgreSQL, and gives its password to all later commands. */
+  PostgresServer startPostgres() throws IOException {
+    PostgresServer server = PostgresServer.start();
+    addResource(server);
+    environment.put("PGPASSWORD", server.getPassword());
+    return server;
+  }
+
+  /** Returns the launcher of this checkout, named {@code weir}, and then those of the others. */
+  static Map<String, Path> listLaunchers(Map<String, Path> checkoutsByName) {
+    Map<String, Path> launchers = new LinkedHashMap<>(Map.of("weir", LAUNCHER));
+    checkoutsByName.forEach(
+        (name, directory) -> launchers.put(name, directory.resolve("bin/weir")));
+    return launchers;
   }
 
   /** Runs {@code bin/weir} on the engine's cores; processes that it leaves behind stay on them. */
