@@ -82,8 +82,9 @@ public final class RowArena {
   int prefetchSetRows(Page page, int setIndex, int bitIndex) {
     BitSet bits = page.rowSets[setIndex];
     int count = 0;
-    for (int bit = bitIndex; bit >= 0 && count < scanAddresses.length; bit = bits.nextSetBit(bit + 1))
-      scanAddresses[count++] = getAddress(page.getRow(bit));
+    for (int bit = bitIndex;
+        bit >= 0 && count < scanAddresses.length;
+        bit = bits.nextSetBit(bit + 1)) scanAddresses[count++] = getAddress(page.getRow(bit));
     NativeMemory.prefetchRanges(scanAddresses, count, getPrefetchBytes());
     return count;
   }
