@@ -2,10 +2,13 @@ package dev.weir.api.source;
 
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Parses a time with an offset, as ISO 8601, pandas and PostgreSQL write it. */
 final class InstantParser {
@@ -19,10 +22,15 @@ final class InstantParser {
           """,
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
 
+  private static final String USUAL_FORM = "0000-00-00T00:00:00";
+  private static final int NANO_DIGIT_COUNT = 9;
+
   private InstantParser() {}
 
   /** Parses an instant that has a value in epoch milliseconds, so that it can be an event time. */
   static Instant parseInstant(String fieldName, String text) throws InvalidRecordException {
+    Instant usual = parseUsualInstant(text);
+    if (usual != null) return usual;
     try {
       Instant instant = Instant.parse(isCanonical(text) ? text : normalizeSpelling(text));
       var _ = instant.toEpochMilli();
@@ -31,6 +39,50 @@ final class InstantParser {
       throw new InvalidRecordException(
           fieldName + " is not a date and a time with an offset, such as 2027-01-31T08:00:00Z");
     }
+  }
+
+  /**
+   * Parses a valid time in the form {@code 2027-01-31T08:00:00[.123]Z} many times faster than
+   * {@link Instant#parse}. Returns null for any other text.
+   */
+  private static @Nullable Instant parseUsualInstant(String text) {
+    int end = text.length() - 1;
+    int fractionLength = Math.max(0, end - USUAL_FORM.length() - 1);
+    if (end < USUAL_FORM.length() || text.charAt(end) != 'Z') return null;
+    for (int index = 0; index < USUAL_FORM.length(); index++) {
+      char expected = USUAL_FORM.charAt(index);
+      if (expected == '0' ? !isDigit(text, index) : text.charAt(index) != expected) return null;
+    }
+    if (end > USUAL_FORM.length()
+        && (text.charAt(USUAL_FORM.length()) != '.'
+            || fractionLength == 0
+            || fractionLength > NANO_DIGIT_COUNT)) return null;
+    int nanos = 0;
+    for (int index = end - fractionLength;
+        index < end - fractionLength + NANO_DIGIT_COUNT;
+        index++) {
+      if (index < end && !isDigit(text, index)) return null;
+      nanos = nanos * 10 + (index < end ? text.charAt(index) - '0' : 0);
+    }
+    try {
+      LocalDate date =
+          LocalDate.of(
+              parsePair(text, 0) * 100 + parsePair(text, 2),
+              parsePair(text, 5),
+              parsePair(text, 8));
+      LocalTime time = LocalTime.of(parsePair(text, 11), parsePair(text, 14), parsePair(text, 17));
+      return Instant.ofEpochSecond(date.toEpochSecond(time, ZoneOffset.UTC), nanos);
+    } catch (DateTimeException _) {
+      return null; // Instant.parse accepts a leap second and the hour 24.
+    }
+  }
+
+  private static boolean isDigit(String text, int index) {
+    return text.charAt(index) >= '0' && text.charAt(index) <= '9';
+  }
+
+  private static int parsePair(String text, int index) {
+    return (text.charAt(index) - '0') * 10 + text.charAt(index + 1) - '0';
   }
 
   /** Recognizes what {@link Instant#toString} writes, which needs no pattern match. */

@@ -51,9 +51,9 @@ public final class JsonRecordDecoder<T> implements RecordDecoder<T> {
     if (length > MAX_RECORD_BYTES) {
       throw new InvalidRecordException(RecordDecoder.describeOversizedRecord(length));
     }
-    if (flatScanner.scanRecord(bytes, offset, offset + length)) return format.decodeFields(fields);
     try {
-      parseRecord(bytes, offset, length);
+      if (!flatScanner.scanRecord(bytes, offset, offset + length))
+        parseRecord(bytes, offset, length);
       return format.decodeFields(fields);
     } finally {
       fields.releaseTexts();

@@ -23,6 +23,11 @@ final class Words {
     return (difference - LOW_BITS) & ~difference & HIGH_BITS;
   }
 
+  /** Like {@link #markByte}, for the first byte that is below a space or is not ASCII. */
+  static long markNonPrintable(long word) {
+    return ((word - LOW_BITS * ' ') | word) & HIGH_BITS;
+  }
+
   /** Returns how many of the word's first bytes are ASCII digits. */
   static int countLeadingDigits(long word) {
     long values = word ^ (LOW_BITS * '0');

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.source.InvalidRecordException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -111,6 +113,46 @@ class JsonRecordDecoderTest {
             random);
     assertThat(decodeText(decoder, json))
         .isEqualTo(decodeText(new JsonRecordDecoder<>(TestFormats.ID_AND_AMOUNT), " " + json));
+  }
+
+  /** Edits bytes, so that some records are not valid UTF-8. */
+  @Property(tries = 20_000, seed = "1")
+  void fastPathOfAnyScalarEqualsFullParser(@ForAll long seed) {
+    Random random = new Random(seed);
+    List<String> values =
+        List.of(
+            "\"\"",
+            "\"a\"",
+            "\"some longer text\"",
+            "\"é😀 and more\"",
+            "true",
+            "false",
+            "null",
+            "0.5",
+            "-12.50",
+            "7");
+    String json =
+        "{\"text\":%s,\"other\":%s,\"ratio\": %s,\"flag\":%s}"
+            .formatted(
+                values.get(random.nextInt(values.size())),
+                values.get(random.nextInt(values.size())),
+                values.get(7 + random.nextInt(3)),
+                values.get(4 + random.nextInt(3)));
+    byte[] bytes = (" " + editRandomly(json, random)).getBytes(UTF_8);
+    if (random.nextBoolean()) {
+      bytes[2 + random.nextInt(bytes.length - 2)] =
+          (byte) (random.nextBoolean() ? '\\' : random.nextInt(256));
+    }
+    byte[] fastBytes = Arrays.copyOfRange(bytes, 1, bytes.length);
+    assertThat(decodeOtherTypes(fastBytes)).isEqualTo(decodeOtherTypes(bytes));
+  }
+
+  private static String decodeOtherTypes(byte[] bytes) {
+    try {
+      return new JsonRecordDecoder<>(TestFormats.OTHER_TYPES).decodeRecord(bytes, 0, bytes.length);
+    } catch (InvalidRecordException exception) {
+      return "invalid: " + String.valueOf(exception.getMessage()).replaceFirst("UTF-8.*", "");
+    }
   }
 
   /** Deletes, inserts or replaces up to two characters. */
