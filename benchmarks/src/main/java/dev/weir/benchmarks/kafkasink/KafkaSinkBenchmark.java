@@ -66,6 +66,7 @@ public final class KafkaSinkBenchmark {
           "checkpoints", "100",
           "recoveries", "5",
           "silent-brokers", "0");
+  private static final Duration REJOIN_TIME = Duration.ofSeconds(8);
   private static final RowFormat<Row> FORMAT =
       new RowFormat<Row>()
           .withLong("meter_id", Row::meterId)
@@ -215,7 +216,7 @@ public final class KafkaSinkBenchmark {
     for (int index = 0; index < getCount(options, "silent-brokers"); index++) {
       int brokerIndex = index % brokers.listBrokers().size();
       ServerProcess broker = brokers.listBrokers().get(brokerIndex);
-      long pauseDelayMillis = 10_000 + random.nextLong(1000);
+      long pauseDelayMillis = 2_000 + random.nextLong(1000);
       Future<Long> failover =
           executor.submit(
               () -> {
@@ -230,6 +231,8 @@ public final class KafkaSinkBenchmark {
           "broker %d: fenced after %d ms, no commit for %d ms%n",
           brokerIndex, failover.get() / 1_000_000, gapNanos / 1_000_000);
       broker.resume();
+      // Until it has rejoined, the broker reports old offsets, which would end a count too early.
+      Thread.sleep(REJOIN_TIME);
     }
   }
 

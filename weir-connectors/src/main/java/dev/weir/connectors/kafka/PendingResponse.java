@@ -52,6 +52,12 @@ public final class PendingResponse<R extends AbstractResponse> {
     }
   }
 
+  @Override
+  public String toString() {
+    return "%s at broker %s"
+        .formatted(request.apiKey(), KafkaLocation.formatAddress(broker.host(), broker.port()));
+  }
+
   void restartTimeout(long startMillis) {
     deadlineMillis = startMillis + timeoutMillis;
   }

@@ -39,6 +39,8 @@ final class PublicationController {
   private static final Logger LOG = LoggerFactory.getLogger(PublicationController.class);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
 
+  private static final Duration SLOW_PUBLICATION_TIME = Duration.ofSeconds(1);
+
   private enum Phase {
     IDLE,
     WAITING,
@@ -59,6 +61,10 @@ final class PublicationController {
   private final BitSet busyWriters = new BitSet();
   private Phase phase = Phase.IDLE;
   private long tryNumber;
+  private long beginNanos;
+  private long writeNanos;
+  private long commitNanos;
+  private int lastWriterIndex;
   private int failureCount;
   private boolean hasPublished;
   private byte @Nullable [] sharedHandle;
@@ -119,6 +125,7 @@ final class PublicationController {
   private void beginTransaction(CheckpointManifest next, CheckpointLog log) {
     manifest = next;
     phase = Phase.BEGINNING;
+    beginNanos = job.leader().getNanos();
     workers
         .getFirst()
         .sendCommand(
@@ -147,6 +154,7 @@ final class PublicationController {
         publishNext();
       }
       case Report.ShardsWritten _ -> {
+        lastWriterIndex = workerIndex;
         busyWriters.clear(workerIndex);
         commitIfWritten();
       }
@@ -173,6 +181,8 @@ final class PublicationController {
           .add(part);
     }
     phase = Phase.WRITING;
+    writeNanos = job.leader().getNanos();
+    lastWriterIndex = 0;
     busyWriters.clear();
     partsByWorker.forEach(
         (workerIndex, parts) -> {
@@ -189,10 +199,26 @@ final class PublicationController {
   private void commitIfWritten() {
     if (!busyWriters.isEmpty()) return;
     phase = Phase.COMMITTING;
+    commitNanos = job.leader().getNanos();
     workers.getFirst().sendCommand(new Command.CommitPublication(attempt, tryNumber));
   }
 
+  private void logSlowPublication() {
+    if (phase != Phase.COMMITTING
+        || job.leader().getMillisSince(beginNanos) < SLOW_PUBLICATION_TIME.toMillis()) return;
+    LOG.info(
+        "Job {}: checkpoint {} took {} ms to begin and be saved, {} ms to write, last on {}, and {} ms to commit on {}",
+        job.getRecord().name(),
+        Objects.requireNonNull(manifest).checkpoint(),
+        (writeNanos - beginNanos) / 1_000_000,
+        (commitNanos - writeNanos) / 1_000_000,
+        workers.get(lastWriterIndex).getName(),
+        job.leader().getMillisSince(commitNanos),
+        workers.getFirst().getName());
+  }
+
   private void recordPublished() {
+    logSlowPublication();
     job.leader().observeStep(ProtocolStep.PUBLICATION_REPORTED);
     phase = Phase.WAITING;
     hasPublished = true;

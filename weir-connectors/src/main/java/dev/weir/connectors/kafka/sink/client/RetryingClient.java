@@ -27,6 +27,8 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Adds routing and bounded retries to a {@link BrokerClient}. One thread uses it at a time.
@@ -38,6 +40,9 @@ public final class RetryingClient implements AutoCloseable {
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(25);
   private static final long MAX_BACKOFF_MILLIS = 250;
+  private static final Logger LOG = LoggerFactory.getLogger(RetryingClient.class);
+  private static final Duration SLOW_RESPONSE_TIME = Duration.ofMillis(400);
+  private static final Duration SLOW_LOG_INTERVAL = Duration.ofSeconds(5);
 
   /** One attempt at an idempotent action. It reports error codes as the library's exceptions. */
   @FunctionalInterface
@@ -48,6 +53,7 @@ public final class RetryingClient implements AutoCloseable {
   private final BrokerClient client;
   private final Map<TopicPartition, Node> leadersByPartition = new HashMap<>();
   private final Map<String, Node> coordinatorsByTransactionalId = new HashMap<>();
+  private long nextSlowLogNanos = System.nanoTime();
 
   public RetryingClient(KafkaLocation location, KafkaClientConfig config) throws IOException {
     client = new BrokerClient(location, config);
@@ -99,7 +105,7 @@ public final class RetryingClient implements AutoCloseable {
   /** Sends a request once, and throws the library's exception for any error in the response. */
   public <R extends AbstractResponse> R executeRequest(
       Node broker, AbstractRequest.Builder<?> request, Class<R> responseType) throws IOException {
-    R response = client.executeRequest(broker, request, responseType, REQUEST_TIMEOUT);
+    R response = awaitResponse(client.sendRequest(broker, request, responseType, REQUEST_TIMEOUT));
     KafkaErrors.checkResponse(response);
     return response;
   }
@@ -121,8 +127,21 @@ public final class RetryingClient implements AutoCloseable {
                     client.sendRequest(
                         leader, requestFactory.apply(group), responseType, REQUEST_TIMEOUT)));
     List<R> responses = new ArrayList<>();
-    for (PendingResponse<R> request : requests) responses.add(client.awaitResponse(request));
+    for (PendingResponse<R> request : requests) responses.add(awaitResponse(request));
     return responses;
+  }
+
+  /** Waits for {@code request}, and logs which broker was slow to answer. */
+  public <R extends AbstractResponse> R awaitResponse(PendingResponse<R> request)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    R response = client.awaitResponse(request);
+    long endNanos = System.nanoTime();
+    if (endNanos - startNanos > SLOW_RESPONSE_TIME.toNanos() && endNanos - nextSlowLogNanos > 0) {
+      nextSlowLogNanos = endNanos + SLOW_LOG_INTERVAL.toNanos();
+      LOG.info("Waited {} ms for {}", (endNanos - startNanos) / 1_000_000, request);
+    }
+    return response;
   }
 
   /** Looks up topics once and caches their leaders. The error codes are not checked. */

@@ -122,7 +122,7 @@ final class ProducePipeline {
   private ProduceResponse awaitOldestRequest() throws IOException {
     try {
       sendBatches();
-      ProduceResponse response = client.getBrokerClient().awaitResponse(requests.remove());
+      ProduceResponse response = client.awaitResponse(requests.remove());
       PartitionProduceResponse refusal = null;
       for (var topic : response.data().responses()) {
         for (PartitionProduceResponse result : topic.partitionResponses()) {
