@@ -132,7 +132,7 @@ final class OrderBenchmark implements Callable<Integer> {
       verifySums(connection, "SELECT customer, total_cents FROM sales.accounts", centsByCustomer);
       verifySums(
           connection,
-          "SELECT product || ' ' || extract(epoch FROM minute)::bigint / 60, total_cents"
+          "SELECT product || ' ' || extract(epoch FROM minute::timestamptz)::bigint / 60, total_cents"
               + " FROM sales.revenues",
           centsByProductMinute);
       connection.createStatement().execute("DROP SCHEMA sales CASCADE");
