@@ -22,6 +22,7 @@ public final class RowArena {
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
   private static final int MAX_PAGE_COUNT = 1 << (Integer.SIZE - OFFSET_BITS);
   private static final int MIN_PAGE_BYTES = 512;
+  private static final long[] NO_WORDS = {};
 
   /** Unused bytes at the end of each page, so that a prefetch may read past a row's end. */
   static final int PADDING_BYTES = 128;
@@ -30,14 +31,34 @@ public final class RowArena {
   static final class Page {
     final int index;
     final int byteCount;
-    final BitSet[] rowSets = new BitSet[RowSet.COUNT];
+    private final long[][] wordsBySet = new long[RowSet.COUNT][];
     int usedBytes;
     int liveBytes;
 
     Page(int index, int byteCount) {
       this.index = index;
       this.byteCount = byteCount;
-      Arrays.setAll(rowSets, _ -> new BitSet(0));
+      Arrays.fill(wordsBySet, NO_WORDS);
+    }
+
+    /** Returns the bits of a set, and allocates them at the first call. */
+    long[] getWords(int setIndex) {
+      if (wordsBySet[setIndex].length == 0) {
+        int bitCount = Math.min(byteCount >>> Rows.ALIGNMENT_BITS, OFFSET_MASK + 1);
+        wordsBySet[setIndex] = new long[Math.ceilDiv(bitCount, Long.SIZE)];
+      }
+      return wordsBySet[setIndex];
+    }
+
+    /** Returns the first bit of a set from {@code bitIndex} on, or -1. */
+    int findNextBit(int setIndex, int bitIndex) {
+      long[] words = wordsBySet[setIndex];
+      long mask = -1L << bitIndex;
+      for (int index = bitIndex / Long.SIZE; index < words.length; index++, mask = -1) {
+        long word = words[index] & mask;
+        if (word != 0) return index * Long.SIZE + Long.numberOfTrailingZeros(word);
+      }
+      return -1;
     }
 
     int getRow(int bitIndex) {
@@ -80,11 +101,11 @@ public final class RowArena {
 
   /** Loads some rows of a set from {@code bitIndex} on into the CPU cache; returns their count. */
   int prefetchSetRows(Page page, int setIndex, int bitIndex) {
-    BitSet bits = page.rowSets[setIndex];
     int count = 0;
     for (int bit = bitIndex;
         bit >= 0 && count < scanAddresses.length;
-        bit = bits.nextSetBit(bit + 1)) scanAddresses[count++] = getAddress(page.getRow(bit));
+        bit = page.findNextBit(setIndex, bit + 1))
+      scanAddresses[count++] = getAddress(page.getRow(bit));
     NativeMemory.prefetchRanges(scanAddresses, count, getPrefetchBytes());
     return count;
   }

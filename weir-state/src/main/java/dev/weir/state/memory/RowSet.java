@@ -54,11 +54,23 @@ final class RowSet {
   }
 
   private void setPendingBits() {
+    long sink = 0;
+    for (int index = 0; index < pendingCount; index++)
+      sink += getWords(pendingRows[index])[getWordIndex(pendingRows[index])];
+    if (sink == Long.MIN_VALUE) Thread.onSpinWait(); // The compiler would remove unused loads.
     for (int index = 0; index < pendingCount; index++) {
       int row = pendingRows[index];
-      arena.getPage(row).rowSets[setIndex].set(RowArena.getBitIndex(row));
+      getWords(row)[getWordIndex(row)] |= 1L << RowArena.getBitIndex(row);
     }
     pendingCount = 0;
+  }
+
+  private long[] getWords(int row) {
+    return arena.getPage(row).getWords(setIndex);
+  }
+
+  private static int getWordIndex(int row) {
+    return RowArena.getBitIndex(row) / Long.SIZE;
   }
 
   /** Removes {@code row}, and returns whether the set had it. */
@@ -67,7 +79,7 @@ final class RowSet {
     if (!Rows.hasAnyFlag(address, flag)) return false;
     Rows.removeFlag(address, flag);
     if (pendingCount > 0) setPendingBits();
-    arena.getPage(row).rowSets[setIndex].clear(RowArena.getBitIndex(row));
+    getWords(row)[getWordIndex(row)] &= ~(1L << RowArena.getBitIndex(row));
     byteCount -= Rows.getRowBytes(address);
     return true;
   }
@@ -84,7 +96,7 @@ final class RowSet {
     if (pendingCount > 0) setPendingBits();
     while (byteCount > 0) {
       RowArena.Page page = arena.findPage(scanPageIndex);
-      int bitIndex = page == null ? -1 : page.rowSets[setIndex].nextSetBit(scanBitIndex);
+      int bitIndex = page == null ? -1 : page.findNextBit(setIndex, scanBitIndex);
       if (page != null && bitIndex >= 0) {
         if (prefetchedCount == 0) prefetchedCount = arena.prefetchSetRows(page, setIndex, bitIndex);
         prefetchedCount--;
