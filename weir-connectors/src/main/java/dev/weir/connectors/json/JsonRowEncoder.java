@@ -3,6 +3,7 @@ package dev.weir.connectors.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Utf8;
 import dev.weir.api.sink.Column;
@@ -17,6 +18,7 @@ import java.util.List;
  * "Infinity"} and {@code "-Infinity"}. UTF-8 has no unpaired surrogates, so those are escaped.
  */
 public final class JsonRowEncoder<T> {
+  private static final int MAX_LONG_BYTES = 20;
   private static final byte[] TRUE = "true".getBytes(UTF_8);
   private static final byte[] FALSE = "false".getBytes(UTF_8);
 
@@ -44,7 +46,7 @@ public final class JsonRowEncoder<T> {
       Column<T> column = columns[index];
 
       if (column instanceof Column.OfLong<T> longColumn) {
-        DecimalDigits.writeLong(longColumn.getter().applyAsLong(row), output);
+        writeLong(longColumn.getter().applyAsLong(row), output);
       } else if (column instanceof Column.OfString<T> stringColumn) {
         writeString(stringColumn.getter().apply(row), output);
       } else if (column instanceof Column.OfDouble<T> doubleColumn) {
@@ -54,6 +56,12 @@ public final class JsonRowEncoder<T> {
       }
     }
     output.writeByte('}');
+  }
+
+  /** Appends the decimal digits of {@code value} to {@code output}. */
+  public static void writeLong(long value, ByteArrayOutput output) {
+    int offset = output.reserveBytes(MAX_LONG_BYTES);
+    output.truncateTo(NumberOutput.outputLong(value, output.getArray(), offset));
   }
 
   private static void writeDouble(double value, ByteArrayOutput output) {

@@ -7,7 +7,6 @@ import dev.weir.api.codec.Utf8;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
-import dev.weir.connectors.json.DecimalDigits;
 import dev.weir.connectors.json.JsonRowEncoder;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -76,7 +75,7 @@ public final class RowBatchEncoder<T> implements ChunkEncoder<T> {
     switch (keyColumn) {
       case Column.OfLong<T> column -> {
         int lengthOffset = output.reserveBytes(USUAL_KEY_LENGTH_SIZE);
-        DecimalDigits.writeLong(column.getter().applyAsLong(row), output);
+        JsonRowEncoder.writeLong(column.getter().applyAsLong(row), output);
         Varints.fillLengthPrefix(output, lengthOffset, USUAL_KEY_LENGTH_SIZE);
       }
       case Column.OfString<T> column -> writeText(column.getter().apply(row), output);
