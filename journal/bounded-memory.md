@@ -54,8 +54,62 @@ after a million successors beyond the latest input time. With many endless keys,
 `RowSorter` was the traced cause, and now sorts in native memory. That was not enough: a heap histogram showed 148,000 timer lists of five objects each. Their
 estimate of 134 bytes ignored the launcher's object alignment of 64 bytes. With 320 bytes, the case passes in 64 MB.
 
+## Changed state between a trigger and its barrier
+
+After the trigger a task cannot wait for a checkpoint, so its changed rows had no bound. The meter job showed it with 100,000 meters, 96 rounds of
+15 minutes and `--allowed-delay 25h`, which closes a day of windows at one watermark, as a returning partition does.
+
+| Option | Result |
+| --- | --- |
+| Spill rows to the local disk | Not built. It needs a second kind of run, a worker may have no disk, and the rows must be uploaded anyway |
+| Upload inside the call that changes the row | Not built. It would bound one call too, but a snapshot moves the rows that the call has selected |
+| Take a snapshot that nobody acknowledges, between two calls | Chosen. It reuses the whole write path. The collector needed no change, because it learns each written name from the next acknowledgement |
+
+A spill leaves the callback marks and the retention alone, so it changes no result. Its changes count against the job until the upload ends; otherwise
+the other tasks would fill the same space again. The threshold is half of the budget, because the copy needs the other half. The gate stops intake at a
+third, so a usual checkpoint does not reach it.
+
+| Case, on a loaded machine | Peak resident size before | After |
+| --- | --- | --- |
+| The meter job above, with 256 MiB of heap and 128 MiB of state memory. The usage rows are identical | 1,538 MiB in 159 s | 634 MiB in 159 s |
+| `StateSpillTest`: 512 MB of changes, with 128 MiB of heap and 32 MiB of state memory | 1,166 MiB | 347 MiB |
+| The same with ten times the keys. It was stopped after 3.9 of about 5 GB, to save disk space | Not run | 439 MiB |
+
+Nothing is collected before the checkpoint is published, so that run also held 7.4 GB of compaction output in the snapshot store.
+
+The simulator's small budgets spill about 100 objects in each seed. It detects `spilled-state-same-name` in seed 0 and `spilled-state-collected` in seed 14.
+
+## Timers beyond the lists
+
+Each refill of the lists scanned all timers, which is quadratic. A sorted native copy was rejected by reading: a timer that is registered later makes
+it stale, so some jobs would sort at each refill. The unlisted timers are now in a binary heap in native memory. An entry has the timestamp and the
+key's hash, because rows move and a copy of the key would need its own garbage collection. Firing 3 million timers with 4 MiB of lists, on a loaded machine, took 14.9 s before and 4.4 s after.
+
+Timers are the smallest rows, and their index, heap entries and sort items do not count as changed bytes. So `SmallHeapTest`'s job with 6 million of them and a
+budget of 256 MiB still has a peak resident size of 609 MiB, against 690 MB before.
+
+## Clearing a large map
+
+`clearEntries` read each bucket, only to learn whether it needs a tombstone. It now writes the tombstone without the read. A generation number in
+the bucket's key would take constant time, but changes the stored format, and compaction would have to read the key's row to drop old buckets.
+With 5 million entries of 100 bytes and a snapshot store in memory, the call took 11.4 s and 129,544 reads before, and 1.9 s and 3 reads after.
+It leaves 192 MiB of tombstones, whatever the budget.
+
+## The sum of the limits
+
+The meter job from Kafka to PostgreSQL at parallelism 3 ran out of a 96 MiB heap. A heap dump had 23 MB of staged output, 17 MB of table buffers, 16 MB of
+the JVM's own objects, 5 MB each of batches and Kafka input, and 3 MB each of timer lists and row bit sets. The table buffers were sized from the state memory,
+which is up to four times the heap. The peaks of all limits added up to about 2.5 heaps. `HeapBudget` now holds them all, and they add up to 95% of what
+a reserve of 32 MiB leaves. The same job then finished twice, with at most 60 MiB live. The cost is that the limits of staged output and of a Kafka batch are halved.
+
+## One huge compressed record
+
+`KafkaConsumer` allocates a compressed record's declared size before any deserializer sees it. Fetching each batch first would double the traffic, and the consumer
+could still read past the checked range. The library's batches accept a size limit that only the broker passes, so `DecompressionLimit` passes it through
+private fields of the consumer. Every test of that reader fails if a new version of the library renames them.
+
 ## Still unbounded
 
-- Changed state, in native memory, between a trigger and its barrier.
+- The state that one call changes, and the rows of the keys that timers mark for a checkpoint callback.
 - The manifest, by one entry for each shard of each output object.
 
