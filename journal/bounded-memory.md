@@ -85,8 +85,10 @@ Each refill of the lists scanned all timers, which is quadratic. A sorted native
 it stale, so some jobs would sort at each refill. The unlisted timers are now in a binary heap in native memory. An entry has the timestamp and the
 key's hash, because rows move and a copy of the key would need its own garbage collection. Firing 3 million timers with 4 MiB of lists, on a loaded machine, took 14.9 s before and 4.4 s after.
 
-Timers are the smallest rows, and their index, heap entries and sort items do not count as changed bytes. So `SmallHeapTest`'s job with 6 million of them and a
-budget of 256 MiB still has a peak resident size of 609 MiB, against 690 MB before.
+Spilling alone hardly helped `SmallHeapTest`'s job with a budget of 256 MiB: its peak resident size was 609 MiB with 6 million timers and 891 MiB with 18 million.
+A timer's row is so small that its index slot, heap entry and sort item matter, so changed timers now count twice. The peak is then 462 MiB with 6 million and 608 MiB with 18 million.
+That growth is freed memory that the C library retains: with `MALLOC_MMAP_THRESHOLD_=1048576`, 18 million took 415 MiB. The launcher does not set it,
+because its cost in page faults was not measured.
 
 ## Clearing a large map
 

@@ -39,6 +39,9 @@ public final class TieredStore implements KeyedStore {
 
   private static final int BYTES_PER_TIMER = 32 + INDEX_BYTES_PER_ROW;
 
+  /** A timer's index slot, heap entry and sort item together take about as much as its row. */
+  private static final int TIMER_WEIGHT = 2;
+
   private final MemoryBudget.Account account;
   private final SnapshotWriter writer;
   private final ColdReader coldReader;
@@ -208,7 +211,7 @@ public final class TieredStore implements KeyedStore {
   }
 
   private long reportChangedBytes() {
-    long changedBytes = keyTree.getChangedBytes() + timerTree.getChangedBytes();
+    long changedBytes = keyTree.getChangedBytes() + TIMER_WEIGHT * timerTree.getChangedBytes();
     for (StoredTimeMapState<?> timeMap : timeMaps) changedBytes += timeMap.getChangedBytes();
     if (Math.abs(changedBytes - reportedChangedBytes) > account.getReportThreshold()) {
       account.setChangedBytes(changedBytes);
@@ -289,7 +292,7 @@ public final class TieredStore implements KeyedStore {
   /** Unlike the changed bytes, this excludes rows that are only marked, which no spill releases. */
   private long countUnsavedBytes() {
     return keyTree.getUnsavedBytes()
-        + timerTree.getUnsavedBytes()
+        + TIMER_WEIGHT * timerTree.getUnsavedBytes()
         + timeMaps.stream().mapToLong(StoredTimeMapState::getChangedBytes).sum();
   }
 
