@@ -36,7 +36,7 @@ class StoreCostTest {
       for (int version = 1; version <= 100; version++) {
         task.writeValues(500, version * 1000L);
         uploadedBytes += stores.takeCheckpoint().uploadedByteCount();
-        assertThat(stores.objects.objects).hasSizeLessThan(16);
+        assertThat(stores.objects.objects).hasSizeLessThan(48);
       }
       assertThat(uploadedBytes).isLessThan(full.stateByteCount() * 3 / 2);
     }
@@ -87,6 +87,38 @@ class StoreCostTest {
         assertThat(store.getSelectedTimer()).isEqualTo(timestamp);
       }
       assertThat(store.selectDueTimer(Long.MAX_VALUE)).isFalse();
+    }
+  }
+
+  @Test
+  void mergesNothingWhileRowsChangeInTurn() throws IOException {
+    try (TestStores stores = new TestStores(null, 256 * MIB, 0)) {
+      TestTask task = stores.restoreTask();
+      task.writeValues(6000, 0);
+      long fullBytes = stores.takeCheckpoint().stateByteCount();
+      long uploadedBytes = 0;
+      for (long index = 0; index < 5 * 6000; index++) {
+        task.selectKey(index % 6000);
+        task.values().getFirst().setValue(createValue(index));
+        if (index % 400 < 399) continue;
+        StateHandle handle = stores.takeCheckpoint();
+        uploadedBytes += handle.uploadedByteCount() - handle.rootLength();
+        if (index > 2 * 6000) assertThat(handle.stateByteCount()).isLessThan(fullBytes * 3 / 2);
+      }
+      assertThat(uploadedBytes).isLessThan(5 * fullBytes * 11 / 10);
+    }
+  }
+
+  @Test
+  void boundsStoredSizeWhileTheSameRowsChange() throws IOException {
+    try (TestStores stores = new TestStores(null, 256 * MIB, 0)) {
+      TestTask task = stores.restoreTask();
+      task.writeValues(5000, 0);
+      long fullBytes = stores.takeCheckpoint().stateByteCount();
+      for (int version = 1; version <= 60; version++) {
+        task.writeValues(1000, version * 10_000L);
+        assertThat(stores.takeCheckpoint().stateByteCount()).isLessThan(fullBytes * 7 / 2);
+      }
     }
   }
 

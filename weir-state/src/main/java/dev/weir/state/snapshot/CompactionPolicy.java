@@ -12,8 +12,14 @@ import java.util.TreeMap;
 final class CompactionPolicy {
   private static final int MIN_MERGED_RUN_COUNT = 4;
 
-  /** Most runs of a tree that is all in memory are retired before there are this many. */
+  /** Only a restore reads the runs of a tree that is all in memory, so it may have more. */
   private static final int MIN_RESIDENT_RUN_COUNT = 8;
+
+  /**
+   * The same while few entries are obsolete. If the rows change within fewer snapshots than this,
+   * retirement drops every run, and nothing is merged (journal/short-checkpoints.md).
+   */
+  private static final int MIN_CURRENT_RUN_COUNT = 40;
 
   private static final int MAX_RUN_COUNT = 16;
   private static final int PACKED_RUN_COUNT = 16;
@@ -21,19 +27,28 @@ final class CompactionPolicy {
 
   private CompactionPolicy() {}
 
+  /** Returns the number of runs below which a tree is not merged. */
+  static int computeMinRunCount(int treeId, List<Run> runs, FrozenState state) {
+    if (treeId == Run.TIMER_TREE) return MIN_RESIDENT_RUN_COUNT;
+    if (treeId != Run.KEY_TREE || !state.isResident()) return MIN_MERGED_RUN_COUNT;
+    long entryCount =
+        runs.stream().mapToLong(run -> run.estimateOwnShare(run.getEntryCount())).sum();
+    return entryCount < 2 * state.rowCount() ? MIN_CURRENT_RUN_COUNT : MIN_RESIDENT_RUN_COUNT;
+  }
+
   /**
    * Size-tiered merging: a run is rewritten once the newer ones have twice its size. So an entry is
    * written about log3(tree size / snapshot size) times, and the runs take at most three times the
    * space of the oldest. The result is always the newest runs, which keeps each key's entries in
    * the order of their runs.
    */
-  static List<Run> selectTieredRuns(List<Run> runs, Set<Run> busyRuns, boolean isResident) {
+  static List<Run> selectTieredRuns(List<Run> runs, Set<Run> busyRuns, int minRunCount) {
     List<Run> candidates =
         runs.stream()
             .filter(run -> !run.isDense())
             .takeWhile(run -> !busyRuns.contains(run))
             .toList();
-    if (isResident && candidates.size() < MIN_RESIDENT_RUN_COUNT) return List.of();
+    if (candidates.size() < minRunCount) return List.of();
     int count = Math.max(0, candidates.size() - MAX_RUN_COUNT + MIN_MERGED_RUN_COUNT - 1);
     long newerBytes = 0;
     for (int i = 0; i < candidates.size(); i++) {

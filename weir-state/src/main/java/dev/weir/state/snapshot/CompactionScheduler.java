@@ -47,11 +47,10 @@ final class CompactionScheduler {
     compactions.forEach(compaction -> busyRuns.addAll(compaction.getInputs()));
     for (int treeId : runs.getTreeIds()) {
       List<Run> treeRuns = runs.getRuns(treeId);
-      boolean isResident =
-          treeId == Run.TIMER_TREE || (treeId == Run.KEY_TREE && state.isResident());
+      int minRunCount = CompactionPolicy.computeMinRunCount(treeId, treeRuns, state);
       for (List<Run> inputs :
           List.of(
-              CompactionPolicy.selectTieredRuns(treeRuns, busyRuns, isResident),
+              CompactionPolicy.selectTieredRuns(treeRuns, busyRuns, minRunCount),
               CompactionPolicy.selectDenseRuns(treeRuns, busyRuns, context.sizes()))) {
         if (inputs.isEmpty()) continue;
         compactions.add(new Compaction(context, inputs, treeRuns, state.getExpiredTime(treeId)));

@@ -41,6 +41,7 @@ final class HotTree {
   private long retiredBytes;
   private int retiredSequence;
   private @Nullable RowArena copiedRows;
+  private long unscannedBytes;
   private boolean needsScan;
   private @Nullable RetirementScan scan;
 
@@ -219,7 +220,9 @@ final class HotTree {
             .orElse(0);
     boolean keepsRuns = !runs.isEmpty() && runs.getFirst().getMaxSequence() > retiredSequence;
     // A scan costs time in proportion to the whole table.
-    needsScan = isResident && keepsRuns && getChangedBytes() >= table.getLiveBytes() / 8;
+    unscannedBytes += getChangedBytes();
+    needsScan = isResident && keepsRuns && unscannedBytes >= table.getLiveBytes() / 4;
+    if (needsScan || !keepsRuns) unscannedBytes = 0;
     frozenSequence = sequence;
     frozenBytes = table.getDirtyBytes();
     retiredBytes = Math.min(retirableBytes, frozenBytes);
