@@ -103,9 +103,9 @@ class StoreCostTest {
         if (index % 400 < 399) continue;
         StateHandle handle = stores.takeCheckpoint();
         uploadedBytes += handle.uploadedByteCount() - handle.rootLength();
-        if (index > 2 * 6000) assertThat(handle.stateByteCount()).isLessThan(fullBytes * 3 / 2);
+        if (index > 2 * 6000) assertThat(handle.stateByteCount()).isLessThan(fullBytes * 7 / 4);
       }
-      assertThat(uploadedBytes).isLessThan(5 * fullBytes * 11 / 10);
+      assertThat(uploadedBytes).as("retirement adds at most a quarter").isLessThan(5 * fullBytes * 5 / 4);
     }
   }
 

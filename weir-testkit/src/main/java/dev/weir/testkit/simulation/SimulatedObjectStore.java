@@ -9,7 +9,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** A remote snapshot store. Besides the faults of every service, it reports false 404s. */
+/**
+ * A remote snapshot store. Besides the faults of every service, it reports false 404s and rejects
+ * writes at once.
+ */
 record SimulatedObjectStore(RemoteService service, MemoryObjectStore content)
     implements ObjectStore {
   private static final Pattern SPILL_KIND = Pattern.compile("spilled-[a-z]+");
@@ -22,6 +25,7 @@ record SimulatedObjectStore(RemoteService service, MemoryObjectStore content)
         "put",
         name,
         () -> {
+          if (service.drawFault("rejected put")) throw new IOException("Simulated overload");
           content.putObject(name, copy);
           return true;
         });
