@@ -25,7 +25,7 @@ public record CheckpointManifest(
     List<OperatorSnapshot> operators,
     List<StagedPart> output) {
   public static final DocumentFormat<CheckpointManifest> FORMAT =
-      new DocumentFormat<>("manifest", 3, CheckpointManifest.class);
+      new DocumentFormat<>("manifest", 3, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
 
   public long computeWatermark() {
     return sources.stream().mapToLong(SourceSnapshot::computeWatermark).min().orElseThrow();

@@ -3,20 +3,36 @@ package dev.weir.runtime.checkpoint;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.table.Checksums;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 
 /**
  * A stored JSON document. Its first line is {@code weir-KIND VERSION CRC32C}. A new version only
  * adds components; in older documents they are 0 or null.
+ *
+ * @param maxPlainBytes the size above which the JSON is stored in the gzip format
  */
-public record DocumentFormat<T>(String kind, int version, Class<T> type) {
+public record DocumentFormat<T>(String kind, int version, Class<T> type, int maxPlainBytes) {
+  /** Creates a format that is never compressed. */
+  public DocumentFormat(String kind, int version, Class<T> type) {
+    this(kind, version, type, Integer.MAX_VALUE);
+  }
+
   public byte[] encodeDocument(T document) {
     byte[] json = RecordJson.encodeRecord(Objects.requireNonNull(document));
-    return RecordJson.prependHeader(formatHeader(version, json, 0), json);
+    byte[] body = json.length > maxPlainBytes ? compressJson(json) : json;
+    return RecordJson.prependHeader(formatHeader(version, body, 0), body);
   }
 
   public T decodeDocument(String name, byte[] bytes) throws CorruptObjectException {
@@ -37,7 +53,10 @@ public record DocumentFormat<T>(String kind, int version, Class<T> type) {
               : "its checksum does not match");
     }
     try {
-      return RecordJson.decodeRecord(bytes, header, type);
+      boolean isPlain = jsonOffset == bytes.length || bytes[jsonOffset] == '{';
+      byte[] plainBytes =
+          isPlain ? bytes : RecordJson.prependHeader(header, decompressJson(bytes, jsonOffset));
+      return RecordJson.decodeRecord(plainBytes, header, type);
     } catch (IOException exception) {
       throw new CorruptObjectException(name, exception.toString());
     }
@@ -45,6 +64,30 @@ public record DocumentFormat<T>(String kind, int version, Class<T> type) {
 
   public T readDocument(ObjectStore objects, String name) throws IOException {
     return decodeDocument(name, objects.getObject(name));
+  }
+
+  private static byte[] compressJson(byte[] json) {
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    try (OutputStream output = new FastGzipOutput(compressed)) {
+      output.write(json);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return compressed.toByteArray();
+  }
+
+  private static byte[] decompressJson(byte[] bytes, int offset) throws IOException {
+    try (InputStream input =
+        new GZIPInputStream(new ByteArrayInputStream(bytes, offset, bytes.length - offset))) {
+      return input.readAllBytes();
+    }
+  }
+
+  private static final class FastGzipOutput extends GZIPOutputStream {
+    FastGzipOutput(OutputStream output) throws IOException {
+      super(output);
+      def.setLevel(Deflater.BEST_SPEED);
+    }
   }
 
   private String formatHeader(int headerVersion, byte[] bytes, int jsonOffset) {

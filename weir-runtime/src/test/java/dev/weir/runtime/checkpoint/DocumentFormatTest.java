@@ -24,6 +24,24 @@ class DocumentFormatTest {
     assertThat(FORMAT.decodeDocument("name", FORMAT.encodeDocument(document))).isEqualTo(document);
   }
 
+  @Property(seed = "1", tries = 200)
+  void decodesDocumentsOnBothSidesOfTheCompressionLimit(
+      @ForAll String text, @ForAll List<Long> numbers) throws CorruptObjectException {
+    DocumentFormat<Document> format = new DocumentFormat<>("test", 1, Document.class, 100);
+    Document document = new Document(text, numbers);
+    assertThat(format.decodeDocument("name", format.encodeDocument(document))).isEqualTo(document);
+  }
+
+  @Example
+  void compressesOnlyALargeDocumentAndChecksItsChecksum() {
+    DocumentFormat<Document> format = new DocumentFormat<>("test", 1, Document.class, 100);
+    assertThat(format.encodeDocument(DOCUMENT)).isEqualTo(FORMAT.encodeDocument(DOCUMENT));
+    byte[] bytes = format.encodeDocument(new Document("text".repeat(10_000), List.of()));
+    assertThat(bytes).hasSizeLessThan(1000);
+    bytes[bytes.length / 2] ^= 1;
+    assertRefused(bytes, "checksum");
+  }
+
   @Example
   void refusesEveryTruncationAndEveryFlippedBit() {
     byte[] bytes = FORMAT.encodeDocument(DOCUMENT);
