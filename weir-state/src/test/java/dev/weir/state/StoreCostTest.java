@@ -105,7 +105,9 @@ class StoreCostTest {
         uploadedBytes += handle.uploadedByteCount() - handle.rootLength();
         if (index > 2 * 6000) assertThat(handle.stateByteCount()).isLessThan(fullBytes * 7 / 4);
       }
-      assertThat(uploadedBytes).as("retirement adds at most a quarter").isLessThan(5 * fullBytes * 5 / 4);
+      assertThat(uploadedBytes)
+          .as("retirement adds at most a quarter")
+          .isLessThan(5 * fullBytes * 5 / 4);
     }
   }
 
