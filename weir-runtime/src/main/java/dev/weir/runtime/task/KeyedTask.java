@@ -69,8 +69,15 @@ public final class KeyedTask<K, T, R> extends Task {
   @Override
   protected boolean runStep() {
     FrozenSnapshot current = frozen;
+    if (current == null) return processInput();
+    // The copy gets as much time as the input, so that a slow function does not delay it.
+    long startNanos = getNanos();
     boolean hasProgress = processInput();
-    return (current != null && continueSnapshot(current)) || hasProgress;
+    long endNanos = 2 * getNanos() - startNanos;
+    while (continueSnapshot(current)) {
+      if (getNanos() - endNanos >= 0) return true;
+    }
+    return hasProgress;
   }
 
   private boolean processInput() {
