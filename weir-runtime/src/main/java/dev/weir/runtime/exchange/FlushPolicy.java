@@ -8,7 +8,7 @@ import java.time.Duration;
  */
 record FlushPolicy(int linkCount) {
   private static final Duration COALESCING_DELAY_PER_LINK = Duration.ofNanos(1_500_000);
-  private static final Duration BASE_QUEUE_TIME = Duration.ofMillis(100);
+  private static final Duration BASE_QUEUE_TIME = Duration.ofMillis(75);
   private static final Duration BASE_FLUSH_PERIOD = Duration.ofMillis(250);
 
   /** A credit request and its credit each take up to two hops. */

@@ -75,7 +75,7 @@ final class SendAccount {
                 / workerCount,
             MIN_PEER_BYTES,
             MAX_PEER_BYTES);
-    taskBufferBytes = (int) (Math.min(windowBytes / 4, peerBytes / 2) / senderCount);
+    taskBufferBytes = (int) (Math.min(windowBytes / 8, peerBytes / 2) / senderCount);
     if (ledger.getUnrequestedByteCount() >= window.getRequestBytes()
         || ledger.findMaxUnrequestedByteCount() >= peerBytes / 2) {
       // At once: a single request for a whole window would leave the path idle for a round trip.
