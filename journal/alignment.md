@@ -1,5 +1,7 @@
 # Alignment under skew and overload
 
+The windows of this entry were later replaced; see [the exchange](exchange.md). The cases and their bounds remain.
+
 **Problem.** A barrier waits behind all that is queued on its channel. If a receiver or link slows down, that queue takes longer
 than the checkpoint interval, and checkpoints run back to back. The target is trigger to save within 2 s at p99 and 5 s at worst.
 

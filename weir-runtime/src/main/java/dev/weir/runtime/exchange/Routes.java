@@ -11,8 +11,7 @@ import java.util.stream.IntStream;
  * <p>Invariant: there is one path for each pair of workers, so records keep their order.
  */
 record Routes(int workerCount, int columnCount) {
-  private static final int MAX_DIRECT_WORKER_COUNT =
-      Integer.getInteger("weir.maxDirectWorkerCount", 16);
+  private static final int MAX_DIRECT_WORKER_COUNT = 16;
 
   static Routes createRoutes(int workerCount) {
     return new Routes(
