@@ -47,7 +47,22 @@ The code did not get shorter: windows, read limit and congestion rules went, but
 
 ## Results on one machine
 
-RESULTS
+`bin/benchmark alignment CASE --duration 30s` (or 45s), at load averages of 47 to 119 on 32 cores. All output was verified. The last column is from [the earlier entry](alignment.md), on an idle machine.
+
+| Case | Worst trigger to save, ms | Intake, thousands/s | Before, ms |
+| --- | --- | --- | --- |
+| `slow-task`, five runs | 437, 558, 628, 1,070, 1,389 | 80, then 8 | 667 to 1,800 |
+| `slow-task-wide` | 909 | 102, then 48 | 1,180 to 1,936 |
+| `capped-link` | 648 | 100, then 5 | 823 to 1,020 |
+| `delayed-link` | 511 | 100, with no dip | 351 to 385, with a dip to 13 |
+| `hot-key` | 528 | 50 | 471 to 554 |
+| `overload` | 404 | 75 | 1,486 in 10 minutes |
+
+With the 100 ms target, `skewed-meters` took 881 ms, `lagging-partition` 500 and `stopped-sink` 599. Idle CPU was 4.6% of a core against 4.2%, in one pair.
+`closing-windows` took 2,674 ms at a load of 82. Alternated on a machine that ran only these benchmarks, it took 895, 735 and 755 ms, against 2,152, 846 and 829 before.
+
+`bin/benchmark drain --meters 500000 --rounds 96 --cores 4`, alternated with the commit before on the loaded machine, in thousands of events per CPU-second:
+1,165, 1,390 and 1,256 before; 1,547, 1,476 and 1,232 with the first version of this design.
 
 ## Remaining limits
 
