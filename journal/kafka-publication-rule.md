@@ -86,7 +86,7 @@ That log equals one in which the rows were committed, and deleted by a tombstone
 ## Costs and limits
 
 - A job that is killed while it writes, and stays down until retention has deleted those aborted rows, halts although nothing was committed. `--accept-repeated-rows` continues it.
-- A session that follows an aborted attempt reads that attempt's rows once, without decompressing them. The detectors read only the last 8 offsets.
+- A session that follows an aborted attempt reads the first and last batch of its rows in each partition; see [the commit path](kafka-commit-path.md#recovery).
 - A checkpoint that is recorded as published is not questioned once its records are deleted, or every late resume would halt. So a confirmed marker that an unsynced topic loses,
   and Kafka replaces with an abort, is noticed only within the retention period.
 - A partition that loses committed rows with their commit record looks as if they were never written, and they are written again. It then has them once, but a consumer may have read them twice.

@@ -1,5 +1,7 @@
 # Writing to Kafka
 
+[The commit path](kafka-commit-path.md) has the later changes, and the present arguments of the benchmark.
+
 ## Problem
 
 Production needs 2 million rows/s in atomic checkpoints. The stock transactional producer costs microseconds for each row, and

@@ -220,6 +220,8 @@ abstract class TransactionScenarios {
         writer.writeShards(output.stageShards(2));
         assertThat(getProxy().takeRequestKeys()).containsExactly(ApiKeys.PRODUCE);
         second.commitTransaction();
+        assertThat(getProxy().takeRequestKeys())
+            .startsWith(ApiKeys.LIST_OFFSETS, ApiKeys.FETCH, ApiKeys.PRODUCE, ApiKeys.END_TXN);
       }
     }
     output.assertPublished(1, 2);
