@@ -28,16 +28,43 @@ final class ZooKeeperSession {
   record NodeAcl(List<ACL> acl, Stat stat) {}
 
   private final ZooKeeper client;
+  private final ZooKeeperIdentity identity;
+  private volatile boolean isAuthenticated;
 
   ZooKeeperSession(String server, ZKClientConfig config, ZooKeeperIdentity identity)
       throws IOException {
     client = new ZooKeeper(server, SESSION_TIMEOUT_MILLIS, _ -> {}, config);
+    this.identity = identity;
+  }
+
+  /**
+   * Authenticates once the server has answered a request. The reply to an earlier authentication
+   * can overtake the creation of the session on a busy server, which breaks the connection.
+   */
+  private void ensureAuthenticated(Duration timeout)
+      throws KeeperException, InterruptedIOException {
+    if (isAuthenticated) return;
+    CompletableFuture<Boolean> reply = new CompletableFuture<>();
+    client.exists(
+        "/",
+        false,
+        (code, _, _, _) -> {
+          if (code == Code.OK.intValue() || code == Code.NOAUTH.intValue()) {
+            reply.complete(true);
+          } else {
+            reply.completeExceptionally(KeeperException.create(Code.get(code)));
+          }
+        },
+        null);
+    var _ = waitForReply(reply, timeout);
     identity.authenticateClient(client);
+    isAuthenticated = true;
   }
 
   /** Runs either reads, or writes and checks. The latter are atomic and need a quorum. */
   List<OpResult> runOperations(List<Op> operations, Duration timeout)
       throws KeeperException, InterruptedIOException {
+    ensureAuthenticated(timeout);
     CompletableFuture<List<OpResult>> reply = new CompletableFuture<>();
     client.multi(
         operations,
@@ -53,6 +80,7 @@ final class ZooKeeperSession {
   }
 
   NodeAcl readAcl(String path, Duration timeout) throws KeeperException, InterruptedIOException {
+    ensureAuthenticated(timeout);
     CompletableFuture<NodeAcl> reply = new CompletableFuture<>();
     client.getACL(
         path,
