@@ -10,6 +10,7 @@ import dev.weir.testkit.simulation.SeededRandom;
 import dev.weir.testkit.simulation.SimulatedCluster;
 import dev.weir.testkit.simulation.Trace;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,10 @@ final class Scenario {
   /** A remote read takes 2 ms on average, so at this rate they take half of a task's time. */
   private static final Duration OVERLOAD_READ_PERIOD = Duration.ofMillis(4);
 
+  /** What the loss of a process may add to the lag of P5. */
+  private static final Duration RECOVERY_LAG = Duration.ofSeconds(3);
+
+  private static final Duration LAG_SAMPLE_PERIOD = Duration.ofMillis(100);
   private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(1);
 
   /** A large cluster is slow to simulate, so only one in this many seeds has one. */
@@ -83,7 +88,14 @@ final class Scenario {
     }
     cluster.startNodes(
         (_, arguments) -> jobsByName.get(arguments.getRequiredSetting(JOB_FLAG)).buildPipeline());
-    if (settings.hasFaults()) startFaults();
+    if (settings.hasFaults()
+        && settings.isSteady()
+        && settings.isLightLiveLoad()
+        && random.drawChance(0.25)) {
+      checkLagThroughOneFault(firstJob);
+    } else if (settings.hasFaults()) {
+      startFaults();
+    }
     if (settings.isUndisturbed()) checkLag(firstJob);
 
     // The operators' own deadlines end a run that makes no progress.
@@ -177,8 +189,41 @@ final class Scenario {
           offsets,
           maxLag,
           job.findLastCommit());
-      loop.getTrace().countEvent("lag check", offsets);
+      loop.getTrace().countEvent(isOverloaded ? "waived lag check" : "lag check", offsets);
     }
+  }
+
+  /** Checks that the loss of one process, if it can be replaced, adds little to the lag. */
+  private void checkLagThroughOneFault(MonitoredJob job) {
+    loop.waitUntil(() -> job.findLastCommit().isPresent(), PROGRESS_TIMEOUT);
+    List<String> nodes = new ArrayList<>();
+    if (settings.cluster().coordinatorCount() > 1)
+      nodes.add("coordinator" + random.nextInt(settings.cluster().coordinatorCount()));
+    if (settings.cluster().workerCount() > settings.minWorkerCount())
+      nodes.add("worker" + random.nextInt(settings.cluster().workerCount()));
+    if (nodes.isEmpty()) return;
+    String node = random.drawElement(nodes);
+    Duration downtime = FaultInjector.getMaxFaultDuration();
+    Duration interval = Duration.ofMillis(settings.checkpointIntervalMillis());
+    loop.sleepFor(random.nextLong(interval.toNanos()));
+    long epoch = job.findLastCommit().orElseThrow().epoch();
+    if (random.nextBoolean()) cluster.pauseNode(node, downtime);
+    else cluster.crashNode(node, downtime.toNanos());
+
+    LagMeter meter = new LagMeter(loop, input, job);
+    Duration maxLag = interval.multipliedBy(2).plus(RECOVERY_LAG);
+    for (long endNanos = loop.getNanos() + 2 * downtime.toNanos(); loop.getNanos() < endNanos; ) {
+      Duration lag = meter.sampleLag();
+      checkThat(
+          lag.compareTo(maxLag) <= 0,
+          "The lag is %s after the loss of %s, expected at most %s",
+          lag,
+          node,
+          maxLag);
+      loop.sleepFor(LAG_SAMPLE_PERIOD.toNanos());
+    }
+    if (job.findLastCommit().orElseThrow().epoch() > epoch)
+      loop.getTrace().countEvent("lag check through a recovery", node);
   }
 
   /** Checks that earlier attempts have released their stores, and that garbage is collected. */

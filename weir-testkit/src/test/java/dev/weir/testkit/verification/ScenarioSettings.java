@@ -37,8 +37,12 @@ record ScenarioSettings(
 
   /** Returns whether nothing restarts the job or pauses a partition, so that P5 applies. */
   boolean isUndisturbed() {
-    return !hasFaults
-        && !hasOperations
+    return !hasFaults && isSteady();
+  }
+
+  /** Returns whether only a fault could disturb the job. */
+  boolean isSteady() {
+    return !hasOperations
         && !hasClockJumps
         && addedPartitionCount == 0
         && job.maxDriftMillis() == DEFAULT_MAX_DRIFT_MILLIS;
@@ -47,6 +51,11 @@ record ScenarioSettings(
   /** Returns whether a heavy load meets a small budget, so that remote reads may limit the rate. */
   boolean mayBeOverloaded() {
     return hasSmallMemory() && entryCount >= MIN_HEAVY_ENTRY_COUNT;
+  }
+
+  /** Returns whether the input is live, and neither the state nor the sink limits the rate. */
+  boolean isLightLiveLoad() {
+    return !isBounded && !hasSmallMemory() && entryCount < MIN_HEAVY_ENTRY_COUNT;
   }
 
   boolean hasSmallMemory() {

@@ -45,6 +45,7 @@ final class SimulationTest {
             "slow PROCESSOR",
             "slow DISK",
             "slow LINK",
+            "lag check through a recovery",
             "large cluster",
             "spilled-output",
             "spilled-upserts",

@@ -30,7 +30,7 @@ record FaultContext(
     return elements.get(random.nextInt(elements.size()));
   }
 
-  /** Returns a duration that may be shorter or longer than the 3 s of failure detection. */
+  /** Returns a duration that may be shorter or longer than the timeout of failure detection. */
   Duration chooseOutageDuration() {
     return Duration.ofMillis(random.nextLong(500, maxOutage.toMillis()));
   }

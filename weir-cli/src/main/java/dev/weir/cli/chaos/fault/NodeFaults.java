@@ -24,6 +24,14 @@ final class NodeFaults {
 
   private static final Duration RESET_INTERVAL = Duration.ofSeconds(8);
 
+  /** A slow worker runs for 5% of the time, and no pause is long enough to count as a loss. */
+  private static final Duration SLOW_RUN_TIME = Duration.ofMillis(25);
+
+  private static final Duration SLOW_PAUSE_TIME = SLOW_RUN_TIME.multipliedBy(19);
+
+  /** Long enough for the job to fall behind and for the probes that follow. */
+  private static final Duration MIN_SLOW_DURATION = Duration.ofSeconds(10);
+
   private NodeFaults() {}
 
   static List<Fault> listFaults(Role role) {
@@ -37,6 +45,7 @@ final class NodeFaults {
         new Fault(
             "pause " + roleName, context -> pauseNode(context, context.chooseActiveNode(role))));
     faults.add(new Fault("pause " + roleName + " briefly", context -> pauseBriefly(context, role)));
+    if (role == Role.WORKER) faults.add(new Fault("slow worker", NodeFaults::slowDownWorker));
     for (ProtocolStep step : ProtocolStep.values()) {
       if (findRole(step) != role) continue;
       faults.add(
@@ -81,6 +90,20 @@ final class NodeFaults {
     node.process().pause();
     Thread.sleep(context.chooseOutageDuration());
     node.process().resume();
+    return node.name();
+  }
+
+  private static String slowDownWorker(FaultContext context)
+      throws IOException, InterruptedException {
+    Node node = context.chooseActiveNode(Role.WORKER);
+    long endNanos =
+        System.nanoTime() + MIN_SLOW_DURATION.plus(context.chooseOutageDuration()).toNanos();
+    while (System.nanoTime() - endNanos < 0) {
+      node.process().pause();
+      Thread.sleep(SLOW_PAUSE_TIME);
+      node.process().resume();
+      Thread.sleep(SLOW_RUN_TIME);
+    }
     return node.name();
   }
 
