@@ -7,6 +7,7 @@ import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.coordinator.election.LeaderElection;
 import dev.weir.runtime.platform.Connection;
 import dev.weir.runtime.platform.ConnectionListener;
 import dev.weir.runtime.platform.Platform;

@@ -1,7 +1,4 @@
-/**
- * The coordinator: leader election, job life cycle, checkpoints, publication order and garbage
- * collection.
- */
+/** The coordinator process and one term of its leadership. The subpackages hold its parts. */
 @NullMarked
 package dev.weir.runtime.coordinator;
 

@@ -1,0 +1,308 @@
+package dev.weir.runtime.coordinator.attempt;
+
+import dev.weir.api.Durations;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.collection.SavedChanges;
+import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.membership.WorkerSession;
+import dev.weir.runtime.platform.ProtocolStep;
+import dev.weir.runtime.protocol.AttemptId;
+import dev.weir.runtime.protocol.AttemptMetrics;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Failure;
+import dev.weir.runtime.protocol.MessageCodec;
+import dev.weir.runtime.protocol.Placement;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.Timeouts;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives one epoch of a job: it deploys the tasks, starts them, and triggers and saves checkpoints.
+ * Runs in the leader's event loop.
+ *
+ * <p>Invariants: one checkpoint is in flight at a time. It is saved only after all workers
+ * acknowledged it in this epoch and its manifest is durable. It is never aborted: the attempt ends
+ * instead.
+ */
+public final class AttemptController {
+  private static final int MAX_UNPUBLISHED_COUNT = 2;
+  private static final int INPUT_CHECK_TICKS = Timeouts.countTicks(Duration.ofSeconds(5));
+  private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(10);
+
+  private final JobContext job;
+  private final AttemptId id;
+  private final Placement placement;
+  private final List<WorkerSession> workers;
+  private final AttemptListener listener;
+  private final EventLoop loop;
+  private final Retrier retrier;
+  private final CheckpointSchedule schedule;
+  private final PublicationController publication;
+  private final BitSet restoredWorkers = new BitSet();
+  private @Nullable CheckpointManifest savedManifest;
+  private @Nullable PendingCheckpoint pending;
+  private boolean isOutputChecked;
+  private long nextCheckpoint;
+  private int tickCount;
+  private int pendingTickCount;
+
+  /**
+   * Creates the attempt of the epoch that the record holds. {@code workers} are those of {@code
+   * placement}. Unless {@code isOutputChecked}, it triggers nothing before the output is checked: a
+   * record that has lost writes would reuse the numbers and object names of published checkpoints.
+   */
+  public AttemptController(
+      JobContext job,
+      Placement placement,
+      List<WorkerSession> workers,
+      boolean isOutputChecked,
+      AttemptListener listener) {
+    this.isOutputChecked = isOutputChecked;
+    this.job = job;
+    this.placement = placement;
+    this.workers = workers;
+    this.listener = listener;
+    id = new AttemptId(job.getRecord().id(), job.getRecord().epoch());
+    loop = job.leader().loop().createScope();
+    retrier = new Retrier(job.leader().platform().scheduler());
+    schedule =
+        new CheckpointSchedule(
+            Duration.ofMillis(job.getConfiguration().settings().checkpointIntervalMillis()),
+            workers.size());
+    publication = new PublicationController(job, id, placement, workers, loop, retrier, listener);
+    nextCheckpoint = job.getRecord().checkpoints().nextCheckpoint();
+  }
+
+  public AttemptId getId() {
+    return id;
+  }
+
+  public Placement getPlacement() {
+    return placement;
+  }
+
+  public List<WorkerSession> getWorkers() {
+    return workers;
+  }
+
+  public boolean isRunning() {
+    return restoredWorkers.cardinality() == workers.size();
+  }
+
+  /** Returns the first checkpoint that is not triggered yet. */
+  public long getNextCheckpoint() {
+    return nextCheckpoint;
+  }
+
+  public void deployTasks() {
+    job.manifests()
+        .loadManifest(
+            Objects.requireNonNull(job.getRecord().checkpoints().saved()),
+            loop,
+            retrier,
+            manifest -> {
+              savedManifest = manifest;
+              for (int index = 0; index < workers.size(); index++)
+                workers
+                    .get(index)
+                    .sendCommand(
+                        DeploymentBuilder.buildDeployment(
+                            job, id, nextCheckpoint, placement, manifest, index));
+            },
+            listener::handleFailure);
+  }
+
+  /** Handles a report that carries this attempt's epoch. */
+  public void handleReport(WorkerSession worker, Report.AttemptReport report) {
+    int workerIndex = workers.indexOf(worker);
+    if (workerIndex < 0) return;
+    switch (report) {
+      case Report.Restored _ -> recordRestored(workerIndex);
+      case Report.OutputChecked _ -> isOutputChecked = true;
+      case Report.IntakeChanged intake -> schedule.recordIntake(workerIndex, intake);
+      case Report.Acknowledged acknowledgement -> {
+        if (pending != null
+            && pending.addAcknowledgement(workerIndex, acknowledgement, job.leader().getNanos()))
+          storeManifest(pending);
+      }
+      case Report.Failed failed -> {
+        listener.recordFailedWorker(worker);
+        listener.handleFailure(failed.failure());
+      }
+      case Report.LinkFailed failed ->
+          listener.handleBrokenLink(worker, workers.get(failed.peerIndex()), failed.cause());
+      case Report.InputGrew _ -> listener.handleNewPartition();
+      case Report.PublicationReport step -> publication.handleReport(workerIndex, step);
+    }
+    loop.execute(this::advanceProtocol);
+  }
+
+  private void recordRestored(int workerIndex) {
+    restoredWorkers.set(workerIndex);
+    if (workerIndex == 0 && !isOutputChecked)
+      workers.getFirst().sendCommand(new Command.CheckOutput(id, job.getRecord().checkpoints()));
+    if (!isRunning()) return;
+    broadcastCommand(new Command.Start(id));
+    job.history().recordRunning();
+    loop.scheduleEvent(
+        schedule.recordStart(
+            job.leader().getNanos(), id.epoch() > 1, job.history().estimateCheckpointLatency()),
+        this::advanceProtocol);
+  }
+
+  /** Triggers the next checkpoint as soon as possible. */
+  public void requestCheckpoint() {
+    schedule.requestCheckpoint(nextCheckpoint);
+    advanceProtocol();
+  }
+
+  /** Starts the publication and the checkpoint that are due, if any. */
+  public void advanceProtocol() {
+    if (!isRunning() || !isOutputChecked) return;
+    publication.publishNext();
+    JobRecord record = job.getRecord();
+    if (pending != null
+        || !record.goal().state().isActive()
+        || record.checkpoints().unpublished().size() >= MAX_UNPUBLISHED_COUNT
+        || !schedule.isDue(nextCheckpoint, job.leader().getNanos())) {
+      return;
+    }
+    pending =
+        new PendingCheckpoint(nextCheckpoint, workers.size(), job.leader().platform().scheduler());
+    pendingTickCount = 0;
+    broadcastCommand(
+        new Command.Trigger(id, nextCheckpoint++, record.checkpoints().getPublishedNumber()));
+    loop.scheduleEvent(schedule.recordTrigger(job.leader().getNanos()), this::advanceProtocol);
+    job.leader().observeStep(ProtocolStep.CHECKPOINT_TRIGGERED);
+  }
+
+  private void storeManifest(PendingCheckpoint checkpoint) {
+    job.leader().observeStep(ProtocolStep.CHECKPOINT_ACKNOWLEDGED);
+    CheckpointManifest manifest =
+        checkpoint.buildManifest(Objects.requireNonNull(savedManifest), placement.getParallelism());
+    publication.beginEarly(manifest);
+    loop.runBlocking(
+        () ->
+            retrier.uploadObject(
+                job.objects(),
+                checkpoint.createManifestName(id.epoch()),
+                CheckpointManifest.FORMAT.encodeDocument(manifest)),
+        name -> saveCheckpoint(checkpoint, checkpoint.createRef(name), manifest),
+        thrown -> listener.handleFailure(Failure.classifyFailure("store a manifest", thrown)));
+  }
+
+  /**
+   * The change is queued while this attempt is the current one, so it precedes the next raise of
+   * the epoch.
+   */
+  private void saveCheckpoint(
+      PendingCheckpoint checkpoint, CheckpointRef ref, CheckpointManifest manifest) {
+    job.leader().observeStep(ProtocolStep.MANIFEST_STORED);
+    job.store()
+        .updateRecord(
+            record ->
+                listener.completeSave(
+                    record.withCheckpoints(record.checkpoints().withSaved(ref)),
+                    manifest,
+                    checkpoint.findHaltMessage()),
+            () -> {
+              job.leader().observeStep(ProtocolStep.CHECKPOINT_SAVED);
+              pending = null;
+              savedManifest = manifest;
+              job.manifests().addManifest(ref, manifest);
+              job.history()
+                  .recordSave(
+                      checkpoint.describeSaved(
+                          manifest, job.objects().takeRequestCounts(), job.leader().getNanos()),
+                      manifest.output());
+              listener.handleSaved(
+                  new SavedChanges(
+                      id.epoch(),
+                      ref,
+                      checkpoint.listObjectChanges(job.objects().takeChanges(Set.of()))));
+            });
+  }
+
+  public void handleTick() {
+    if (!isRunning()) return;
+    advanceProtocol();
+    if (++tickCount % INPUT_CHECK_TICKS == 0)
+      workers
+          .getFirst()
+          .sendCommand(new Command.CheckInput(id, Objects.requireNonNull(savedManifest).sources()));
+    if (pending != null && ++pendingTickCount > Timeouts.countTicks(CHECKPOINT_TIMEOUT)) {
+      listener.handleFailure(
+          new Failure(
+              "Checkpoint %d was not saved within %s"
+                  .formatted(nextCheckpoint - 1, Durations.formatDuration(CHECKPOINT_TIMEOUT)),
+              0));
+    }
+  }
+
+  /** Returns the latest metrics of each worker that has sent any. */
+  public List<AttemptMetrics> listMetrics() {
+    return workers.stream()
+        .flatMap(worker -> worker.getHeartbeat().attempts().stream())
+        .filter(metrics -> metrics.attempt().equals(id))
+        .toList();
+  }
+
+  /** Returns the sources of the saved checkpoint, or none until its manifest is loaded. */
+  public List<SourceSnapshot> listSavedSources() {
+    return savedManifest == null ? List.of() : savedManifest.sources();
+  }
+
+  /** Returns which store, input or sink the attempt waits for. */
+  public Optional<String> findOutage() {
+    return retrier
+        .findOutage()
+        .or(publication::findOutage)
+        .or(
+            () ->
+                listMetrics().stream()
+                    .flatMap(metrics -> Stream.ofNullable(metrics.outage()))
+                    .findFirst());
+  }
+
+  /**
+   * Describes the checkpoint in flight, if it has waited for a worker for longer than {@code
+   * thresholdMillis}.
+   */
+  public Optional<String> findSlowCheckpoint(long thresholdMillis) {
+    if (pending == null
+        || job.leader().getMillisSince(pending.getTriggerNanos()) <= thresholdMillis)
+      return Optional.empty();
+    return pending.findMissingWorker().stream()
+        .mapToObj(
+            index ->
+                "Checkpoint %d waits for worker %s."
+                    .formatted(nextCheckpoint - 1, workers.get(index).getName()))
+        .findFirst();
+  }
+
+  /**
+   * Ends the attempt on the leader. Workers end it on {@link Command.Cancel} or when their
+   * connection closes.
+   */
+  public void close() {
+    loop.close();
+    retrier.cancelCalls();
+  }
+
+  public void broadcastCommand(Command command) {
+    byte[] frame = MessageCodec.COMMANDS.encodeMessage(command);
+    workers.forEach(worker -> worker.getConnection().sendFrame(frame));
+  }
+}

@@ -1,0 +1,33 @@
+package dev.weir.runtime.coordinator.attempt;
+
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.collection.SavedChanges;
+import dev.weir.runtime.coordinator.membership.WorkerSession;
+import dev.weir.runtime.protocol.Failure;
+import java.util.Optional;
+
+/** The job's side of an attempt. */
+public interface AttemptListener {
+  /**
+   * Returns the record that saves a checkpoint, given one that already lists it. It may add a
+   * savepoint or end the job.
+   */
+  JobRecord completeSave(
+      JobRecord saved, CheckpointManifest manifest, Optional<String> haltMessage);
+
+  /** The checkpoint is durably saved. The attempt may have ended meanwhile. */
+  void handleSaved(SavedChanges saved);
+
+  /** The checkpoint is durably recorded as published. The attempt may have ended meanwhile. */
+  void handlePublished(long checkpoint);
+
+  /** A task or a publication has failed on {@code worker}, which may be cut off from a server. */
+  void recordFailedWorker(WorkerSession worker);
+
+  void handleFailure(Failure failure);
+
+  void handleBrokenLink(WorkerSession reporter, WorkerSession peer, String cause);
+
+  void handleNewPartition();
+}

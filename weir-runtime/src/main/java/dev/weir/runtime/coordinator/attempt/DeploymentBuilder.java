@@ -1,0 +1,76 @@
+package dev.weir.runtime.coordinator.attempt;
+
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.OperatorSnapshot;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.protocol.AttemptId;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Placement;
+import dev.weir.state.KeyGroupRange;
+import dev.weir.state.KeyGroups;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Selects the part of a manifest that one worker needs. */
+final class DeploymentBuilder {
+  private DeploymentBuilder() {}
+
+  static Command.Deploy buildDeployment(
+      JobContext job,
+      AttemptId attempt,
+      long firstCheckpoint,
+      Placement placement,
+      CheckpointManifest manifest,
+      int workerIndex) {
+    List<KeyGroupRange> ranges =
+        placement.listTasks(workerIndex).stream()
+            .map(task -> KeyGroups.getRange(task, placement.getParallelism()))
+            .toList();
+    List<OperatorSnapshot> operators =
+        manifest.operators().stream()
+            .map(
+                operator ->
+                    new OperatorSnapshot(
+                        operator.name(),
+                        operator.watermark(),
+                        ranges.stream()
+                            .flatMap(range -> operator.findHandles(range).stream())
+                            .distinct()
+                            .toList()))
+            .toList();
+    Map<String, Integer> partitionCounts = new TreeMap<>();
+    List<SourceSnapshot> sources = new ArrayList<>();
+    for (SourceSnapshot source : manifest.sources()) {
+      int partitionCount = source.partitions().size();
+      partitionCounts.put(source.name(), partitionCount);
+      sources.add(
+          new SourceSnapshot(
+              source.name(),
+              source.partitions().stream()
+                  .filter(
+                      partition ->
+                          placement
+                                  .taskOwners()
+                                  .get(
+                                      placement.findTask(
+                                          partition.position().partition(), partitionCount))
+                              == workerIndex)
+                  .toList()));
+    }
+    return new Command.Deploy(
+        attempt,
+        job.getRecord().name(),
+        job.getConfiguration(),
+        placement,
+        workerIndex,
+        firstCheckpoint,
+        sources,
+        partitionCounts,
+        operators,
+        manifest.shape().shardCounts(),
+        List.copyOf(manifest.shape().parameters().keySet()));
+  }
+}

@@ -1,0 +1,256 @@
+package dev.weir.runtime.coordinator.attempt;
+
+import dev.weir.api.sink.Shard;
+import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.runtime.concurrent.Backoff;
+import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.membership.WorkerSession;
+import dev.weir.runtime.platform.ProtocolStep;
+import dev.weir.runtime.protocol.AttemptId;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Failure;
+import dev.weir.runtime.protocol.Placement;
+import dev.weir.runtime.protocol.Report;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes a job's saved checkpoints, one at a time and in order, through the workers of one
+ * attempt.
+ *
+ * <p>Invariant: rows are written only for the oldest checkpoint that the durable record lists as
+ * unpublished, and it is committed only after every writer of the same try has succeeded.
+ */
+final class PublicationController {
+  private static final Logger LOG = LoggerFactory.getLogger(PublicationController.class);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
+
+  private static final Duration SLOW_PUBLICATION_TIME = Duration.ofSeconds(1);
+
+  private enum Phase {
+    IDLE,
+    WAITING,
+    BEGINNING,
+    /** The transaction is open, and its checkpoint may not be saved yet. */
+    BEGUN,
+    WRITING,
+    COMMITTING
+  }
+
+  private final JobContext job;
+  private final AttemptId attempt;
+  private final Placement placement;
+  private final List<WorkerSession> workers;
+  private final EventLoop loop;
+  private final Retrier retrier;
+  private final AttemptListener listener;
+  private final BitSet busyWriters = new BitSet();
+  private Phase phase = Phase.IDLE;
+  private long tryNumber;
+  private long beginNanos;
+  private long writeNanos;
+  private long commitNanos;
+  private int lastWriterIndex;
+  private int failureCount;
+  private boolean hasPublished;
+  private byte @Nullable [] sharedHandle;
+  private @Nullable CheckpointManifest manifest;
+  private @Nullable String outage;
+
+  PublicationController(
+      JobContext job,
+      AttemptId attempt,
+      Placement placement,
+      List<WorkerSession> workers,
+      EventLoop loop,
+      Retrier retrier,
+      AttemptListener listener) {
+    this.job = job;
+    this.attempt = attempt;
+    this.placement = placement;
+    this.workers = workers;
+    this.loop = loop;
+    this.retrier = retrier;
+    this.listener = listener;
+  }
+
+  Optional<String> findOutage() {
+    return Optional.ofNullable(outage);
+  }
+
+  /**
+   * Begins the transaction of the next checkpoint while it is being saved, if all earlier ones are
+   * published. An attempt's first publication waits for the save, because it examines the output.
+   */
+  void beginEarly(CheckpointManifest acknowledged) {
+    CheckpointLog log = job.getRecord().checkpoints();
+    if (phase == Phase.IDLE
+        && hasPublished
+        && log.unpublished().isEmpty()
+        && log.nextCheckpoint() == acknowledged.checkpoint()) {
+      beginTransaction(acknowledged, log);
+    }
+  }
+
+  /** Begins or continues the publication of the oldest unpublished checkpoint, if there is one. */
+  void publishNext() {
+    CheckpointLog log = job.getRecord().checkpoints();
+    if (log.unpublished().isEmpty()) return;
+    if (phase == Phase.BEGUN) assignShards();
+    if (phase != Phase.IDLE) return;
+    phase = Phase.WAITING;
+    job.manifests()
+        .loadManifest(
+            log.unpublished().getFirst(),
+            loop,
+            retrier,
+            loaded -> beginTransaction(loaded, log),
+            listener::handleFailure);
+  }
+
+  private void beginTransaction(CheckpointManifest next, CheckpointLog log) {
+    manifest = next;
+    phase = Phase.BEGINNING;
+    beginNanos = job.leader().getNanos();
+    workers
+        .getFirst()
+        .sendCommand(
+            new Command.BeginPublication(
+                attempt,
+                ++tryNumber,
+                next.createCommitRecord(attempt.epoch()),
+                log,
+                countRows(next)));
+  }
+
+  private static List<Command.ShardRows> countRows(CheckpointManifest manifest) {
+    Map<Shard, Long> rowCounts = new LinkedHashMap<>();
+    manifest.output().forEach(part -> rowCounts.merge(part.shard(), part.rowCount(), Long::sum));
+    return rowCounts.entrySet().stream()
+        .map(entry -> new Command.ShardRows(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  void handleReport(int workerIndex, Report.PublicationReport report) {
+    if (report.tryNumber() != tryNumber || phase == Phase.IDLE || phase == Phase.WAITING) return;
+    switch (report) {
+      case Report.PublicationBegun begun -> {
+        sharedHandle = begun.sharedHandle();
+        phase = Phase.BEGUN;
+        publishNext();
+      }
+      case Report.ShardsWritten _ -> {
+        lastWriterIndex = workerIndex;
+        busyWriters.clear(workerIndex);
+        commitIfWritten();
+      }
+      case Report.Published _ -> recordPublished();
+      case Report.PublicationFailed failed -> {
+        listener.recordFailedWorker(workers.get(workerIndex));
+        scheduleRetry(failed.failure());
+      }
+    }
+  }
+
+  private void assignShards() {
+    CheckpointManifest current = Objects.requireNonNull(manifest);
+    SortedMap<Integer, List<StagedPart>> partsByWorker = new TreeMap<>();
+    for (StagedPart part : current.output()) {
+      int shardCount =
+          Objects.requireNonNull(current.shape().shardCounts().get(part.shard().stream()));
+      partsByWorker
+          .computeIfAbsent(
+              sharedHandle == null
+                  ? 0
+                  : placement.findShardWriter(part.shard().index(), shardCount),
+              _ -> new ArrayList<>())
+          .add(part);
+    }
+    phase = Phase.WRITING;
+    writeNanos = job.leader().getNanos();
+    lastWriterIndex = 0;
+    busyWriters.clear();
+    partsByWorker.forEach(
+        (workerIndex, parts) -> {
+          busyWriters.set(workerIndex);
+          workers
+              .get(workerIndex)
+              .sendCommand(
+                  new Command.WriteShards(
+                      attempt, tryNumber, workerIndex == 0 ? null : sharedHandle, parts));
+        });
+    commitIfWritten();
+  }
+
+  private void commitIfWritten() {
+    if (!busyWriters.isEmpty()) return;
+    phase = Phase.COMMITTING;
+    commitNanos = job.leader().getNanos();
+    workers.getFirst().sendCommand(new Command.CommitPublication(attempt, tryNumber));
+  }
+
+  private void logSlowPublication() {
+    if (phase != Phase.COMMITTING
+        || job.leader().getMillisSince(beginNanos) < SLOW_PUBLICATION_TIME.toMillis()) return;
+    LOG.info(
+        "Job {}: checkpoint {} took {} ms to begin and be saved, {} ms to write, last on {}, and {} ms to commit on {}",
+        job.getRecord().name(),
+        Objects.requireNonNull(manifest).checkpoint(),
+        (writeNanos - beginNanos) / 1_000_000,
+        (commitNanos - writeNanos) / 1_000_000,
+        workers.get(lastWriterIndex).getName(),
+        job.leader().getMillisSince(commitNanos),
+        workers.getFirst().getName());
+  }
+
+  private void recordPublished() {
+    logSlowPublication();
+    job.leader().observeStep(ProtocolStep.PUBLICATION_REPORTED);
+    phase = Phase.WAITING;
+    hasPublished = true;
+    failureCount = 0;
+    outage = null;
+    CheckpointRef published = job.getRecord().checkpoints().unpublished().getFirst();
+    job.history().recordPublication(published.checkpoint());
+    job.store()
+        .updateRecord(
+            record -> record.withCheckpoints(record.checkpoints().withPublished(published)),
+            () -> {
+              phase = Phase.IDLE;
+              listener.handlePublished(published.checkpoint());
+            });
+  }
+
+  private void scheduleRetry(Failure failure) {
+    if (failure.haltCount() > 0) {
+      listener.handleFailure(failure);
+      return;
+    }
+    if (failureCount++ % 30 == 0)
+      LOG.warn("Job {}: {}; retrying", job.getRecord().name(), failure.message());
+    outage = failure.message();
+    phase = Phase.WAITING;
+    loop.scheduleEvent(
+        Backoff.computeDelay(failureCount, MAX_RETRY_DELAY),
+        () -> {
+          phase = Phase.IDLE;
+          publishNext();
+        });
+  }
+}

@@ -1,0 +1,68 @@
+package dev.weir.runtime.coordinator.election;
+
+import dev.weir.runtime.coordinator.context.LeaderContext;
+import dev.weir.runtime.coordinator.membership.PeerComparison;
+import dev.weir.runtime.coordinator.membership.WorkerSession;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.StoreProbe;
+import dev.weir.runtime.protocol.Timeouts;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Notices that the leader cannot reach the snapshot store although a worker can, by the rule of
+ * {@link PeerComparison}. Workers probe only while the leader's probes fail. Runs in the leader's
+ * event loop.
+ */
+public final class LeaderStoreCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderStoreCheck.class);
+
+  private final LeaderContext context;
+
+  /** The workers that have passed each round since the leader's last success. */
+  private final Set<WorkerSession> controls = new LinkedHashSet<>();
+
+  private final Set<WorkerSession> passedWorkers = new HashSet<>();
+  private boolean hasPassed = true;
+  private long roundNumber;
+  private int failedRoundCount;
+  private int tickCount;
+
+  public LeaderStoreCheck(LeaderContext context) {
+    this.context = context;
+  }
+
+  public boolean isCutOff() {
+    return failedRoundCount >= PeerComparison.ROUND_COUNT;
+  }
+
+  public void recordPass(WorkerSession worker, long passedRoundNumber) {
+    if (passedRoundNumber == roundNumber) passedWorkers.add(worker);
+  }
+
+  public void handleTick() {
+    if (++tickCount % Timeouts.countTicks(PeerComparison.PROBE_TIMEOUT) != 0) return;
+    if (hasPassed) passedWorkers.clear();
+    controls.retainAll(passedWorkers);
+    passedWorkers.clear();
+    failedRoundCount = controls.isEmpty() ? 0 : failedRoundCount + 1;
+    if (!hasPassed && controls.isEmpty())
+      controls.addAll(context.workers().selectControls(List.of(), roundNumber));
+    Command probe = new Command.ProbeStore(++roundNumber);
+    controls.forEach(worker -> worker.sendCommand(probe));
+    hasPassed = false;
+    context
+        .loop()
+        .runBlocking(
+            () -> StoreProbe.probeStore(context.platform().objects()),
+            _ -> {
+              hasPassed = true;
+              failedRoundCount = 0;
+            },
+            failure -> LOG.debug("Cannot reach the snapshot store", failure));
+  }
+}

@@ -1,0 +1,102 @@
+package dev.weir.runtime.coordinator.job;
+
+import dev.weir.runtime.control.RequestException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The operator requests that wait for a checkpoint: savepoints, stops and planned restarts. */
+final class CheckpointRequests {
+  /** What a request does with its checkpoint. */
+  public enum Kind {
+    SAVEPOINT,
+    STOP,
+    RESTART
+  }
+
+  private static final class Request {
+    final Kind kind;
+    final String reason;
+    final long minCheckpoint;
+    final CompletableFuture<Long> result = new CompletableFuture<>();
+
+    /** The checkpoint whose save has served the request, or 0. */
+    long checkpoint;
+
+    Request(Kind kind, String reason, long minCheckpoint) {
+      this.kind = kind;
+      this.reason = reason;
+      this.minCheckpoint = minCheckpoint;
+    }
+  }
+
+  private final List<Request> requests = new ArrayList<>();
+
+  /**
+   * Adds a request that the first saved checkpoint from {@code minCheckpoint} on serves. Its future
+   * gives that checkpoint.
+   */
+  CompletableFuture<Long> addRequest(Kind kind, String reason, long minCheckpoint) {
+    Request request = new Request(kind, reason, minCheckpoint);
+    requests.add(request);
+    return request.result;
+  }
+
+  boolean hasRequest(Kind kind) {
+    return requests.stream().anyMatch(request -> request.kind == kind);
+  }
+
+  boolean awaitsCheckpoint() {
+    return requests.stream().anyMatch(request -> request.checkpoint == 0);
+  }
+
+  /**
+   * Assigns the checkpoint that is being saved to the requests that it serves, and returns their
+   * kinds.
+   */
+  Set<Kind> assignCheckpoint(long checkpoint) {
+    Set<Kind> kinds = EnumSet.noneOf(Kind.class);
+    for (Request request : requests) {
+      if (request.checkpoint != 0 || request.minCheckpoint > checkpoint) continue;
+      request.checkpoint = checkpoint;
+      kinds.add(request.kind);
+    }
+    return kinds;
+  }
+
+  /** Assigns the savepoint with which the job has stopped to the stops that arrived after it. */
+  void assignStops(long savepoint) {
+    for (Request request : requests) {
+      if (request.kind == Kind.STOP) request.checkpoint = savepoint;
+    }
+  }
+
+  /**
+   * Completes the requests of {@code kind} that were served by {@code checkpoint} or earlier, and
+   * returns the reason of the first.
+   */
+  Optional<String> completeRequests(Kind kind, long checkpoint) {
+    List<Request> served =
+        requests.stream()
+            .filter(
+                request ->
+                    request.kind == kind
+                        && request.checkpoint != 0
+                        && request.checkpoint <= checkpoint)
+            .toList();
+    requests.removeAll(served);
+    served.forEach(request -> request.result.complete(request.checkpoint));
+    return served.stream().findFirst().map(request -> request.reason);
+  }
+
+  void failRequests(String message) {
+    requests.forEach(
+        request ->
+            request.result.completeExceptionally(
+                new RequestException(RequestException.Reason.REFUSED, message)));
+    requests.clear();
+  }
+}

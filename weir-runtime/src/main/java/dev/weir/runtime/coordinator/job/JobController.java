@@ -1,0 +1,436 @@
+package dev.weir.runtime.coordinator.job;
+
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.JobRecord.Goal;
+import dev.weir.runtime.collection.ObjectTracker;
+import dev.weir.runtime.collection.SavedChanges;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.coordinator.attempt.AttemptController;
+import dev.weir.runtime.coordinator.attempt.AttemptListener;
+import dev.weir.runtime.coordinator.attempt.GarbageCollector;
+import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.context.JobHistory;
+import dev.weir.runtime.coordinator.context.JobRecordStore;
+import dev.weir.runtime.coordinator.context.LeaderContext;
+import dev.weir.runtime.coordinator.context.ManifestCache;
+import dev.weir.runtime.coordinator.job.CheckpointRequests.Kind;
+import dev.weir.runtime.coordinator.membership.RestartPolicy;
+import dev.weir.runtime.coordinator.membership.WorkerSession;
+import dev.weir.runtime.coordinator.status.JobMonitor;
+import dev.weir.runtime.coordinator.status.JobStatusBuilder;
+import dev.weir.runtime.platform.ProtocolStep;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Failure;
+import dev.weir.runtime.protocol.Report;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves one job toward the goal in its record, through one attempt after another. Runs in the
+ * leader's event loop.
+ *
+ * <p>The transitions between its {@link Phase}s, none of which is durable:
+ *
+ * <pre>
+ * Waiting            -> Attempting   the job has workers, and its next epoch is durable
+ * Attempting         -> BackingOff   a failure, the loss of a worker or a planned restart
+ * Attempting         -> Waiting      the job has ended
+ * BackingOff         -> Waiting      the delay has passed
+ * any but Preparing  -> Preparing    a submission or a new partition
+ * Preparing          -> Waiting      a worker has answered, or the job was cancelled
+ * Preparing          -> Suspended    the same, if it came from there
+ * Suspended          -> Waiting      an accepted submission is durable
+ * </pre>
+ *
+ * <p>Invariant: a preparation or an attempt starts only from a record with no pending change. An
+ * attempt's epoch is durable before any worker learns it.
+ */
+public final class JobController implements AttemptListener {
+  private static final Logger LOG = LoggerFactory.getLogger(JobController.class);
+
+  private sealed interface Phase {}
+
+  /** The record may ask for an attempt, but only a new submission continues the job. */
+  private record Suspended() implements Phase {}
+
+  /** An attempt starts as soon as the record asks for one and there are workers. */
+  private record Waiting() implements Phase {}
+
+  /** The attempt of {@code epoch} has ended, and the next must not start yet. */
+  private record BackingOff(long epoch) implements Phase {}
+
+  private record Preparing(Preparation preparation, boolean wasSuspended) implements Phase {}
+
+  private record Attempting(AttemptController attempt) implements Phase {}
+
+  private final JobContext job;
+  private final PlacementPolicy placements;
+  private final RestartPolicy restarts = new RestartPolicy();
+  private final CheckpointRequests requests = new CheckpointRequests();
+  private final GarbageCollector collector;
+  private final WorkerSupervisor supervisor;
+  private final JobMonitor monitor;
+  private Phase phase;
+
+  /** Whether this term has compared the record with the output. One comparison is enough. */
+  private boolean isOutputChecked;
+
+  /** Creates a controller. {@code taskCounter} gives a worker's task count over all jobs. */
+  public JobController(
+      LeaderContext leader, JobRecordStore store, ToIntFunction<WorkerSession> taskCounter) {
+    ObjectTracker objects =
+        new ObjectTracker(
+            leader.platform().objects().withPrefix(JobRecord.getPrefix(store.getRecord().id())));
+    job =
+        new JobContext(
+            leader,
+            store,
+            objects,
+            new ManifestCache(objects),
+            new JobHistory(store.getRecord().name(), leader));
+    placements = new PlacementPolicy(job, taskCounter);
+    collector = new GarbageCollector(job);
+    monitor = new JobMonitor(job);
+    supervisor = new WorkerSupervisor(job, monitor);
+    phase = leader.settings().resumesJobs() ? new Waiting() : new Suspended();
+    if (isActive())
+      job.history()
+          .recordRestart(
+              "Coordinator %s became the leader".formatted(leader.settings().name()), false);
+  }
+
+  public JobContext getContext() {
+    return job;
+  }
+
+  public Optional<AttemptController> getAttempt() {
+    return phase instanceof Attempting(var attempt) ? Optional.of(attempt) : Optional.empty();
+  }
+
+  public Optional<Preparation> getPreparation() {
+    return phase instanceof Preparing preparing
+        ? Optional.of(preparing.preparation())
+        : Optional.empty();
+  }
+
+  public WorkerSupervisor getSupervisor() {
+    return supervisor;
+  }
+
+  /** Returns whether the job would run if more workers were connected. */
+  public boolean needsWorkers() {
+    return getAttempt().isEmpty() && isActive() && placements.findShortage().isPresent();
+  }
+
+  public boolean isActive() {
+    return !isSuspended() && job.getRecord().needsAttempt();
+  }
+
+  private boolean isSuspended() {
+    return phase instanceof Suspended
+        || (phase instanceof Preparing preparing && preparing.wasSuspended());
+  }
+
+  /** Starts whatever the job's record and the cluster allow. It may be called at any time. */
+  public void reconcileJob() {
+    switch (phase) {
+      case Attempting(var attempt) -> attempt.advanceProtocol();
+      case Preparing preparing -> {
+        if (!job.store().hasPendingChanges()) preparing.preparation().ensureSent(job);
+      }
+      case Waiting _ -> {
+        if (canStartAttempt()) raiseEpoch();
+      }
+      case BackingOff _, Suspended _ -> {}
+    }
+  }
+
+  private boolean canStartAttempt() {
+    return phase instanceof Waiting
+        && !job.store().hasPendingChanges()
+        && isActive()
+        && placements.findShortage().isEmpty();
+  }
+
+  public void handleTick() {
+    reconcileJob();
+    collector.collectIfDue();
+    monitor.handleTick(getAttempt().orElse(null));
+    getPreparation()
+        .map(Preparation::getConfiguration)
+        .or(() -> isActive() ? Optional.of(job.getConfiguration()) : Optional.empty())
+        .map(
+            configuration ->
+                new Command.LoadJob(job.getRecord().id(), configuration.definitionObject()))
+        .ifPresent(job.leader().workers()::preloadJob);
+    if (!(phase instanceof Attempting(var attempt))) return;
+    if (attempt.isRunning() && !requests.hasRequest(Kind.RESTART)) {
+      placements
+          .findReasonToMove(attempt.getWorkers())
+          .ifPresent(
+              reason -> {
+                var _ = requestCheckpoint(Kind.RESTART, reason);
+              });
+    }
+    attempt.handleTick();
+    getAttempt()
+        .flatMap(supervisor::handleTick)
+        .ifPresent(cause -> restartJob(cause, false, Duration.ZERO));
+  }
+
+  /** Handles a report of the current attempt. */
+  public void handleReport(WorkerSession worker, Report.AttemptReport report) {
+    supervisor.recordReport(worker, report);
+    getAttempt().orElseThrow().handleReport(worker, report);
+  }
+
+  private void raiseEpoch() {
+    int workerCount = placements.countWorkers();
+    job.store()
+        .updateRecord(
+            record -> record.withNextEpoch(workerCount),
+            () -> {
+              job.leader().observeStep(ProtocolStep.EPOCH_RAISED);
+              if (canStartAttempt()) startAttempt();
+            });
+  }
+
+  private void startAttempt() {
+    PlacementPolicy.Assignment assignment = placements.assignTasks();
+    AttemptController attempt =
+        new AttemptController(
+            job, assignment.placement(), assignment.workers(), isOutputChecked, this);
+    phase = new Attempting(attempt);
+    restarts.recordAttempt(assignment.workers());
+    supervisor.recordAttempt(assignment.workers());
+    attempt.deployTasks();
+    if (requests.awaitsCheckpoint()) attempt.requestCheckpoint();
+  }
+
+  /** Stops the attempt, if any, and has a worker check {@code next}. */
+  CompletableFuture<Void> startPreparation(Preparation next) {
+    endAttempt(false);
+    phase = new Preparing(next, isSuspended());
+    reconcileJob();
+    return next.getResult();
+  }
+
+  public void handlePrepared(Report.Prepared report) {
+    Preparation accepted = getPreparation().orElse(null);
+    if (accepted == null || !accepted.hasRequestId(report.requestId())) return;
+    endPreparation();
+
+    job.store()
+        .updateRecord(
+            record -> accepted.applyTo(record, report.restorePoint()),
+            () -> {
+              if (phase instanceof Suspended) phase = new Waiting();
+              if (accepted.isSubmission()) placements.recordSubmission();
+              isOutputChecked = true;
+              restarts.recordProgress();
+              accepted.getResult().complete(null);
+              reconcileJob();
+            });
+  }
+
+  public void handlePrepareFailed(Report.PrepareFailed report) {
+    if (getPreparation().filter(current -> current.hasRequestId(report.requestId())).isEmpty())
+      return;
+    failPreparation(report.failure().message());
+    if (isActive()) handleFailure(report.failure());
+  }
+
+  private void failPreparation(String message) {
+    if (!(phase instanceof Preparing(var preparation, _))) return;
+    endPreparation();
+    preparation
+        .getResult()
+        .completeExceptionally(new RequestException(RequestException.Reason.REFUSED, message));
+  }
+
+  private void endPreparation() {
+    phase = isSuspended() ? new Suspended() : new Waiting();
+  }
+
+  /**
+   * Triggers a checkpoint of an active job. The future gives its number once the request is served.
+   */
+  CompletableFuture<Long> requestCheckpoint(Kind kind, String reason) {
+    CompletableFuture<Long> result =
+        requests.addRequest(
+            kind,
+            reason,
+            getAttempt()
+                .map(AttemptController::getNextCheckpoint)
+                .orElse(job.getRecord().checkpoints().nextCheckpoint() + 1));
+    getAttempt().ifPresent(AttemptController::requestCheckpoint);
+    return result;
+  }
+
+  /** Ends the job at once. Saved checkpoints that are not published yet wait for a resume. */
+  void endJob(JobState state, String message, Runnable completionHandler) {
+    endAttempt(state == JobState.CANCELLED);
+    failPreparation(message);
+    job.store()
+        .updateRecord(
+            record -> record.withGoal(new Goal(state, message, false)),
+            () -> {
+              finishJob();
+              completionHandler.run();
+            });
+  }
+
+  public void handleWorkerLoss(WorkerSession worker, String cause) {
+    restarts.forgetWorker(worker);
+    getPreparation().ifPresent(preparation -> preparation.handleWorkerLoss(worker));
+    if (phase instanceof Attempting(var attempt) && attempt.getWorkers().contains(worker))
+      restartJob(cause, false, Duration.ZERO);
+    if (placements.wasUsed(worker)) job.history().recordWorkerLoss(worker.getName(), cause);
+  }
+
+  @Override
+  public void handleBrokenLink(WorkerSession reporter, WorkerSession peer, String cause) {
+    restartJob(
+        "The link from worker %s to worker %s failed: %s"
+            .formatted(reporter.getName(), peer.getName(), cause),
+        false,
+        restarts.recordBrokenLink(reporter, peer));
+  }
+
+  @Override
+  public void recordFailedWorker(WorkerSession worker) {
+    supervisor.recordFailure(worker);
+  }
+
+  @Override
+  public void handleFailure(Failure failure) {
+    restarts
+        .recordFailure(failure)
+        .ifPresentOrElse(
+            message -> endJob(JobState.HALTED, message, () -> {}),
+            () -> restartJob(failure.message(), false, restarts.countRestart()));
+  }
+
+  @Override
+  public void handleNewPartition() {
+    job.history().recordRestart("The input has a new partition", true);
+    var _ = startPreparation(Preparation.createForNewPartition(job.getConfiguration()));
+  }
+
+  private void restartJob(String cause, boolean isPlanned, Duration delay) {
+    endAttempt(false);
+    job.history().recordRestart(cause, isPlanned);
+    Phase backingOff = new BackingOff(job.getRecord().epoch());
+    phase = backingOff;
+    job.leader()
+        .loop()
+        .scheduleEvent(
+            delay,
+            () -> {
+              if (phase.equals(backingOff)) phase = new Waiting();
+              reconcileJob();
+            });
+  }
+
+  private void endAttempt(boolean deletesLocalFiles) {
+    if (!(phase instanceof Attempting(var attempt))) return;
+    attempt.broadcastCommand(new Command.Cancel(attempt.getId(), deletesLocalFiles));
+    attempt.close();
+    phase = new Waiting();
+  }
+
+  @Override
+  public JobRecord completeSave(
+      JobRecord saved, CheckpointManifest manifest, Optional<String> haltMessage) {
+    Set<Kind> kinds = requests.assignCheckpoint(manifest.checkpoint());
+    JobRecord record =
+        kinds.contains(Kind.SAVEPOINT) || kinds.contains(Kind.STOP)
+            ? saved.withCheckpoints(saved.checkpoints().withSavepoint())
+            : saved;
+    if (manifest.isInputFinished())
+      return record.withGoal(new Goal(JobState.FINISHED, "All input is published.", true));
+    if (kinds.contains(Kind.STOP)) return record.withGoal(createStoppedGoal(manifest.checkpoint()));
+    return haltMessage
+        .map(message -> record.withGoal(new Goal(JobState.HALTED, message, true)))
+        .orElse(record);
+  }
+
+  static Goal createStoppedGoal(long checkpoint) {
+    return new Goal(JobState.STOPPED, "Stopped with savepoint %d.".formatted(checkpoint), true);
+  }
+
+  @Override
+  public void handleSaved(SavedChanges saved) {
+    collector.recordSave(saved);
+    isOutputChecked = true;
+    restarts.recordProgress();
+    requests.completeRequests(Kind.SAVEPOINT, saved.ref().checkpoint());
+    if (requests.awaitsCheckpoint()) getAttempt().ifPresent(AttemptController::requestCheckpoint);
+    reconcileJob();
+  }
+
+  @Override
+  public void handlePublished(long checkpoint) {
+    supervisor.recordPublication();
+    job.manifests().evictUnneeded(job.getRecord().checkpoints());
+    if (!job.getRecord().needsAttempt()) {
+      endAttempt(job.getRecord().goal().state() == JobState.FINISHED);
+      if (job.getRecord().goal().state() == JobState.STOPPED) requests.assignStops(checkpoint);
+      requests.completeRequests(Kind.STOP, checkpoint);
+      finishJob();
+    } else {
+      requests
+          .completeRequests(Kind.RESTART, checkpoint)
+          .filter(_ -> phase instanceof Attempting)
+          .ifPresent(reason -> restartJob(reason, true, Duration.ZERO));
+    }
+    collector.collectIfDue();
+    reconcileJob();
+  }
+
+  private void finishJob() {
+    Goal goal = job.getRecord().goal();
+    String state = goal.state().name().toLowerCase(Locale.ROOT);
+    LOG.info("Job {} is {}: {}", job.getRecord().name(), state, goal.message());
+    job.history().recordEnd(goal);
+    requests.failRequests("The job is %s: %s".formatted(state, goal.message()));
+  }
+
+  /** Returns the status of a job that has a configuration. */
+  public JobStatus buildStatus(Optional<String> metadataOutage) {
+    JobStatusBuilder builder =
+        new JobStatusBuilder(job, getAttempt().orElse(null), collector, monitor);
+    if (phase instanceof Preparing)
+      return builder.buildStatus(
+          JobState.WAITING, Optional.of("A worker is checking the job's state, input and output."));
+    if (!isActive()) {
+      return job.getRecord().needsAttempt()
+          ? builder.buildStatus(
+              JobState.CANCELLED,
+              Optional.of("The job was interrupted; submit it again to continue."))
+          : builder.buildStatus(job.getRecord().goal().state(), Optional.empty());
+    }
+    if (phase instanceof Attempting(var attempt))
+      return builder.buildStatus(
+          attempt.isRunning() ? JobState.RUNNING : JobState.RESTORING, metadataOutage);
+    Optional<String> waitingReason = metadataOutage.or(placements::findShortage);
+    return builder.buildStatus(
+        waitingReason.isPresent() ? JobState.WAITING : JobState.RESTORING,
+        waitingReason
+            .or(
+                () ->
+                    job.history()
+                        .findOpenRecovery()
+                        .map(recovery -> "The job restarts. " + recovery.cause()))
+            .or(() -> Optional.of("The job is starting.")));
+  }
+}

@@ -1,0 +1,204 @@
+package dev.weir.runtime.coordinator.job;
+
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.concurrent.RetryingObjectStore;
+import dev.weir.runtime.control.CheckpointLocation;
+import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.job.CheckpointRequests.Kind;
+import dev.weir.runtime.platform.Scheduler;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.state.storage.ContentObjects;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks and carries out an operator's requests on one job. Runs in the leader's event loop. A
+ * refusal is a {@link RequestException}.
+ */
+public record JobOperations(JobController controller) {
+  private static final int MAX_SAVEPOINT_COUNT = 100;
+
+  /** A definition is named by its content, so a repeated submission is recognized. */
+  public CompletableFuture<Void> submitJob(
+      JobSubmission submission, Command.@Nullable Origin origin) {
+    byte[] definition = JobRecord.DEFINITION_FORMAT.encodeDocument(submission.definition());
+    JobRecord.Configuration configuration =
+        new JobRecord.Configuration(
+            JobRecord.DEFINITION_PREFIX + ContentObjects.computeDigest(definition),
+            submission.settings());
+    return runBlocking(() -> storeDefinition(configuration.definitionObject(), definition))
+        .thenCompose(_ -> updateRecord(record -> record))
+        .thenCompose(_ -> prepareJob(configuration, submission.isUpgrade(), origin));
+  }
+
+  private CompletableFuture<Void> prepareJob(
+      JobRecord.Configuration configuration, boolean isUpgrade, Command.@Nullable Origin origin) {
+    JobRecord record = getRecord();
+    Optional<Preparation> preparation = controller.getPreparation();
+    if (preparation.filter(other -> other.getConfiguration().equals(configuration)).isPresent())
+      return preparation.get().getResult();
+    if (controller.isActive()
+        && configuration.equals(record.configuration())
+        && record.goal().state().isActive()) return CompletableFuture.completedFuture(null);
+    if (controller.isActive() || preparation.isPresent() || getJob().store().hasPendingChanges()) {
+      throw refuseRequest(
+          "The job %s is already running. Stop it first, or choose another --name."
+              .formatted(record.name()));
+    }
+    if (origin != null && record.configuration() != null) {
+      throw refuseRequest(
+          "The job %s has its own state, so it cannot start from another job's savepoint. Choose another --name."
+              .formatted(record.name()));
+    }
+    boolean allowsNewParameters =
+        origin != null
+            || (isUpgrade && record.goal().state() == JobState.STOPPED && !record.needsAttempt());
+    return controller.startPreparation(
+        Preparation.createForSubmission(configuration, allowsNewParameters, origin));
+  }
+
+  public CompletableFuture<JobSubmission> getSubmission() {
+    JobRecord.Configuration configuration = getJob().getConfiguration();
+    String name = getRecord().name();
+    return runBlocking(
+        () ->
+            new JobSubmission(
+                name,
+                JobRecord.readDefinition(getObjects(), configuration.definitionObject()),
+                configuration.settings(),
+                false,
+                null));
+  }
+
+  /** Creates a savepoint. A job that is not running keeps its latest saved checkpoint as one. */
+  public CompletableFuture<Long> createSavepoint(boolean stopsJob) {
+    if (getRecord().checkpoints().savepoints().size() >= MAX_SAVEPOINT_COUNT && !stopsJob) {
+      throw refuseRequest(
+          "The job has %d savepoints, which is the limit; delete one first"
+              .formatted(MAX_SAVEPOINT_COUNT));
+    }
+    if (controller.isActive())
+      return controller.requestCheckpoint(stopsJob ? Kind.STOP : Kind.SAVEPOINT, "");
+    if (controller.getPreparation().isPresent()
+        || getJob().store().hasPendingChanges()
+        || !getRecord().checkpoints().unpublished().isEmpty()) {
+      throw refuseRequest(
+          "The job has unpublished output or is starting; let it run before taking a savepoint");
+    }
+    long checkpoint = Objects.requireNonNull(getRecord().checkpoints().saved()).checkpoint();
+    return updateRecord(
+            record ->
+                record
+                    .withCheckpoints(record.checkpoints().withSavepoint())
+                    .withGoal(
+                        stopsJob && record.goal().state() != JobState.FINISHED
+                            ? JobController.createStoppedGoal(checkpoint)
+                            : record.goal()))
+        .thenApply(_ -> checkpoint);
+  }
+
+  public CompletableFuture<Void> deleteSavepoint(long checkpoint) {
+    findSavepoint(checkpoint);
+    return updateRecord(
+        record -> record.withCheckpoints(record.checkpoints().withoutSavepoint(checkpoint)));
+  }
+
+  public CheckpointRef findSavepoint(long checkpoint) {
+    return getRecord()
+        .checkpoints()
+        .findSavepoint(checkpoint)
+        .orElseThrow(
+            () ->
+                new RequestException(
+                    RequestException.Reason.NOT_FOUND,
+                    "The job %s has no savepoint %d".formatted(getRecord().name(), checkpoint)));
+  }
+
+  public CompletableFuture<Void> cancelJob() {
+    if (!controller.isActive() && controller.getPreparation().isEmpty())
+      return CompletableFuture.completedFuture(null);
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    controller.endJob(JobState.CANCELLED, "Cancelled by an operator.", () -> result.complete(null));
+    return result;
+  }
+
+  public CompletableFuture<Void> rescaleJob(int parallelism) {
+    JobSettings settings = getJob().getConfiguration().settings().withParallelism(parallelism);
+    if (!controller.isActive())
+      throw refuseRequest("The job is not running; pass --parallelism when you resume it");
+    return updateRecord(
+            record ->
+                record.withConfiguration(
+                    new JobRecord.Configuration(
+                        getJob().getConfiguration().definitionObject(), settings)))
+        .thenCompose(
+            _ -> {
+              if (!controller.isActive()) throw refuseRequest("The job has ended");
+              return controller.requestCheckpoint(
+                  Kind.RESTART, "The parallelism changes to " + parallelism);
+            })
+        .thenApply(_ -> null);
+  }
+
+  public CheckpointLocation locateLatestCheckpoint() {
+    CheckpointRef saved = Objects.requireNonNull(getRecord().checkpoints().saved());
+    return new CheckpointLocation(
+        JobRecord.getPrefix(getRecord().id()), saved.checkpoint(), saved.manifestObject());
+  }
+
+  private String storeDefinition(String name, byte[] definition) throws IOException {
+    ContentObjects.storeContent(getObjects(), name, definition, getScheduler()::createUniqueId);
+    return name;
+  }
+
+  private ObjectStore getObjects() {
+    return new RetryingObjectStore(getJob().objects(), getScheduler());
+  }
+
+  private Scheduler getScheduler() {
+    return getJob().leader().platform().scheduler();
+  }
+
+  private CompletableFuture<Void> updateRecord(UnaryOperator<JobRecord> transition) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    getJob().store().updateRecord(transition, () -> result.complete(null));
+    return result;
+  }
+
+  private <T> CompletableFuture<T> runBlocking(Callable<T> action) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    getJob()
+        .leader()
+        .loop()
+        .runBlocking(
+            action,
+            result::complete,
+            failure ->
+                result.completeExceptionally(
+                    refuseRequest("Cannot use the snapshot store: " + failure.getMessage())));
+    return result;
+  }
+
+  private JobContext getJob() {
+    return controller.getContext();
+  }
+
+  private JobRecord getRecord() {
+    return getJob().getRecord();
+  }
+
+  private static RequestException refuseRequest(String message) {
+    return new RequestException(RequestException.Reason.REFUSED, message);
+  }
+}

@@ -1,0 +1,107 @@
+package dev.weir.runtime.coordinator.job;
+
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.membership.WorkerSession;
+import dev.weir.runtime.protocol.Command;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One submission, or one change of the input's partitions, from the request until a worker has
+ * accepted or refused it.
+ */
+public final class Preparation {
+  private final JobRecord.Configuration configuration;
+  private final boolean isSubmission;
+  private final boolean allowsNewParameters;
+  private final Command.@Nullable Origin origin;
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private @Nullable WorkerSession worker;
+  private String requestId = "";
+
+  private Preparation(
+      JobRecord.Configuration configuration,
+      boolean isSubmission,
+      boolean allowsNewParameters,
+      Command.@Nullable Origin origin) {
+    this.configuration = configuration;
+    this.isSubmission = isSubmission;
+    this.allowsNewParameters = allowsNewParameters;
+    this.origin = origin;
+  }
+
+  static Preparation createForSubmission(
+      JobRecord.Configuration configuration,
+      boolean allowsNewParameters,
+      Command.@Nullable Origin origin) {
+    return new Preparation(configuration, true, allowsNewParameters, origin);
+  }
+
+  static Preparation createForNewPartition(JobRecord.Configuration configuration) {
+    return new Preparation(configuration, false, false, null);
+  }
+
+  /**
+   * Returns the record after acceptance. Only a submission changes the configuration and the goal:
+   * a rescale or a stop may have overtaken the preparation for a new partition.
+   */
+  JobRecord applyTo(JobRecord record, CheckpointRef restorePoint) {
+    JobRecord prepared =
+        record.withCheckpoints(record.checkpoints().withRestorePoint(restorePoint));
+    if (!isSubmission) return prepared;
+    boolean isFinished = record.goal().state() == JobState.FINISHED;
+    return prepared
+        .withConfiguration(configuration)
+        .withGoal(isFinished ? record.goal() : JobRecord.Goal.RUN);
+  }
+
+  boolean isSubmission() {
+    return isSubmission;
+  }
+
+  JobRecord.Configuration getConfiguration() {
+    return configuration;
+  }
+
+  CompletableFuture<Void> getResult() {
+    return result;
+  }
+
+  public boolean copiesSavepoint(String jobId, long checkpoint) {
+    return origin != null
+        && origin.jobId().equals(jobId)
+        && origin.savepoint().checkpoint() == checkpoint;
+  }
+
+  /** Sends the request, unless a responsive worker has it already. */
+  void ensureSent(JobContext job) {
+    List<WorkerSession> candidates = job.leader().workers().listResponsive();
+    if (worker != null || candidates.isEmpty()) return;
+    // A worker that is cut off from a server must not get two requests in a row.
+    worker =
+        Collections.min(
+            candidates,
+            Comparator.comparingLong(WorkerSession::getFailedPreparationNanos)
+                .thenComparing(candidate -> !candidate.isPreferred()));
+    requestId = job.leader().platform().scheduler().createUniqueId();
+    worker.sendCommand(
+        new Command.Prepare(
+            requestId, job.getRecord(), configuration, isSubmission, allowsNewParameters, origin));
+  }
+
+  boolean hasRequestId(String id) {
+    return requestId.equals(id);
+  }
+
+  void handleWorkerLoss(WorkerSession lostWorker) {
+    if (!lostWorker.equals(worker)) return;
+    worker = null;
+    requestId = "";
+  }
+}

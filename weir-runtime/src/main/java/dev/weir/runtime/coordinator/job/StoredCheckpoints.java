@@ -1,0 +1,76 @@
+package dev.weir.runtime.coordinator.job;
+
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.state.storage.CorruptObjectException;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNames;
+import dev.weir.state.storage.ObjectNotFoundException;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/**
+ * Finds a job's checkpoints in the snapshot store alone, for a cluster whose metadata does not know
+ * the job. Every manifest describes a consistent state, since it is stored after all
+ * acknowledgements.
+ */
+public final class StoredCheckpoints {
+  private static final Pattern JOB_ID_PATTERN = Pattern.compile("[\\w-]+");
+  private static final Pattern MANIFEST_PATTERN =
+      Pattern.compile(ObjectNames.DATA_PREFIX + "\\d+-e\\d+-manifest(-[\\w-]+)?");
+
+  private StoredCheckpoints() {}
+
+  /** Resolves an origin whose {@code jobName} is a job id. Blocks. */
+  public static Command.Origin findOrigin(
+      ObjectStore store, SavepointOrigin requested, long epochMillis) throws IOException {
+    String jobId = requested.jobName();
+    SortedMap<Long, CheckpointRef> refs =
+        JOB_ID_PATTERN.matcher(jobId).matches()
+            ? listCheckpoints(store, jobId, epochMillis)
+            : new TreeMap<>();
+    if (refs.isEmpty()) {
+      throw new RequestException(
+          RequestException.Reason.NOT_FOUND,
+          "There is no job %s, and the snapshot store has no checkpoint of a job with that id"
+              .formatted(jobId));
+    }
+    CheckpointRef ref = refs.get(requested.checkpoint());
+    if (ref == null) {
+      throw new RequestException(
+          RequestException.Reason.NOT_FOUND,
+          "The snapshot store has no intact checkpoint %d of the job with id %s; it has %s"
+              .formatted(requested.checkpoint(), jobId, refs.keySet()));
+    }
+    return new Command.Origin(
+        jobId,
+        ref,
+        requested.isInputReplaced(),
+        !requested.isInputReplaced() && !requested.isOldOutputIgnored());
+  }
+
+  /** A resumed job stores a checkpoint again under a later number, so only the content tells. */
+  private static SortedMap<Long, CheckpointRef> listCheckpoints(
+      ObjectStore store, String jobId, long epochMillis) throws IOException {
+    ObjectStore objects = store.withPrefix(JobRecord.getPrefix(jobId));
+    SortedMap<Long, CheckpointRef> refs = new TreeMap<>();
+    for (ObjectInfo object : objects.listObjects(ObjectNames.DATA_PREFIX)) {
+      if (!MANIFEST_PATTERN.matcher(object.name()).matches()) continue;
+      try {
+        CheckpointManifest manifest =
+            CheckpointManifest.FORMAT.readDocument(objects, object.name());
+        refs.putIfAbsent(manifest.checkpoint(), manifest.createRef(object.name(), epochMillis));
+      } catch (CorruptObjectException | ObjectNotFoundException _) {
+        // One damaged manifest must not make the other checkpoints unusable.
+      }
+    }
+    return refs;
+  }
+}

@@ -1,0 +1,180 @@
+package dev.weir.runtime.coordinator.job;
+
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.coordinator.attempt.AttemptController;
+import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.membership.PeerComparison;
+import dev.weir.runtime.coordinator.membership.WorkerSession;
+import dev.weir.runtime.coordinator.status.JobMonitor;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.Resource;
+import dev.weir.runtime.protocol.Timeouts;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the workers that may be holding one job up, and has a {@link PeerComparison} of each
+ * resource judge them. A job that keeps up costs no probe. Runs in the leader's event loop.
+ */
+public final class WorkerSupervisor {
+  /** A restore that takes this long, or this much lag beyond the interval, is worth some probes. */
+  private static final Duration TOLERATED_DELAY = Duration.ofSeconds(2);
+
+  /** A task that is busy for this fraction of the time limits the rate. */
+  private static final double SATURATED_FRACTION = 0.8;
+
+  private final JobContext job;
+  private final JobMonitor monitor;
+  private final Map<Resource, PeerComparison> comparisons = new EnumMap<>(Resource.class);
+
+  /** The workers of the attempt, by the time of their latest restore or acknowledgement. */
+  private final Set<WorkerSession> workersByReportTime = new LinkedHashSet<>();
+
+  private @Nullable WorkerSession lastFailedWorker;
+  private int attemptTickCount;
+
+  WorkerSupervisor(JobContext job, JobMonitor monitor) {
+    this.monitor = monitor;
+    this.job = job;
+    for (Resource resource : Resource.values())
+      comparisons.put(
+          resource,
+          new PeerComparison(
+              resource, job.leader().workers(), job.leader().platform().scheduler()));
+  }
+
+  void recordAttempt(List<WorkerSession> workers) {
+    workersByReportTime.clear();
+    workersByReportTime.addAll(workers);
+    attemptTickCount = 0;
+  }
+
+  void recordReport(WorkerSession worker, Report.AttemptReport report) {
+    if ((report instanceof Report.Restored || report instanceof Report.Acknowledged)
+        && workersByReportTime.remove(worker)) workersByReportTime.add(worker);
+  }
+
+  /**
+   * Counts a failed task or publication as an outage of {@code worker}, until the next progress.
+   */
+  void recordFailure(WorkerSession worker) {
+    lastFailedWorker = worker;
+  }
+
+  void recordPublication() {
+    lastFailedWorker = null;
+  }
+
+  public void recordPass(WorkerSession worker, Report.ProbePassed report) {
+    Objects.requireNonNull(comparisons.get(report.resource()))
+        .recordPass(worker, report.roundNumber());
+  }
+
+  /** Returns why {@code attempt} must restart, if workers have just been excluded from it. */
+  Optional<String> handleTick(AttemptController attempt) {
+    attemptTickCount++;
+    List<WorkerSession> cutOffSuspects = listCutOffSuspects(attempt);
+    List<WorkerSession> slowSuspects = listSlowSuspects(attempt);
+    for (Map.Entry<Resource, PeerComparison> entry : comparisons.entrySet()) {
+      Resource resource = entry.getKey();
+      List<WorkerSession> suspects =
+          switch (resource) {
+            case SERVERS -> cutOffSuspects;
+            case PROCESSOR -> slowSuspects;
+            // A restore fills the disk and the link of just those workers that take over tasks.
+            case DISK, LINK -> attempt.isRunning() ? slowSuspects : List.of();
+          };
+      Optional<String> cause =
+          entry
+              .getValue()
+              .handleTick(
+                  new PeerComparison.Request(
+                      attempt.getWorkers(),
+                      suspects,
+                      job.getConfiguration().settings().minWorkerCount(),
+                      roundNumber -> createProbe(attempt, resource, roundNumber)));
+      if (cause.isPresent()) {
+        lastFailedWorker = null;
+        // One slow resource of a machine under load can delay the probe of another.
+        if (resource != Resource.SERVERS) {
+          Set<WorkerSession> excluded = new LinkedHashSet<>(entry.getValue().getExcludedWorkers());
+          comparisons.forEach(
+              (other, comparison) -> {
+                if (other != Resource.SERVERS) comparison.addExcludedWorkers(excluded);
+              });
+        }
+        return cause;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private List<WorkerSession> listCutOffSuspects(AttemptController attempt) {
+    List<WorkerSession> suspects =
+        attempt.getWorkers().stream()
+            .filter(worker -> worker.equals(lastFailedWorker) || worker.hasOutage(attempt.getId()))
+            .toList();
+    // The failure may be long past, and its worker the only one that could be a control.
+    if (!suspects.isEmpty() && suspects.size() == job.leader().workers().listResponsive().size())
+      lastFailedWorker = null;
+    return suspects;
+  }
+
+  /**
+   * A slow worker delays all others, so its own signs are few: it has the busiest task or the
+   * longest round trip, has not acknowledged yet, or was the last to.
+   */
+  private List<WorkerSession> listSlowSuspects(AttemptController attempt) {
+    WorkerSession busiest =
+        Collections.max(
+            attempt.getWorkers(),
+            Comparator.comparingDouble(WorkerSupervisor::computeBusyFraction));
+    long delayMillis =
+        attempt.isRunning()
+            ? monitor.computeLagMillis()
+                - job.getConfiguration().settings().checkpointIntervalMillis()
+            : Timeouts.TICK.toMillis() * attemptTickCount;
+    boolean isLate = delayMillis > TOLERATED_DELAY.toMillis();
+    if (!isLate && computeBusyFraction(busiest) < SATURATED_FRACTION) return List.of();
+    List<WorkerSession> byReportTime = List.copyOf(workersByReportTime);
+    return Stream.of(
+            busiest,
+            Collections.max(
+                byReportTime, Comparator.comparingDouble(WorkerSession::getRoundTripNanos)),
+            byReportTime.getFirst(),
+            byReportTime.getLast())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the fraction of time in which the worker's busiest task of any job ran. */
+  private static double computeBusyFraction(WorkerSession worker) {
+    return worker.getHeartbeat().attempts().stream()
+        .flatMap(metrics -> metrics.stages().stream())
+        .mapToDouble(JobStatus.StageStatus::busyFraction)
+        .max()
+        .orElse(0);
+  }
+
+  private Command createProbe(AttemptController attempt, Resource resource, long roundNumber) {
+    return resource == Resource.SERVERS
+        ? new Command.Probe(
+            job.getRecord().id(),
+            job.getRecord().name(),
+            job.getConfiguration().definitionObject(),
+            attempt.listSavedSources(),
+            roundNumber)
+        : new Command.ProbeMachine(job.getRecord().name(), resource, roundNumber);
+  }
+}

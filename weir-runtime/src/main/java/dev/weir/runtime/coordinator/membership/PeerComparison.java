@@ -1,0 +1,238 @@
+package dev.weir.runtime.coordinator.membership;
+
+import dev.weir.runtime.platform.Scheduler;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Resource;
+import dev.weir.runtime.protocol.Timeouts;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a worker whose {@link Resource} is slow or unreachable from a job that is slow everywhere.
+ * The suspects and a few other workers run the same probe, in rounds. Runs in the leader's event
+ * loop. See journal/partial-cuts.md and journal/failure-detection.md.
+ *
+ * <p>Invariant: a worker is excluded only if it has failed three consecutive rounds that one other
+ * worker has all passed. An outage for all cannot cause that: it would cover the middle round.
+ */
+public final class PeerComparison {
+  public static final int ROUND_COUNT = 3;
+
+  /** The time in which a probe of the servers must pass, and in which a control must answer. */
+  public static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
+
+  /** A probe of the machine fails if it takes several times as long as this and as the controls. */
+  private static final Duration NOMINAL_PROBE_DURATION = Duration.ofMillis(125);
+
+  /** A worker that uses this share of its processors is busy, and may delay its own probe. */
+  private static final double BUSY_SHARE = 0.5;
+
+  /** Each failed probe renews it, so a worker returns only after it has passed one. */
+  private static final Duration EXCLUSION = Duration.ofSeconds(30);
+
+  private static final int MAX_PAUSE_TICKS = Timeouts.countTicks(EXCLUSION.dividedBy(2));
+
+  /** What a job needs of the comparison at one tick. */
+  public record Request(
+      List<WorkerSession> attemptWorkers,
+      List<WorkerSession> suspects,
+      int minWorkerCount,
+      LongFunction<Command> probeFactory) {}
+
+  private final Resource resource;
+  private final WorkerRegistry workers;
+  private final Scheduler scheduler;
+
+  /** The workers that have failed each round. */
+  private final Set<WorkerSession> suspects = new LinkedHashSet<>();
+
+  /** The workers that have passed each round. */
+  private final Set<WorkerSession> controls = new LinkedHashSet<>();
+
+  private final Set<WorkerSession> excludedWorkers = new LinkedHashSet<>();
+
+  /** The workers that owe the answer to a probe of the machine. They get no second one. */
+  private final Set<WorkerSession> probingWorkers = new HashSet<>();
+
+  private final Map<WorkerSession, Long> durationNanosByWorker = new HashMap<>();
+  private @Nullable Command probe;
+  private long roundNumber;
+  private long exclusionRoundNumber;
+  private long roundStartNanos;
+  private long limitNanos = PROBE_TIMEOUT.toNanos();
+  private int slownessFactor = 4;
+  private int completedRoundCount;
+  private int pauseTickCount;
+  private int remainingPauseTickCount;
+
+  public PeerComparison(Resource resource, WorkerRegistry workers, Scheduler scheduler) {
+    this.resource = resource;
+    this.workers = workers;
+    this.scheduler = scheduler;
+  }
+
+  public void recordPass(WorkerSession worker, long passedRoundNumber) {
+    boolean wasProbing = probingWorkers.remove(worker);
+    if (passedRoundNumber == roundNumber) {
+      durationNanosByWorker.put(worker, scheduler.getNanos() - roundStartNanos);
+    } else if (wasProbing) {
+      sendProbe(worker);
+    }
+  }
+
+  public Set<WorkerSession> getExcludedWorkers() {
+    return excludedWorkers;
+  }
+
+  /** Makes workers that another comparison has excluded pass this one too before they return. */
+  public void addExcludedWorkers(Set<WorkerSession> others) {
+    excludedWorkers.addAll(others);
+  }
+
+  /** Returns why the attempt must restart, if workers have just been excluded from it. */
+  public Optional<String> handleTick(Request request) {
+    if (probe != null) {
+      if (!isRoundOver()) return Optional.empty();
+      probe = null;
+
+      Optional<String> cause = completeRound(request);
+      if (cause.isPresent()) return cause;
+    }
+    if (completedRoundCount == 0) {
+      if (request.suspects().isEmpty()) pauseTickCount = Math.max(0, pauseTickCount - 1);
+      remainingPauseTickCount = Math.max(0, remainingPauseTickCount - 1);
+      if (remainingPauseTickCount > 0) return Optional.empty();
+      selectParticipants(request.suspects());
+    }
+    if (!controls.isEmpty() || !excludedWorkers.isEmpty()) startRound(request);
+    return Optional.empty();
+  }
+
+  private boolean isMachine() {
+    return resource != Resource.SERVERS;
+  }
+
+  /** A suspect of a slow machine is only a guess, so each participant is judged by the others. */
+  private void selectParticipants(List<WorkerSession> candidates) {
+    suspects.clear();
+    controls.clear();
+    suspects.addAll(candidates);
+    suspects.removeIf(this::isBusy);
+    if (suspects.isEmpty()) return;
+    controls.addAll(workers.selectControls(suspects, roundNumber));
+    if (isMachine()) {
+      controls.removeIf(WorkerSession::isImpaired);
+      controls.addAll(suspects);
+      suspects.addAll(controls);
+      if (controls.size() < 2) controls.clear();
+    }
+    if (controls.isEmpty()) suspects.clear();
+  }
+
+  private boolean isBusy(WorkerSession worker) {
+    return isMachine() && worker.getHeartbeat().processorShare() >= BUSY_SHARE;
+  }
+
+  private void startRound(Request request) {
+    probe = request.probeFactory().apply(++roundNumber);
+    roundStartNanos = scheduler.getNanos();
+    durationNanosByWorker.clear();
+    Stream.of(suspects, controls, excludedWorkers)
+        .flatMap(Set::stream)
+        .distinct()
+        .forEach(this::sendProbe);
+  }
+
+  private void sendProbe(WorkerSession worker) {
+    if (probe != null && (!isMachine() || probingWorkers.add(worker))) worker.sendCommand(probe);
+  }
+
+  /**
+   * A round lasts at least as long as a silence may, so that one pause does not span three rounds.
+   */
+  private boolean isRoundOver() {
+    long elapsedNanos = scheduler.getNanos() - roundStartNanos;
+    OptionalLong referenceNanos = findReferenceNanos();
+    if (referenceNanos.isEmpty()) return elapsedNanos >= PROBE_TIMEOUT.toNanos();
+    limitNanos =
+        slownessFactor * Math.max(referenceNanos.getAsLong(), NOMINAL_PROBE_DURATION.toNanos());
+    return elapsedNanos >= Math.max(limitNanos, Timeouts.TICK.toNanos() * Timeouts.SILENCE_TICKS);
+  }
+
+  /** Returns the median duration of the controls' probes of the machine, once it is known. */
+  private OptionalLong findReferenceNanos() {
+    if (!isMachine() || controls.isEmpty()) return OptionalLong.empty();
+    return controls.stream()
+        .flatMap(worker -> Stream.ofNullable(durationNanosByWorker.get(worker)))
+        .mapToLong(Long::longValue)
+        .sorted()
+        .skip((controls.size() - 1) / 2)
+        .findFirst();
+  }
+
+  private boolean hasPassed(WorkerSession worker) {
+    Long durationNanos = durationNanosByWorker.get(worker);
+    return durationNanos != null && (!isMachine() || durationNanos <= limitNanos);
+  }
+
+  private Optional<String> completeRound(Request request) {
+    // A worker that passes as soon as it is idle was slowed by its tasks, as the next one would be.
+    if (excludedWorkers.removeIf(this::hasPassed)
+        && roundNumber == exclusionRoundNumber + 1
+        && isMachine()) slownessFactor = Math.min(2 * slownessFactor, 16);
+    excludedWorkers.removeIf(worker -> workers.findSession(worker.getConnection()) == null);
+    probingWorkers.removeIf(worker -> workers.findSession(worker.getConnection()) == null);
+    excludedWorkers.forEach(worker -> worker.markImpaired(EXCLUSION));
+    if (isMachine() && findReferenceNanos().isEmpty()) controls.clear();
+    suspects.removeIf(worker -> hasPassed(worker) || isBusy(worker));
+    controls.removeIf(worker -> !hasPassed(worker));
+    boolean isConsistent = !controls.isEmpty() && !suspects.isEmpty();
+    if (isConsistent && ++completedRoundCount < ROUND_COUNT) return Optional.empty();
+    completedRoundCount = 0;
+
+    suspects.retainAll(request.attemptWorkers());
+    // An outage may have ended meanwhile. A slow worker lets a checkpoint through now and then.
+    boolean isHeldUp = isMachine() || !request.suspects().isEmpty();
+    if (isConsistent && !suspects.isEmpty() && isHeldUp && canSpareSuspects(request))
+      return Optional.of(excludeSuspects());
+    // These probes cost processor time and bandwidth, so a job that stays slow gets few of them.
+    if (isMachine()) {
+      remainingPauseTickCount = Math.max(pauseTickCount, 2 * Timeouts.SILENCE_TICKS);
+      if (!request.suspects().isEmpty())
+        pauseTickCount = Math.min(MAX_PAUSE_TICKS, 2 * remainingPauseTickCount);
+    }
+    return Optional.empty();
+  }
+
+  private boolean canSpareSuspects(Request request) {
+    return workers.listResponsive().stream()
+            .filter(worker -> !worker.isImpaired() && !suspects.contains(worker))
+            .count()
+        >= request.minWorkerCount();
+  }
+
+  private String excludeSuspects() {
+    suspects.forEach(worker -> worker.markImpaired(EXCLUSION));
+    excludedWorkers.addAll(suspects);
+    exclusionRoundNumber = roundNumber;
+    String names = suspects.stream().map(WorkerSession::getName).collect(Collectors.joining(", "));
+    String controlName = controls.iterator().next().getName();
+    return isMachine()
+        ? "Worker %s is slow: its %s takes over %d times as long as that of worker %s"
+            .formatted(names, resource.name().toLowerCase(Locale.ROOT), slownessFactor, controlName)
+        : "Worker %s cannot reach a store, input or output that worker %s reaches"
+            .formatted(names, controlName);
+  }
+}

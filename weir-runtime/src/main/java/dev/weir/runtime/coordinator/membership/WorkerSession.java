@@ -1,0 +1,192 @@
+package dev.weir.runtime.coordinator.membership;
+
+import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.platform.Connection;
+import dev.weir.runtime.protocol.AttemptId;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.MessageCodec;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.Timeouts;
+import dev.weir.runtime.protocol.WorkerAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+
+/** The leader's view of one connected worker. */
+public final class WorkerSession {
+
+  static final byte[] PING = MessageCodec.COMMANDS.encodeMessage(new Command.Ping());
+
+  /** A worker must answer for this long before a job restarts for it, or trusts it after a loss. */
+  private static final int SETTLING_TICKS = Timeouts.countTicks(Duration.ofSeconds(10));
+
+  private final Connection connection;
+  private final Report.WorkerHello hello;
+  private boolean isResponsive;
+  private boolean isDraining;
+  private boolean wasLost;
+  private final Queue<Long> unansweredPingNanos = new ArrayDeque<>();
+  private double roundTripNanos;
+  private int silentTickCount;
+  private int responsiveTickCount;
+  private int quarantineTickCount;
+  private int impairedTickCount;
+  private int heartbeatAgeTickCount;
+  private long failedPreparationNanos = Long.MIN_VALUE;
+  private Report.Heartbeat heartbeat =
+      new Report.Heartbeat(
+          List.of(), Map.of(), false, new Report.Readiness(List.of(), List.of()), 0);
+
+  WorkerSession(Connection connection, Report.WorkerHello hello) {
+    this.connection = connection;
+    this.hello = hello;
+  }
+
+  public Connection getConnection() {
+    return connection;
+  }
+
+  public WorkerAddress getAddress() {
+    return hello.worker();
+  }
+
+  public String getName() {
+    return hello.worker().name();
+  }
+
+  /** Returns the job's tasks that the worker last ran before it connected. */
+  public List<Integer> listEarlierTasks(String jobId) {
+    return hello.lastTasksByJobId().getOrDefault(jobId, List.of());
+  }
+
+  public boolean isResponsive() {
+    return isResponsive;
+  }
+
+  /**
+   * Returns whether the worker should get tasks. Another responsive one gets them only if too few
+   * remain.
+   */
+  public boolean isPreferred() {
+    return isResponsive && !isDraining && !isQuarantined() && !isImpaired();
+  }
+
+  public boolean isDraining() {
+    return isDraining;
+  }
+
+  boolean isQuarantined() {
+    return quarantineTickCount > 0;
+  }
+
+  int getQuarantineTickCount() {
+    return quarantineTickCount;
+  }
+
+  public boolean isSettled() {
+    return responsiveTickCount >= SETTLING_TICKS;
+  }
+
+  /** Returns whether the worker has returned from a silence so recently that it may recur. */
+  public boolean isUnstable() {
+    return wasLost && !isSettled();
+  }
+
+  boolean hasLoaded(Command.LoadJob job) {
+    return heartbeat.readiness().loadedJobs().contains(job);
+  }
+
+  /** Returns a moving average over the last few pings. */
+  public double getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  public Report.Heartbeat getHeartbeat() {
+    return heartbeat;
+  }
+
+  /** Returns whether the worker's part of {@code attempt} waits for a server. */
+  public boolean hasOutage(AttemptId attempt) {
+    return heartbeat.attempts().stream()
+        .anyMatch(metrics -> metrics.attempt().equals(attempt) && metrics.outage() != null);
+  }
+
+  /** Returns when a preparation last failed on this worker, or the least value. */
+  public long getFailedPreparationNanos() {
+    return failedPreparationNanos;
+  }
+
+  public void recordFailedPreparation(long nowNanos) {
+    failedPreparationNanos = nowNanos;
+  }
+
+  public void sendCommand(Command command) {
+    connection.sendFrame(MessageCodec.COMMANDS.encodeMessage(command));
+  }
+
+  void recordHeartbeat(Report.Heartbeat newHeartbeat) {
+    heartbeat = newHeartbeat;
+    isDraining |= newHeartbeat.isDraining();
+    heartbeatAgeTickCount = 0;
+    isResponsive = true;
+  }
+
+  void sendPing(long nowNanos) {
+    unansweredPingNanos.add(nowNanos);
+    connection.sendFrame(PING);
+  }
+
+  void recordPong(long nowNanos) {
+    long sentNanos = Objects.requireNonNullElse(unansweredPingNanos.poll(), nowNanos);
+    roundTripNanos += (nowNanos - sentNanos - roundTripNanos) / 4;
+    silentTickCount = 0;
+  }
+
+  void countTick() {
+    responsiveTickCount = isResponsive ? responsiveTickCount + 1 : 0;
+    quarantineTickCount = Math.max(0, quarantineTickCount - 1);
+    impairedTickCount = Math.max(0, impairedTickCount - 1);
+    heartbeatAgeTickCount++;
+    silentTickCount++;
+  }
+
+  /** Returns the age of the first ping after the latest pong. */
+  int getOverdueTickCount() {
+    return Math.max(0, silentTickCount - 1);
+  }
+
+  int getHeartbeatAgeTickCount() {
+    return heartbeatAgeTickCount;
+  }
+
+  void markUnresponsive() {
+    isResponsive = false;
+    wasLost = true;
+  }
+
+  public void markDraining() {
+    isDraining = true;
+    sendCommand(new Command.Drain());
+  }
+
+  void startQuarantine(Duration duration) {
+    quarantineTickCount = Timeouts.countTicks(duration);
+  }
+
+  /** Makes the worker the last resort for {@code duration}, because it has failed probes. */
+  void markImpaired(Duration duration) {
+    impairedTickCount = Timeouts.countTicks(duration);
+  }
+
+  boolean isImpaired() {
+    return impairedTickCount > 0;
+  }
+
+  public ClusterStatus.WorkerStatus describeStatus(int taskCount) {
+    return new ClusterStatus.WorkerStatus(
+        getName(), hello.pid(), getAddress().address(), hello.coreCount(), taskCount, isDraining);
+  }
+}

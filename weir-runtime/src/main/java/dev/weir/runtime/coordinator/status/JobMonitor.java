@@ -1,0 +1,197 @@
+package dev.weir.runtime.coordinator.status;
+
+import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.DocumentFormat;
+import dev.weir.runtime.control.JobStatus.LagStatus;
+import dev.weir.runtime.coordinator.attempt.AttemptController;
+import dev.weir.runtime.coordinator.context.HistoryStore;
+import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.context.JobHistory;
+import dev.weir.runtime.protocol.Timeouts;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Observes one job at each tick, for the parts of its status that need more than one moment, and
+ * stores them for the next leader. It only reads the job, and no checkpoint or recovery waits for
+ * it. Runs in the leader's event loop.
+ */
+public final class JobMonitor {
+  static final DocumentFormat<Document> FORMAT =
+      new DocumentFormat<>("job-history", 1, Document.class);
+  private static final String PARENT_KEY = "job-history";
+
+  /** The period of stores while there is a backlog, and of reads of a missing manifest. */
+  private static final int SHORT_PERIOD_TICKS = Timeouts.countTicks(Duration.ofSeconds(2));
+
+  /** The period of stores without a backlog, which bounds the drift of the stored clocks. */
+  private static final int LONG_PERIOD_TICKS = Timeouts.countTicks(Duration.ofMinutes(10));
+
+  /** A smaller backlog is within the error of the samples. */
+  private static final long MIN_BACKLOG_MILLIS = 1000;
+
+  record Document(long term, JobHistory.State history, LagTracker.State lag)
+      implements HistoryStore.Document {}
+
+  private final JobContext job;
+  private final HistoryStore<Document> store;
+  private final LagTracker lag;
+  private final List<LagStatus> lags = new ArrayList<>();
+  private SteadyMessage bottleneck = new SteadyMessage();
+  private @Nullable CheckpointRef initialRef;
+  private @Nullable CheckpointRef trackedRef;
+  private @Nullable CheckpointLog previousLog;
+  private boolean isReadingManifest;
+  private boolean isBacklogStored;
+  private long nextReadTick;
+  private long tickCount;
+  private int runningTickCount;
+  private int pendingWriteTickCount;
+
+  public JobMonitor(JobContext job) {
+    this.job = job;
+    lag =
+        new LagTracker(
+            job.leader().platform().scheduler()::getEpochMillis,
+            job.getRecord().checkpoints().nextCheckpoint());
+    store =
+        new HistoryStore<>(
+            job.leader(),
+            PARENT_KEY + "/" + job.getRecord().name(),
+            FORMAT,
+            this::restoreDocument,
+            this::buildDocument);
+  }
+
+  public void handleTick(@Nullable AttemptController attempt) {
+    tickCount++;
+    CheckpointLog log = job.getRecord().checkpoints();
+    pendingWriteTickCount =
+        job.store().hasPendingChanges() && log.equals(previousLog) ? pendingWriteTickCount + 1 : 0;
+    previousLog = log;
+    loadManifest(log.published());
+    if (attempt == null) loadManifest(log.saved());
+    if (attempt != null && attempt.isRunning()) {
+      runningTickCount++;
+      bottleneck.recordSample(JobStatusBuilder.findBottleneck(attempt));
+    } else {
+      runningTickCount = 0;
+      bottleneck = new SteadyMessage();
+    }
+    if (store.isLoaded()) {
+      trackPublication();
+      if (attempt != null)
+        lag.recordSamples(
+            attempt.listMetrics().stream()
+                .flatMap(metrics -> Stream.ofNullable(metrics.input()))
+                .toList());
+    }
+    boolean isLagDue =
+        runningTickCount % LONG_PERIOD_TICKS == SHORT_PERIOD_TICKS
+            || (attempt != null
+                && tickCount % SHORT_PERIOD_TICKS == 0
+                && (isBacklogStored || hasBacklog()));
+    if (job.history().takeChange() || isLagDue) store.markChanged();
+    store.handleTick();
+  }
+
+  public long computeLagMillis() {
+    if (store.isLoaded()) trackPublication();
+    return findLagOrigin().map(lag::computeLagMillis).orElse(0L);
+  }
+
+  List<LagStatus> listLags() {
+    return List.copyOf(lags);
+  }
+
+  boolean hasBacklog() {
+    return findLagOrigin().map(lag::computeBacklogMillis).orElse(0L) >= MIN_BACKLOG_MILLIS;
+  }
+
+  /** Returns the task or channel that has limited the rate for some seconds. */
+  Optional<String> findBottleneck() {
+    return bottleneck.findMessage();
+  }
+
+  /** Returns for how long a write of the job's record has been in progress. */
+  Duration getPendingWriteDuration() {
+    return Timeouts.TICK.multipliedBy(pendingWriteTickCount);
+  }
+
+  /**
+   * Until the first publication, the lag counts from the oldest saved checkpoint. The time of a
+   * submission's restore point is from a worker's clock, so the present replaces it.
+   */
+  private Optional<CheckpointRef> findLagOrigin() {
+    CheckpointLog log = job.getRecord().checkpoints();
+    if (log.published() != null) return Optional.of(log.published());
+    if (initialRef == null && log.saved() != null) {
+      CheckpointRef saved = log.saved();
+      initialRef =
+          log.unpublished().isEmpty()
+              ? new CheckpointRef(
+                  saved.checkpoint(),
+                  saved.checkpointId(),
+                  saved.manifestObject(),
+                  job.leader().platform().scheduler().getEpochMillis())
+              : log.unpublished().getFirst();
+    }
+    return Optional.ofNullable(initialRef);
+  }
+
+  private void trackPublication() {
+    CheckpointRef origin = findLagOrigin().orElse(null);
+    if (origin == null || origin.equals(trackedRef)) return;
+    job.manifests()
+        .findManifest(origin)
+        .ifPresent(
+            manifest -> {
+              trackedRef = origin;
+              lag.recordPublished(origin, manifest.sources());
+              JobHistory.appendEntry(
+                  lags,
+                  new LagStatus(
+                      job.leader().platform().scheduler().getEpochMillis(),
+                      lag.computeLagMillis(origin)));
+            });
+  }
+
+  /** Reads a manifest that an earlier leader saved. No attempt reads that of an ended job. */
+  private void loadManifest(@Nullable CheckpointRef ref) {
+    if (ref == null
+        || isReadingManifest
+        || tickCount < nextReadTick
+        || job.manifests().findManifest(ref).isPresent()) return;
+    isReadingManifest = true;
+    job.leader()
+        .loop()
+        .runBlocking(
+            () -> CheckpointManifest.FORMAT.readDocument(job.objects(), ref.manifestObject()),
+            manifest -> {
+              isReadingManifest = false;
+              job.manifests().addManifest(ref, manifest);
+            },
+            _ -> {
+              isReadingManifest = false;
+              nextReadTick = tickCount + SHORT_PERIOD_TICKS;
+            });
+  }
+
+  private void restoreDocument(Document stored) {
+    job.history().restoreState(stored.history(), job.getRecord().checkpoints().saved());
+    lag.restoreState(stored.lag());
+    isBacklogStored = !stored.lag().timelines().isEmpty();
+  }
+
+  private Document buildDocument() {
+    if (trackedRef != null) isBacklogStored = hasBacklog();
+    return new Document(
+        job.leader().term(), job.history().captureState(), lag.captureState(isBacklogStored));
+  }
+}

@@ -1,0 +1,194 @@
+package dev.weir.runtime.coordinator.status;
+
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.JobStatus.RecoveryStatus;
+import dev.weir.runtime.control.JobStatus.StageStatus;
+import dev.weir.runtime.control.JobStatus.WatermarkStatus;
+import dev.weir.runtime.coordinator.attempt.AttemptController;
+import dev.weir.runtime.coordinator.attempt.GarbageCollector;
+import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.protocol.AttemptMetrics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a job's status, with one sentence on what holds the job up. */
+public record JobStatusBuilder(
+    JobContext job,
+    @Nullable AttemptController attempt,
+    GarbageCollector collector,
+    JobMonitor monitor) {
+  private static final long SLOW_PHASE_MILLIS = 5000;
+  private static final long RECOVERY_WINDOW_MILLIS = 60_000;
+  private static final int REPEATED_RECOVERY_COUNT = 3;
+  private static final double SATURATED_FRACTION = 0.8;
+
+  /**
+   * Builds the status of a job that has a configuration. {@code waitingReason} is why the job has
+   * no attempt, or else an outage of the metadata store.
+   */
+  public JobStatus buildStatus(JobState state, Optional<String> waitingReason) {
+    JobRecord record = job.getRecord();
+    CheckpointLog log = record.checkpoints();
+    Optional<CheckpointManifest> manifest = job.manifests().findManifest(log.saved());
+    List<StageStatus> stages = attempt == null ? List.of() : mergeStages(attempt);
+    List<WatermarkStatus> watermarks =
+        StageWatermarks.listWatermarks(
+            stages, manifest.map(CheckpointManifest::sources).orElse(List.of()));
+    long lagMillis = state.isActive() ? monitor.computeLagMillis() : 0;
+    Optional<String> warning =
+        waitingReason.or(
+            () ->
+                Optional.ofNullable(attempt)
+                    .flatMap(current -> findWarning(current, lagMillis, watermarks)));
+    String message =
+        warning
+            .or(() -> Optional.ofNullable(attempt).map(_ -> describeHealthyJob(stages, watermarks)))
+            .orElse(record.goal().message());
+    long latestCheckpoint =
+        log.unpublished().isEmpty()
+            ? log.getPublishedNumber()
+            : log.unpublished().getLast().checkpoint();
+    return new JobStatus(
+        record.name(),
+        record.id(),
+        state,
+        message,
+        state == JobState.RUNNING && warning.isPresent(),
+        record.epoch(),
+        job.getConfiguration().settings(),
+        latestCheckpoint,
+        log.getPublishedNumber(),
+        lagMillis,
+        manifest.map(CheckpointManifest::computeWatermark).orElse(Long.MIN_VALUE),
+        manifest.stream()
+            .flatMap(CheckpointManifest::streamPositions)
+            .mapToLong(PartitionPosition::offset)
+            .sum(),
+        job.history().getSavedRowCounts(),
+        log.savepoints().stream().map(CheckpointRef::checkpoint).toList(),
+        stages,
+        watermarks,
+        job.history().listCheckpoints(),
+        monitor.listLags(),
+        job.history().listRecoveries(),
+        job.history().listHalts(),
+        collector.findFailure().orElse(""));
+  }
+
+  private static List<StageStatus> mergeStages(AttemptController attempt) {
+    Map<String, StageStatus> stagesByName = new LinkedHashMap<>();
+    attempt
+        .listMetrics()
+        .forEach(
+            metrics ->
+                metrics
+                    .stages()
+                    .forEach(
+                        stage -> stagesByName.merge(stage.name(), stage, StageStatus::mergeWith)));
+    return List.copyOf(stagesByName.values());
+  }
+
+  /** Returns why the job is not healthy, with the most specific cause first. */
+  private Optional<String> findWarning(
+      AttemptController current, long lagMillis, List<WatermarkStatus> watermarks) {
+    if (!current.isRunning())
+      return current.findOutage().or(() -> Optional.of("Tasks are restoring their state."));
+    return current
+        .findOutage()
+        .or(this::findSlowMetadataStore)
+        .or(this::findSlowSink)
+        .or(() -> current.findSlowCheckpoint(SLOW_PHASE_MILLIS))
+        .or(() -> findHighLag(lagMillis))
+        // Partitions drift apart while the job reads a backlog as fast as it can.
+        .or(
+            () ->
+                StageWatermarks.findLaggingPartition(watermarks)
+                    .filter(_ -> monitor.findBottleneck().isEmpty()))
+        .or(() -> collector.findFailure().map("The snapshot store is growing. "::concat))
+        .or(this::findRepeatedRecovery);
+  }
+
+  /** Between its restarts, such a job shows no other symptom. */
+  private Optional<String> findRepeatedRecovery() {
+    long startMillis =
+        job.leader().platform().scheduler().getEpochMillis() - RECOVERY_WINDOW_MILLIS;
+    List<RecoveryStatus> recent =
+        job.history().listRecoveries().stream()
+            .filter(recovery -> !recovery.isPlanned() && recovery.epochMillis() >= startMillis)
+            .toList();
+    return recent.size() < REPEATED_RECOVERY_COUNT
+        ? Optional.empty()
+        : Optional.of("The job restarts repeatedly. " + recent.getLast().cause());
+  }
+
+  private String describeHealthyJob(List<StageStatus> stages, List<WatermarkStatus> watermarks) {
+    return monitor
+        .findBottleneck()
+        .or(() -> StageWatermarks.findFunctionWithoutWatermark(stages, watermarks))
+        .orElse("Nothing holds the job up.");
+  }
+
+  private Optional<String> findSlowMetadataStore() {
+    return monitor.getPendingWriteDuration().toMillis() > SLOW_PHASE_MILLIS
+        ? Optional.of("The metadata store does not confirm a write, so no checkpoint is saved.")
+        : Optional.empty();
+  }
+
+  private Optional<String> findSlowSink() {
+    return job.getRecord().checkpoints().unpublished().stream()
+        .findFirst()
+        .filter(oldest -> job.history().getMillisSinceSave(oldest.checkpoint()) > SLOW_PHASE_MILLIS)
+        .map(
+            oldest ->
+                "The sink is still writing checkpoint %d, which slows intake."
+                    .formatted(oldest.checkpoint()));
+  }
+
+  /** A job that keeps up lags by at most about two intervals. */
+  private Optional<String> findHighLag(long lagMillis) {
+    if (lagMillis
+        <= 2 * job.getConfiguration().settings().checkpointIntervalMillis() + SLOW_PHASE_MILLIS)
+      return Optional.empty();
+    return Optional.of(
+        (monitor.hasBacklog()
+                ? "Output lags, because the input has a backlog."
+                : "Output lags, because no recent checkpoint is published.")
+            + monitor.findBottleneck().map(" "::concat).orElse(""));
+  }
+
+  /**
+   * Returns what limits the rate at this moment. The last saturated stage is the cause; stages
+   * before it are only back-pressured by it.
+   */
+  static Optional<String> findBottleneck(AttemptController current) {
+    return mergeStages(current).reversed().stream()
+        .filter(stage -> stage.busyFraction() > SATURATED_FRACTION)
+        .findFirst()
+        .map(
+            stage ->
+                "Task %d of %s, on worker %s, is saturated and limits the rate."
+                    .formatted(
+                        stage.busiestTask(),
+                        stage.name(),
+                        current
+                            .getWorkers()
+                            .get(current.getPlacement().taskOwners().get(stage.busiestTask()))
+                            .getName()))
+        .or(
+            () ->
+                current.listMetrics().stream()
+                    .map(AttemptMetrics::blockedChannel)
+                    .filter(channel -> !channel.isEmpty())
+                    .findFirst()
+                    .map(channel -> "The channel from " + channel + " is out of credit."));
+  }
+}

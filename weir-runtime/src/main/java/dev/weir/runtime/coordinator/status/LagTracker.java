@@ -1,0 +1,186 @@
+package dev.weir.runtime.coordinator.status;
+
+import dev.weir.api.source.EndOffset;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.coordinator.status.OffsetTimeline.Point;
+import dev.weir.runtime.protocol.AttemptMetrics.InputSample;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+
+/**
+ * Computes the age of a job's oldest unpublished input, from the end offsets that readers learn in
+ * their fetches (journal/true-lag.md).
+ *
+ * <p>Invariant: all times are on the job clock, which is the leader's clock plus a skew. A new
+ * leader chooses its skew so that the job clock continues, by the monotonic clock of a worker that
+ * both leaders know. Only if no such worker is left are the two leaders' clocks compared.
+ */
+final class LagTracker {
+  private static final int MAX_STORED_POINT_COUNT = 4096;
+  private static final int MAX_STORED_CLOCK_COUNT = 16;
+
+  /**
+   * What the next leader needs.
+   *
+   * @param skewsByFirstCheckpoint the skew of each term, by the first checkpoint that it may
+   *     trigger
+   * @param clockOffsets the job clock minus the clock of a worker, by its instance id
+   * @param timelines by source and partition; empty unless the job has a backlog
+   */
+  record State(
+      Map<Long, Long> skewsByFirstCheckpoint,
+      Map<String, Long> clockOffsets,
+      Map<String, List<Point>> timelines) {}
+
+  private record WorkerClock(long clockMillis, long offsetMillis) {}
+
+  private final LongSupplier leaderClock;
+  private final long firstCheckpoint;
+  private final NavigableMap<Long, Long> skewsByFirstCheckpoint = new TreeMap<>(Map.of(0L, 0L));
+  private final Map<String, OffsetTimeline> timelines = new TreeMap<>();
+  private final Map<String, Long> publishedOffsets = new HashMap<>();
+  private Map<String, Long> earlierClockOffsets = Map.of();
+  private Map<String, WorkerClock> workerClocks = Map.of();
+  private boolean hasSamples;
+
+  /** {@code firstCheckpoint} is the first one that this leader may trigger. */
+  LagTracker(LongSupplier leaderClock, long firstCheckpoint) {
+    this.leaderClock = leaderClock;
+    this.firstCheckpoint = firstCheckpoint;
+  }
+
+  /** Continues from an earlier leader. It must precede all samples. */
+  void restoreState(State state) {
+    skewsByFirstCheckpoint.putAll(state.skewsByFirstCheckpoint());
+    earlierClockOffsets = state.clockOffsets();
+    state.timelines().forEach((name, points) -> timelines.put(name, new OffsetTimeline(points)));
+  }
+
+  /** Takes the latest sample of each worker. One that was passed before is ignored. */
+  void recordSamples(List<InputSample> samples) {
+    if (samples.isEmpty()) return;
+    if (!hasSamples) alignClock(samples);
+    long nowMillis = getJobMillis();
+    Map<String, WorkerClock> previousClocks = workerClocks;
+    workerClocks = new TreeMap<>();
+    for (InputSample sample : samples) {
+      WorkerClock previous = previousClocks.get(sample.instanceId());
+      boolean isRepeated = previous != null && previous.clockMillis() == sample.clockMillis();
+      workerClocks.put(
+          sample.instanceId(),
+          isRepeated
+              ? Objects.requireNonNull(previous)
+              : new WorkerClock(sample.clockMillis(), nowMillis - sample.clockMillis()));
+      if (!isRepeated)
+        sample
+            .endOffsetsBySource()
+            .forEach((source, ends) -> ends.forEach(end -> recordEnd(source, end, nowMillis)));
+    }
+  }
+
+  /** A sample is read some time after it was taken, so the largest skew is the most exact. */
+  private void alignClock(List<InputSample> samples) {
+    samples.stream()
+        .filter(sample -> earlierClockOffsets.containsKey(sample.instanceId()))
+        .mapToLong(
+            sample ->
+                sample.clockMillis()
+                    + earlierClockOffsets.getOrDefault(sample.instanceId(), 0L)
+                    - leaderClock.getAsLong())
+        .max()
+        .ifPresent(skewMillis -> skewsByFirstCheckpoint.put(firstCheckpoint, skewMillis));
+  }
+
+  private void recordEnd(String source, EndOffset end, long nowMillis) {
+    hasSamples = true;
+    timelines
+        .computeIfAbsent(formatName(source, end.partition()), _ -> new OffsetTimeline(List.of()))
+        .addPoint(new Point(nowMillis - end.ageMillis(), end.offset()));
+  }
+
+  /**
+   * Records the offsets of the latest published checkpoint. A partition without a timeline had no
+   * known backlog, so it ended at its offset at the trigger.
+   */
+  void recordPublished(CheckpointRef published, List<SourceSnapshot> sources) {
+    skewsByFirstCheckpoint.headMap(findSkew(published.checkpoint()).getKey(), false).clear();
+    publishedOffsets.clear();
+    for (SourceSnapshot source : sources) {
+      for (PartitionPosition position : source.listPositions()) {
+        if (position.isFinished()) continue;
+        String name = formatName(source.name(), position.partition());
+        publishedOffsets.put(name, position.offset());
+        timelines
+            .computeIfAbsent(
+                name,
+                _ ->
+                    new OffsetTimeline(
+                        List.of(new Point(getTriggerMillis(published), position.offset()))))
+            .dropPointsBefore(position.offset());
+      }
+    }
+    timelines.keySet().retainAll(publishedOffsets.keySet());
+  }
+
+  /**
+   * Returns the lag, given the checkpoint of the latest {@link #recordPublished} or a later one.
+   */
+  long computeLagMillis(CheckpointRef published) {
+    return Math.max(
+        0, getJobMillis() - getTriggerMillis(published) + computeBacklogMillis(published));
+  }
+
+  /** Returns the age, at its trigger, of the oldest input that {@code published} did not cover. */
+  long computeBacklogMillis(CheckpointRef published) {
+    long triggerMillis = getTriggerMillis(published);
+    long oldestMillis = triggerMillis;
+    for (Map.Entry<String, Long> entry : publishedOffsets.entrySet())
+      oldestMillis =
+          Math.min(
+              oldestMillis,
+              Objects.requireNonNull(timelines.get(entry.getKey()))
+                  .findAppendMillis(entry.getValue()));
+    return triggerMillis - oldestMillis;
+  }
+
+  State captureState(boolean hasBacklog) {
+    Map<String, Long> clockOffsets = new TreeMap<>();
+    workerClocks.entrySet().stream()
+        .limit(MAX_STORED_CLOCK_COUNT)
+        .forEach(entry -> clockOffsets.put(entry.getKey(), entry.getValue().offsetMillis()));
+    Map<String, List<Point>> pointsByName = new TreeMap<>();
+    int maxPointCount = Math.max(2, MAX_STORED_POINT_COUNT / Math.max(1, timelines.size()));
+    timelines.entrySet().stream()
+        .limit(hasBacklog ? MAX_STORED_POINT_COUNT / 2 : 0)
+        .forEach(
+            entry -> pointsByName.put(entry.getKey(), entry.getValue().listPoints(maxPointCount)));
+    return new State(
+        new TreeMap<>(skewsByFirstCheckpoint),
+        hasSamples || earlierClockOffsets.isEmpty() ? clockOffsets : earlierClockOffsets,
+        pointsByName);
+  }
+
+  private long getJobMillis() {
+    return leaderClock.getAsLong() + findSkew(Long.MAX_VALUE).getValue();
+  }
+
+  private long getTriggerMillis(CheckpointRef ref) {
+    return ref.triggerEpochMillis() + findSkew(ref.checkpoint()).getValue();
+  }
+
+  private Map.Entry<Long, Long> findSkew(long checkpoint) {
+    return Objects.requireNonNullElse(
+        skewsByFirstCheckpoint.floorEntry(checkpoint), skewsByFirstCheckpoint.firstEntry());
+  }
+
+  private static String formatName(String source, int partition) {
+    return source + "/" + partition;
+  }
+}

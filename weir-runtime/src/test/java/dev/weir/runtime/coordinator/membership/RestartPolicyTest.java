@@ -1,0 +1,121 @@
+package dev.weir.runtime.coordinator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.runtime.platform.Connection;
+import dev.weir.runtime.protocol.Failure;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.WorkerAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RestartPolicyTest {
+  private static final Failure RECORD_FAILURE = new Failure("failed at offset=7", 3);
+
+  private final RestartPolicy policy = new RestartPolicy();
+  private final List<WorkerSession> workers =
+      Stream.of("a", "b", "c").map(RestartPolicyTest::createSession).toList();
+
+  @Test
+  void haltsAtOnceOnAFatalFailureAndNeverOnAnOutage() {
+    for (int count = 0; count < 1000; count++)
+      assertThat(policy.recordFailure(new Failure("The store is down", 0))).isEmpty();
+    assertThat(policy.recordFailure(new Failure("Offset 7 was deleted", 1)))
+        .contains("Offset 7 was deleted");
+  }
+
+  @Test
+  void haltsWhenAFailureRecursWithNoCheckpointInBetween() {
+    policy.recordFailure(RECORD_FAILURE);
+    assertThat(policy.recordFailure(RECORD_FAILURE)).isEmpty();
+    policy.recordProgress();
+    assertThat(policy.recordFailure(RECORD_FAILURE)).isEmpty();
+    assertThat(policy.recordFailure(new Failure("failed at offset=8", 3))).isEmpty();
+    assertThat(policy.recordFailure(RECORD_FAILURE)).isEmpty();
+    assertThat(policy.recordFailure(RECORD_FAILURE).orElseThrow()).contains("offset=7");
+  }
+
+  @Test
+  void haltsOnFailuresWhoseMessagesAllDiffer() {
+    assertThat(
+            IntStream.rangeClosed(1, 1000)
+                .filter(
+                    count -> policy.recordFailure(new Failure("Object@" + count, 3)).isPresent())
+                .findFirst())
+        .hasValue(100);
+  }
+
+  @Test
+  void backsOffUpToALimitAndStartsAnewAfterProgress() {
+    List<Duration> delays = Stream.generate(policy::countRestart).limit(100).toList();
+    assertThat(delays).isSorted().endsWith(Duration.ofSeconds(10));
+    policy.recordProgress();
+    assertThat(policy.countRestart())
+        .isEqualTo(delays.getFirst())
+        .isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void quarantinesTheWorkerThatTwoBrokenLinksShare() {
+    policy.recordBrokenLink(workers.get(0), workers.get(1));
+    assertThat(listQuarantinedNames()).isEmpty();
+    policy.recordBrokenLink(workers.get(1), workers.get(2));
+    assertThat(listQuarantinedNames()).containsExactly("b");
+  }
+
+  @Test
+  void forgetsTheBrokenLinksOfALostWorker() {
+    policy.recordBrokenLink(workers.get(0), workers.get(1));
+    policy.forgetWorker(workers.get(1));
+    policy.recordBrokenLink(workers.get(0), workers.get(2));
+    assertThat(listQuarantinedNames()).isEmpty();
+  }
+
+  @Test
+  void quarantinesOneEndWhenJobsReportOppositeDirections() {
+    RestartPolicy otherPolicy = new RestartPolicy();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      policy.recordAttempt(workers);
+      otherPolicy.recordAttempt(workers);
+      policy.recordBrokenLink(workers.get(0), workers.get(1));
+      otherPolicy.recordBrokenLink(workers.get(1), workers.get(0));
+    }
+    assertThat(listQuarantinedNames()).containsExactly("b");
+  }
+
+  @Test
+  void quarantinesThePeerOfAWorkerThatWasTheLastResort() {
+    workers.get(0).startQuarantine(Duration.ofMinutes(5));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      policy.recordAttempt(workers);
+      policy.recordBrokenLink(workers.get(0), workers.get(1));
+    }
+    assertThat(listQuarantinedNames()).containsExactly("a", "b");
+  }
+
+  private List<String> listQuarantinedNames() {
+    return workers.stream()
+        .filter(WorkerSession::isQuarantined)
+        .map(WorkerSession::getName)
+        .toList();
+  }
+
+  static WorkerSession createSession(String name) {
+    Connection unusedConnection =
+        new Connection() {
+          @Override
+          public void sendFrame(List<ByteBuffer> parts) {}
+
+          @Override
+          public void close() {}
+        };
+    return new WorkerSession(
+        unusedConnection,
+        new Report.WorkerHello(1, new WorkerAddress(name, name, ""), 1, 1, Map.of()));
+  }
+}

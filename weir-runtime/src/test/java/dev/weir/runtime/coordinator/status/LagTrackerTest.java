@@ -1,0 +1,102 @@
+package dev.weir.runtime.coordinator.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.weir.api.source.EndOffset;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.coordinator.context.JobHistory;
+import dev.weir.runtime.protocol.AttemptMetrics.InputSample;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.LongRange;
+
+class LagTrackerTest {
+  private static final int STEP_MILLIS = 500;
+  private static final int STEP_COUNT = 400;
+  private static final int CHECKPOINT_STEPS = 10;
+  private static final int FAILOVER_STEPS = 12;
+  private static final long WORKER_CLOCK_START_MILLIS = -987_654_321;
+
+  private long nowMillis;
+
+  /**
+   * The job reads at 40% of the mean rate of an input whose rate changes every 20 s. Twice, a
+   * leader with another clock takes over.
+   */
+  @Property(tries = 200, seed = "17")
+  void matchesAgeOfOldestUnpublishedRecordAcrossLeadersWithSkewedClocks(
+      @ForAll long seed, @ForAll @LongRange(min = -3_600_000, max = 3_600_000) long skewMillis)
+      throws Exception {
+    long[] endOffsets = generateEndOffsets(new Random(seed));
+    nowMillis = 0;
+    long leaderSkewMillis = 0;
+    LagTracker tracker = new LagTracker(() -> nowMillis, 1);
+    CheckpointRef published = new CheckpointRef(0, null, "", 0);
+    long publishedOffset = 0;
+    tracker.recordPublished(published, createSources(0));
+    for (int step = 1; step < STEP_COUNT; step++) {
+      if (step % 150 == 0) {
+        JobMonitor.Document stored =
+            new JobMonitor.Document(
+                1,
+                new JobHistory.State(List.of(), List.of(), List.of()),
+                tracker.captureState(true));
+        leaderSkewMillis += skewMillis;
+        long newSkewMillis = leaderSkewMillis;
+        tracker = new LagTracker(() -> nowMillis + newSkewMillis, published.checkpoint() + 1);
+        tracker.restoreState(
+            JobMonitor.FORMAT
+                .decodeDocument("key", JobMonitor.FORMAT.encodeDocument(stored))
+                .lag());
+        tracker.recordPublished(published, createSources(publishedOffset));
+        step += FAILOVER_STEPS;
+      }
+      nowMillis = (long) step * STEP_MILLIS;
+      tracker.recordSamples(
+          List.of(
+              new InputSample(
+                  "worker",
+                  WORKER_CLOCK_START_MILLIS + nowMillis,
+                  Map.of("input", List.of(new EndOffset(0, endOffsets[step], 0))))));
+      if (step % CHECKPOINT_STEPS == 0) {
+        publishedOffset = Math.min(endOffsets[step], publishedOffset + 400 * CHECKPOINT_STEPS);
+        published =
+            new CheckpointRef(published.checkpoint() + 1, null, "", nowMillis + leaderSkewMillis);
+        tracker.recordPublished(published, createSources(publishedOffset));
+      }
+      int appendStep = 0;
+      while (appendStep < step && endOffsets[appendStep] <= publishedOffset) appendStep++;
+      assertThat(tracker.computeLagMillis(published))
+          .as("step=%d", step)
+          .isCloseTo(
+              (long) (step - appendStep) * STEP_MILLIS,
+              within((long) CHECKPOINT_STEPS * STEP_MILLIS));
+    }
+  }
+
+  private static long[] generateEndOffsets(Random random) {
+    long[] endOffsets = new long[STEP_COUNT];
+    int recordsPerStep = 1000;
+    for (int step = 1; step < STEP_COUNT; step++) {
+      if (step % 40 == 0) recordsPerStep = random.nextInt(200, 1800);
+      endOffsets[step] = endOffsets[step - 1] + recordsPerStep + random.nextInt(100);
+    }
+    return endOffsets;
+  }
+
+  private static List<SourceSnapshot> createSources(long offset) {
+    return List.of(
+        new SourceSnapshot(
+            "input",
+            List.of(
+                new PartitionState(
+                    new PartitionPosition(0, offset, false, ""), 0, 0, null, null))));
+  }
+}
