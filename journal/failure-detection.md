@@ -45,6 +45,9 @@ Two first versions failed in the simulator:
 - **Probing only when publications stopped.** Behind a slow link, checkpoints kept completing while the backlog grew to 12.7 s, and no probe ran. The trigger is now the lag, backlog included.
 - **Readmitting a worker by the probe that had evicted it.** With a slow disk, a worker had tasks 30 s later, probably because its processor probe had been delayed first. It must now pass all three.
 
+One saturated sample of a task also started probes at first. Each checkpoint is such a burst, so a healthy job at 1,000,000 events/s spent 1.8% of a worker's CPU on them.
+A task must now limit the rate for some seconds. That cost was not measured again.
+
 ## Joining workers
 
 Every worker keeps links to all others, and loads each active job. Its heartbeat lists what is missing. A recovery leaves out a worker that is not ready, or that was silent in the last 10 s.

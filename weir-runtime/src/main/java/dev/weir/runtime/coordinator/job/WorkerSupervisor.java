@@ -28,11 +28,11 @@ import org.jspecify.annotations.Nullable;
  * resource judge them. A job that keeps up costs no probe. Runs in the leader's event loop.
  */
 public final class WorkerSupervisor {
-  /** A restore that takes this long, or this much lag beyond the interval, is worth some probes. */
+  /**
+   * A restore that takes this long, or this much lag beyond the interval, is worth some probes. A
+   * lag of two intervals is always normal.
+   */
   private static final Duration TOLERATED_DELAY = Duration.ofSeconds(2);
-
-  /** A task that is busy for this fraction of the time limits the rate. */
-  private static final double SATURATED_FRACTION = 0.8;
 
   private final JobContext job;
   private final JobMonitor monitor;
@@ -136,20 +136,17 @@ public final class WorkerSupervisor {
    * longest round trip, has not acknowledged yet, or was the last to.
    */
   private List<WorkerSession> listSlowSuspects(AttemptController attempt) {
-    WorkerSession busiest =
-        Collections.max(
-            attempt.getWorkers(),
-            Comparator.comparingDouble(WorkerSupervisor::computeBusyFraction));
-    long delayMillis =
+    long intervalMillis = job.getConfiguration().settings().checkpointIntervalMillis();
+    boolean isLate =
         attempt.isRunning()
-            ? monitor.computeLagMillis()
-                - job.getConfiguration().settings().checkpointIntervalMillis()
-            : Timeouts.TICK.toMillis() * attemptTickCount;
-    boolean isLate = delayMillis > TOLERATED_DELAY.toMillis();
-    if (!isLate && computeBusyFraction(busiest) < SATURATED_FRACTION) return List.of();
+            ? monitor.computeLagMillis() - intervalMillis
+                > Math.max(intervalMillis, TOLERATED_DELAY.toMillis())
+            : attemptTickCount > Timeouts.countTicks(TOLERATED_DELAY);
+    if (!isLate && monitor.findBottleneck().isEmpty()) return List.of();
     List<WorkerSession> byReportTime = List.copyOf(workersByReportTime);
     return Stream.of(
-            busiest,
+            Collections.max(
+                byReportTime, Comparator.comparingDouble(WorkerSupervisor::computeBusyFraction)),
             Collections.max(
                 byReportTime, Comparator.comparingDouble(WorkerSession::getRoundTripNanos)),
             byReportTime.getFirst(),

@@ -115,7 +115,7 @@ public final class JobMonitor {
   }
 
   /** Returns the task or channel that has limited the rate for some seconds. */
-  Optional<String> findBottleneck() {
+  public Optional<String> findBottleneck() {
     return bottleneck.findMessage();
   }
 
