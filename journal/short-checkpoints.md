@@ -93,3 +93,10 @@ The manifest had 584 KB; gzip makes it 77 KB for 2 ms more. Manifests of differe
 | 20,024 | 15.2 | 29.2 | 113 | 4,627 | 4,873 | 2.8 | 11 | 62 |
 
 Bundles kept up to 12 MB of unused bytes for each worker. That fell when 16 windows were packed, and then rose again.
+
+A second run, with the new retirement and the meter job's plain records, had 104 to 122 objects, roots of at most 5,764 bytes, and recoveries of 150 and 118 ms.
+It uploaded 86 to 139 KB of state in a checkpoint, against 142 to 180 KB before. Roots and time maps make that gain smaller than the one for a single tree.
+
+## Still open
+
+The close of a quarter-hour is one checkpoint of 3.3 million rows. On the cluster it was saved in 3.5 s, once, while caches were refilled. Its bytes were not reduced.
