@@ -20,7 +20,7 @@ Compare within a column only: the second was measured under more load.
   Property tests compare both paths on randomly edited records. It takes 0.36 of Jackson's time; the first version took 0.53.
 - Wrong guess: the byte-wise fast path would take about 60 ns. Even the word-wise one is far from that, and it was not profiled.
   The decoder benchmark reads a million separate arrays, so it includes cache misses.
-- Records with a text field or an unknown JSON field always take the library path.
+- CSV records with a text field always take the library path. JSON records did too, until the change in live-cost.md.
 - FastCSV parses one record at a time. Reading a whole file with it would let one unclosed quote consume the following records, and gives no byte positions.
 
 ## Forms of saved files
