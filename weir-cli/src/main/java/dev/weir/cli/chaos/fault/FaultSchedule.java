@@ -153,7 +153,9 @@ public final class FaultSchedule {
   }
 
   private static String rescaleJob(FaultContext context, String jobName) throws IOException {
-    int parallelism = context.random().nextInt(3, 13);
+    // Nearly all workers keep a task, so that a large cluster keeps routing through its grid.
+    int minParallelism = Math.max(3, context.cluster().listNodes(Role.WORKER).size() - 1);
+    int parallelism = context.random().nextInt(minParallelism, minParallelism + 10);
     try (ApiClient client = context.cluster().connectClient(ChaosCluster.LEADER_TIMEOUT)) {
       client.rescaleJob(jobName, parallelism);
     }
