@@ -25,7 +25,8 @@ Bytes matter as much on those machines. The 9.4 MB cross brokers' links five tim
 ## Results
 
 On those machines, with 30 GB of state and all changes up to `cc64c34`, one run of 150 s took a median of 285 ms from the save to the confirmed commit, 449 ms at the 90th percentile,
-and no store read. **One episode reached 2.65 s, and its cause is unknown**; slow steps and brokers have been logged since. An empty checkpoint took 50 to 90 ms, and 3 million rows 1.2 to 2.6 s.
+and no store read. **One episode reached 2.65 s, and its cause is unknown**; slow steps and brokers have been logged since.
+In a later run, one commit waited 0.5 to 1.6 s for produce requests at most brokers at once, on hosts with 5 to 20% of steal time. An empty checkpoint took 50 to 90 ms, and 3 million rows 1.2 to 2.6 s.
 
 `KafkaSinkBenchmark DIRECTORY delay-millis=2 checkpoints=40 recoveries=2`: 200,000 rows in 32 partitions with 17 chunks each, 3 brokers, and a proxy that delays clients and replication.
 The figures are medians in ms of three alternating runs, at a **load average of 60 to 85** on 32 cores. The old sink ran the same benchmark without `joinTransaction`. Every run read its rows back.
@@ -66,7 +67,7 @@ The early begin and the shared request for a broker's partitions were not timed 
   The simulator now checks at each write that the checkpoint is saved; the mutation `publish-before-save` fails that check. The model still begins after the save.
 - **Chunks below 256 KiB are merged**, and a single one is not recompressed. The old limit of 16 KiB compressed was just below a task's share in the large setting.
 - **About two partitions for each broker.** With fewer, some brokers lead twice as many as others. Few rows without a key go to four partitions. A sparse stream with keys cannot be helped, because keys must not move.
-- **A cold client was a wrong omission.** The first commit with rows took 6 s on the one-core machines. A worker's first request loads Kafka's message classes, and a recovery can make any worker a writer.
+- **Cold clients were overlooked at first.** The first commit with rows took 6 s on the one-core machines. A worker's first request loads Kafka's message classes, and a recovery can make any worker a writer.
 
 ## Recovery
 
