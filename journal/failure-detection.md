@@ -67,6 +67,13 @@ An independent monitor measured the lag; the rows were not checked.
 The slow worker was evicted after 8.3 s, and after 3.7 s in an earlier run. That run's lags are invalid, because the monitor started after the fault.
 The cases `hot-key`, `slow-task`, `capped-link` and `overload` of `bin/benchmark alignment` ran for 76 s each with no recovery. A slow disk and a slow link ran only in the simulator.
 
+A silent worker, with four workers on 6 cores of the loaded machine, gave a worst lag of 3.2 and 3.2 s, against 7.2 and 5.3 s at `4bcc293`. Each pair ran at the same time, and all output was verified.
+That **misses the target of 3 s**, and includes other changes to the restore. The lag is already about 1.4 s at the fault, and detection takes 1 to 1.25 s. A timeout of 0.75 s was not tried.
+
+```sh
+bin/benchmark failure --fault stop --meters 300000 --rate 20000 --cores 6 --worker-memory 1500m --warmup 10s --fault-after 15s --duration 26s -- --checkpoint-interval 1s
+```
+
 ## Not done
 
 - One report in each heartbeat does not replace all detection. Broken links, the leader's own reach to the store and the workers' report of an unreachable leader keep their rules, and the code has grown.
