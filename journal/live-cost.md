@@ -6,9 +6,12 @@ and becomes an output row. `4bcc293` ran 140 to 156 k events per CPU-second at 2
 `bin/benchmark live` and `bin/benchmark orders` made the figures, and verified all of Weir's output. **The machine had 32 vCPUs and a load average of 20 to 180**, so equal runs
 differ by a third, and only runs that were side by side can be compared. Unless stated, the warm-up was 35 to 50 s and the measurement 20 to 30 s.
 
+With these changes, the new exchange, the plain job and short checkpoints, the default run at 200,000/s gave **220 k**, side by side with 148 k at `4bcc293`. That is one pair,
+measured from 60 to 120 s; the median lag was 0.79 s against 0.91. Flink with its heap backend gave 36 k in an earlier run, whose rows were counted but not checked.
+
 ## Roofline
 
-These are estimates in ns for each event, from loops that were timed alone, not a run.
+These are estimates in ns for each event, from loops that were timed alone and from byte counts. No run reached their sum.
 
 | Step | ns |
 | --- | --- |
