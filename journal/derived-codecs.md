@@ -32,3 +32,5 @@ bytecode and an annotation processor were therefore not built. Row and input for
 
 An enum is stored by ordinal, and its constants are in the schema, so even an appended constant is refused. Accepting that is safe,
 and is the first extension to make.
+
+Each codec later became a hidden class with constant handles after all, because a record that a call returns is always allocated; see plain-job.md.
