@@ -8,12 +8,12 @@ import java.util.Arrays;
  * twice the median latency of recent requests, or twice the latest if that is longer, and only if
  * the budget has a token. Thread-safe. See journal/snapshot-stores.md.
  *
- * <p>Invariant: only a hedge that wins returns its token. A store that is slow for all requests
- * therefore gets one hedge for {@link #REQUESTS_PER_TOKEN} requests once the budget is spent, and a
- * store with a frozen part gets as many as are needed.
+ * <p>Invariant: only a hedge that wins returns its request's tokens. A store that is slow for all
+ * requests therefore gets one hedge for {@link #REQUESTS_PER_TOKEN} requests once the budget is
+ * spent, and a store with a frozen part gets as many as are needed.
  */
 final class HedgePolicy {
-  static final int MAX_TOKEN_COUNT = 4;
+  static final int MAX_TOKEN_COUNT = 16;
   static final int REQUESTS_PER_TOKEN = 10;
 
   /** A shorter delay would measure the pauses of this process. */
@@ -53,8 +53,8 @@ final class HedgePolicy {
   }
 
   /** {@code latencyNanos} is that of the successful attempt alone. */
-  synchronized void recordSuccess(long byteCount, long latencyNanos, boolean isHedge) {
-    balance += 1 + (isHedge ? REQUESTS_PER_TOKEN : 0);
+  synchronized void recordSuccess(long byteCount, long latencyNanos, int returnedTokenCount) {
+    balance += 1 + returnedTokenCount * REQUESTS_PER_TOKEN;
     balance = Math.min(balance, MAX_TOKEN_COUNT * REQUESTS_PER_TOKEN);
     sampleNanos[nextSampleIndex] = (double) latencyNanos / computeScale(byteCount);
     nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;

@@ -29,9 +29,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * that fail or hang. The first attempt has a short timeout, so that a hung server costs seconds;
  * the time doubles after each failure, so that a slow server still succeeds.
  *
- * <p>Invariant: between two failures, a request transfers its bytes at most twice. A hedge first
- * sends its request's probe, which has no body, and only a hedge whose probe is unanswered is
- * replaced by another. So a store that is slow for all requests gets few further bytes.
+ * <p>Invariant: a request has at most two attempts in flight. A hedge replaces the previous hedge
+ * and never the first attempt, which a slow store completes first. It sends its bytes only after
+ * its probe is answered, so a store that is slow for all requests gets few further bytes.
  */
 final class S3Requester implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(S3Requester.class);
@@ -157,21 +157,28 @@ final class S3Requester implements AutoCloseable {
     attempts.add(first);
     RunningAttempt<T> hedge = null;
     try {
-      for (int hedgeCount = 0; ; ) {
-        RunningAttempt<T> ended = endedAttempts.poll(delayNanos, TimeUnit.NANOSECONDS);
+      for (int hedgeCount = 0, tokenCount = 0; ; ) {
+        long waitNanos = hedge == null ? delayNanos : Math.min(delayNanos, MAX_PROBE_NANOS);
+        RunningAttempt<T> ended = endedAttempts.poll(waitNanos, TimeUnit.NANOSECONDS);
         if (ended == null && hedging != null && hedgeCount < MAX_HEDGE_COUNT) {
-          if (hedge == null ? !hedging.policy().tryTakeToken() : hedge.hasPassedProbe()) continue;
+          if (hedge == null || hedge.hasPassedProbe()) {
+            if ((hedge != null && hedge.getLatencyNanos() < delayNanos)
+                || !hedging.policy().tryTakeToken()) continue;
+            tokenCount++;
+          }
           if (hedge != null && attempts.remove(hedge)) hedge.abandonAttempt();
           hedge = starter.apply(monitor.selectOtherEndpoint(first.endpoint), true);
           attempts.add(hedge);
           hedgeCount++;
-          delayNanos = Math.min(delayNanos, MAX_PROBE_NANOS);
         } else if (ended != null && attempts.remove(ended)) {
           boolean isSuccess = ended.isSuccess();
           if (isSuccess && hedging != null) {
             hedging
                 .policy()
-                .recordSuccess(hedging.byteCount(), ended.getLatencyNanos(), ended.equals(hedge));
+                .recordSuccess(
+                    hedging.byteCount(),
+                    ended.getLatencyNanos(),
+                    ended.equals(hedge) ? tokenCount : 0);
           }
           if (isSuccess || attempts.isEmpty() || ended.isRefused()) return ended;
         }

@@ -13,12 +13,12 @@ class HedgePolicyTest {
   @Test
   void waitsForTwiceTheMedianOrTheLatestAndLongerForMoreBytes() {
     for (int index = 0; index < 100; index++) {
-      policy.recordSuccess(0, index % 4 == 0 ? 50 * LATENCY_NANOS : LATENCY_NANOS, false);
+      policy.recordSuccess(0, index % 4 == 0 ? 50 * LATENCY_NANOS : LATENCY_NANOS, 0);
     }
-    policy.recordSuccess(0, 1, false);
+    policy.recordSuccess(0, 1, 0);
     assertThat(policy.computeDelayNanos(0)).isEqualTo(2 * LATENCY_NANOS);
     assertThat(policy.computeDelayNanos(3 << 20)).isEqualTo(8 * LATENCY_NANOS);
-    policy.recordSuccess(0, 30 * LATENCY_NANOS, false);
+    policy.recordSuccess(0, 30 * LATENCY_NANOS, 0);
     assertThat(policy.computeDelayNanos(0)).isEqualTo(60 * LATENCY_NANOS);
   }
 
@@ -28,7 +28,7 @@ class HedgePolicyTest {
     int hedgeCount = 0;
     for (int index = 0; index < requestCount; index++) {
       if (policy.tryTakeToken()) hedgeCount++;
-      policy.recordSuccess(0, LATENCY_NANOS, false);
+      policy.recordSuccess(0, LATENCY_NANOS, 0);
     }
     int earnedCount = requestCount / HedgePolicy.REQUESTS_PER_TOKEN;
     assertThat(hedgeCount).isBetween(earnedCount, HedgePolicy.MAX_TOKEN_COUNT + earnedCount);
@@ -38,7 +38,7 @@ class HedgePolicyTest {
   void permitsAnyNumberOfHedgesThatWin() {
     for (int index = 0; index < 1000; index++) {
       assertThat(policy.tryTakeToken()).isTrue();
-      policy.recordSuccess(0, LATENCY_NANOS, true);
+      policy.recordSuccess(0, LATENCY_NANOS, 1);
     }
   }
 }

@@ -134,7 +134,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
-  void hedgesUploadUnderTheFirstNameWhoseProbeIsAnswered() throws IOException {
+  void hedgesUploadOnlyUnderNamesWhoseProbesAreAnswered() throws IOException {
     List<String> writtenPaths = new CopyOnWriteArrayList<>();
     runWithMockServer(
         exchange -> {
@@ -143,7 +143,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
           if (isUpload && path.contains("slow")) writtenPaths.add(path);
           exchange.getRequestBody().readAllBytes();
           // More names hang than a request has attempts after failures.
-          if (path.matches(".*/slow(-try[2-7])?")) return;
+          if (path.matches(".*/slow(-try[2-7])?") || (isUpload && path.endsWith("-try8"))) return;
           exchange.sendResponseHeaders(isUpload ? 200 : 404, -1);
           exchange.close();
         },
@@ -152,7 +152,9 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             mocked.uploadObject(new UploadNames("object/fast-" + index), new byte[1]);
           }
           String name = mocked.uploadObject(new UploadNames("object/slow"), new byte[1]);
-          assertThat(writtenPaths).containsExactly("/weir/object/slow", "/weir/" + name);
+          assertThat(writtenPaths)
+              .contains("/weir/object/slow", "/weir/" + name)
+              .noneMatch(path -> path.matches(".*-try[2-7]"));
         });
   }
 

@@ -160,10 +160,13 @@ class S3RequesterTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void sendsAtMostOneMoreBodyWhileAllEndpointsAreSlow(boolean answersProbes) throws Exception {
+  void sendsFurtherBodyOnlyWithTokenAndAnsweredProbe(boolean answersProbes) throws Exception {
     first.uploadGate = second.uploadGate = new CompletableFuture<>();
     HedgePolicy policy = new HedgePolicy();
-    for (int index = 0; index < 100; index++) policy.recordSuccess(0, 1, false);
+    for (int index = 0; index < 100; index++) policy.recordSuccess(0, 1, 0);
+    while (policy.tryTakeToken()) {}
+    policy.recordSuccess(
+        0, 1, /* returnedTokenCount= */ answersProbes ? 1 : HedgePolicy.MAX_TOKEN_COUNT);
     AtomicInteger attemptCount = new AtomicInteger();
     Supplier<S3Requester.Request<Integer>> requests =
         () -> {
