@@ -70,6 +70,5 @@ age_state() {
 continue_aged_state() {
   "$weir" submit meter --cluster "$cluster" --parallelism "$1" --replace-input --input "$input" \
     --output "$output" --from-savepoint "history:$(get_job history '.savepoints[-1]')"
-  rm -r "$directory/minio/weir/snapshots/jobs/$(get_job history .id)/data" # It was copied.
   until [[ $(get_job meter '.checkpoints | length') -ge 3 ]]; do sleep 2; done
 }

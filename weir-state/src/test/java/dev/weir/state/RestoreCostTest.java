@@ -3,8 +3,10 @@ package dev.weir.state;
 import static dev.weir.state.TestTask.createValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.state.snapshot.SnapshotCopier;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -95,6 +97,50 @@ class RestoreCostTest {
       stores.objects.readCount.set(0);
       checkHistory(task, 4000);
       assertThat(stores.objects.readCount).hasValue(0);
+    }
+  }
+
+  @Test
+  void startsFromSharedSnapshotWithItsLocalFilesAndWritesOnlyTheRoot() throws IOException {
+    try (TestStores stores = createStores()) {
+      KeyGroupRange range = KeyGroups.getRange(0, 1);
+      List<StateHandle> handles;
+      try (KeyedStore store =
+          stores.backend.openStore(
+              new StoreSpec(
+                  "a", stores.objects.withPrefix("jobs/a/"), "task", range, 1, 1, List.of()))) {
+        TestTask.declareStates(store).writeHistory(50_000, 1);
+        handles = List.of(TestStores.copySnapshot(store, 1, () -> {}).uploadSnapshot());
+      }
+      stores.objects.writtenBytes.set(0);
+      handles =
+          List.copyOf(
+              new SnapshotCopier(stores.objects, "jobs/a/", "jobs/b/", "data/b-")
+                  .shareSnapshots(handles)
+                  .values());
+      handles =
+          List.copyOf(
+              new SnapshotCopier(stores.objects, "jobs/b/", "jobs/c/", "data/c-")
+                  .shareSnapshots(handles)
+                  .values());
+      assertThat(stores.objects.writtenBytes).hasValueLessThan(2048);
+      stores.objects.readCount.set(0);
+      try (KeyedStore store =
+          stores.backend.openStore(
+              new StoreSpec(
+                  "c", stores.objects.withPrefix("jobs/c/"), "task", range, 1, 2, handles))) {
+        checkHistory(TestTask.declareStates(store), 4000);
+      }
+      assertThat(stores.objects.readCount).as("only the root").hasValue(1);
+
+      handles =
+          List.copyOf(
+              new SnapshotCopier(stores.objects, "jobs/c/", "jobs/d/", "data/d-")
+                  .copySnapshots(handles)
+                  .values());
+      stores.objects.objects.keySet().removeIf(name -> !name.startsWith("jobs/d/"));
+      assertThat(Snapshots.verifySnapshot(stores.objects.withPrefix("jobs/d/"), handles.getFirst()))
+          .anyMatch(summary -> summary.entryCount() == 50_000);
     }
   }
 

@@ -218,7 +218,6 @@ final class FailureBenchmark extends Scenario {
       cluster.waitUntil(
           JOB_NAME, job -> job.state() == JobState.RUNNING && !job.checkpoints().isEmpty());
       if (agedWindowCount > 0 && imageDirectory == null) {
-        testbed.deleteJobObjects(cluster.getClient().getJob(HISTORY_JOB_NAME).id());
         awaitLocalCopies(cluster, report);
       }
       if (savedImageDirectory != null) {

@@ -1,7 +1,6 @@
 package dev.weir.benchmarks.meter;
 
 import dev.weir.api.ConfigurationException;
-import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.servers.KafkaCluster;
 import dev.weir.servers.MinioServer;
 import dev.weir.servers.PostgresServer;
@@ -103,16 +102,6 @@ final class Testbed implements AutoCloseable {
 
   boolean keepsData() {
     return keepsData;
-  }
-
-  /** Deletes the objects of a job that has ended from MinIO's directory. */
-  void deleteJobObjects(String jobId) throws IOException {
-    PathUtils.deleteDirectory(
-        getRunDirectory()
-            .resolve("minio")
-            .resolve(MinioServer.BUCKET)
-            .resolve("snapshots")
-            .resolve(JobRecord.getPrefix(jobId)));
   }
 
   String getRunName() {

@@ -6,6 +6,9 @@ import dev.weir.runtime.control.JobState;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param term the leader term that last claimed the record
  * @param workerCount the workers of the latest attempt; a new leader waits briefly for as many
  * @param configuration null until the first submission is accepted
+ * @param shares absent in records of version 1
  */
 public record JobRecord(
     String name,
@@ -23,7 +27,8 @@ public record JobRecord(
     int workerCount,
     @Nullable Configuration configuration,
     Goal goal,
-    CheckpointLog checkpoints) {
+    CheckpointLog checkpoints,
+    List<Share> shares) {
   public static final DocumentFormat<JobRecord> FORMAT =
       new DocumentFormat<>("job", 2, JobRecord.class);
   public static final DocumentFormat<JobDefinition> DEFINITION_FORMAT =
@@ -49,6 +54,15 @@ public record JobRecord(
     public static final Goal RUN = new Goal(JobState.RUNNING, "", true);
   }
 
+  /**
+   * A savepoint that is kept, even after its deletion, because the job {@code jobName} reads it.
+   */
+  public record Share(String jobName, CheckpointRef savepoint) {}
+
+  public JobRecord {
+    shares = Objects.requireNonNullElse(shares, List.of());
+  }
+
   public static JobRecord createEmpty(String name, String id, long term) {
     return new JobRecord(
         name,
@@ -58,7 +72,8 @@ public record JobRecord(
         0,
         null,
         new Goal(JobState.CANCELLED, "No submission was accepted.", false),
-        CheckpointLog.EMPTY);
+        CheckpointLog.EMPTY,
+        List.of());
   }
 
   public static String getKey(String jobName) {
@@ -80,8 +95,37 @@ public record JobRecord(
         || (goal.publishesFirst() && !checkpoints.unpublished().isEmpty());
   }
 
+  /** Returns {@link #checkpoints}, with the shared savepoints among its savepoints. */
+  public CheckpointLog getRetainedCheckpoints() {
+    return new CheckpointLog(
+        checkpoints.nextCheckpoint(),
+        checkpoints.saved(),
+        checkpoints.unpublished(),
+        checkpoints.published(),
+        Stream.concat(checkpoints.savepoints().stream(), shares.stream().map(Share::savepoint))
+            .distinct()
+            .toList());
+  }
+
+  /** Adds {@code share}, unless its savepoint has been deleted. */
+  public JobRecord withShare(Share share) {
+    return checkpoints.savepoints().contains(share.savepoint())
+        ? withShares(Stream.concat(shares.stream(), Stream.of(share)).distinct().toList())
+        : this;
+  }
+
+  public JobRecord withoutShares(String jobName) {
+    return withShares(shares.stream().filter(share -> !share.jobName().equals(jobName)).toList());
+  }
+
+  private JobRecord withShares(List<Share> newShares) {
+    return new JobRecord(
+        name, id, term, epoch, workerCount, configuration, goal, checkpoints, newShares);
+  }
+
   public JobRecord withTerm(long newTerm) {
-    return new JobRecord(name, id, newTerm, epoch, workerCount, configuration, goal, checkpoints);
+    return new JobRecord(
+        name, id, newTerm, epoch, workerCount, configuration, goal, checkpoints, shares);
   }
 
   /** Starts a new attempt, which shares no checkpoint number with an earlier one. */
@@ -94,18 +138,22 @@ public record JobRecord(
         newWorkerCount,
         configuration,
         goal,
-        epoch == 0 ? checkpoints : checkpoints.withUsedNumbersSkipped());
+        epoch == 0 ? checkpoints : checkpoints.withUsedNumbersSkipped(),
+        shares);
   }
 
   public JobRecord withConfiguration(Configuration newConfiguration) {
-    return new JobRecord(name, id, term, epoch, workerCount, newConfiguration, goal, checkpoints);
+    return new JobRecord(
+        name, id, term, epoch, workerCount, newConfiguration, goal, checkpoints, shares);
   }
 
   public JobRecord withGoal(Goal newGoal) {
-    return new JobRecord(name, id, term, epoch, workerCount, configuration, newGoal, checkpoints);
+    return new JobRecord(
+        name, id, term, epoch, workerCount, configuration, newGoal, checkpoints, shares);
   }
 
   public JobRecord withCheckpoints(CheckpointLog newCheckpoints) {
-    return new JobRecord(name, id, term, epoch, workerCount, configuration, goal, newCheckpoints);
+    return new JobRecord(
+        name, id, term, epoch, workerCount, configuration, goal, newCheckpoints, shares);
   }
 }

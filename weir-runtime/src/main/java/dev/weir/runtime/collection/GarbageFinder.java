@@ -18,6 +18,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ public final class GarbageFinder {
   private final Set<CheckpointRef> savepoints = new HashSet<>();
   private final Set<String> savepointNames = new HashSet<>();
   private @Nullable SavedChanges applied;
+  private volatile boolean isIndependent;
 
   public GarbageFinder(ObjectStore objects) {
     this.objects = objects;
@@ -86,6 +88,12 @@ public final class GarbageFinder {
         applied != null && applied.ref().equals(published)
             ? referenceCounts.keySet()
             : readReferences(published);
+    if (!isIndependent) {
+      candidates.removeIf(ObjectNames::isSharedName);
+      isIndependent =
+          Stream.concat(publishedNames.stream(), savepointNames.stream())
+              .noneMatch(ObjectNames::isSharedName);
+    }
     List<String> dueNames =
         candidates.stream()
             .filter(
@@ -99,6 +107,14 @@ public final class GarbageFinder {
         .filter(name -> !UploadNames.containsAnyTry(publishedNames, name))
         .filter(name -> !UploadNames.containsAnyTry(savepointNames, name))
         .toList();
+  }
+
+  /**
+   * Returns whether {@link #takeGarbage} has found no reference to another job's objects. Later
+   * checkpoints inherit their references, so none of them can have one. Thread-safe.
+   */
+  public boolean isIndependent() {
+    return isIndependent;
   }
 
   private void updateSavepoints(List<CheckpointRef> current) throws IOException {

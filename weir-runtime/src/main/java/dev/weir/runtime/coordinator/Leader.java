@@ -58,6 +58,7 @@ final class Leader {
   private final LeaderStoreCheck storeCheck;
   private final ProcessHistory processHistory;
   private final SortedMap<String, JobController> jobsByName = new TreeMap<>();
+  private final SavepointShares shares = new SavepointShares(jobsByName);
   private final Map<String, CompletableFuture<JobController>> claimsByName = new HashMap<>();
   private final Map<String, String> claimFailuresByName = new TreeMap<>();
   private final CompletableFuture<Void> jobsLoaded = new CompletableFuture<>();
@@ -105,6 +106,7 @@ final class Leader {
               jobsByName.values().forEach(JobController::handleTick);
               storeCheck.handleTick();
               processHistory.handleTick();
+              shares.releaseUnusedShares();
               countShortageTick();
             });
   }
@@ -244,13 +246,15 @@ final class Leader {
     if (requested == null) return submitJob(submission, null);
     if (jobsByName.containsKey(requested.jobName())) {
       JobOperations job = findJob(requested.jobName());
-      return submitJob(
-          submission,
+      Command.Origin origin =
           new Command.Origin(
               job.controller().getContext().getRecord().id(),
               job.findSavepoint(requested.checkpoint()),
               requested.isInputReplaced(),
-              /* continuesOutput= */ false));
+              /* continuesOutput= */ false,
+              /* isShared= */ true);
+      return claimJob(submission.name())
+          .thenCompose(fork -> shares.submitFork(job.controller(), fork, submission, origin));
     }
     CompletableFuture<Command.Origin> storedOrigin = new CompletableFuture<>();
     long epochMillis = context.platform().scheduler().getEpochMillis();

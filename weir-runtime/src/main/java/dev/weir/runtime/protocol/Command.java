@@ -46,9 +46,15 @@ public sealed interface Command {
    * A resolved {@link dev.weir.runtime.control.SavepointOrigin}.
    *
    * @param continuesOutput whether the other job's output must end exactly at {@code savepoint}
+   * @param isShared whether the other job keeps {@code savepoint} for the new one, which therefore
+   *     needs no copy
    */
   record Origin(
-      String jobId, CheckpointRef savepoint, boolean isInputReplaced, boolean continuesOutput) {}
+      String jobId,
+      CheckpointRef savepoint,
+      boolean isInputReplaced,
+      boolean continuesOutput,
+      boolean isShared) {}
 
   /**
    * Restores the worker's tasks. {@code sources} and {@code operators} hold only what those tasks

@@ -364,7 +364,7 @@ final class JobPreparer {
         kind + "-" + command.requestId());
   }
 
-  /** Copies a savepoint's objects, so that the two jobs can collect garbage independently. */
+  /** Copies a savepoint's roots, and also its tables unless their job keeps them for this one. */
   private List<OperatorSnapshot> copyState(List<OperatorSnapshot> operators, Command.Origin origin)
       throws IOException {
     SnapshotCopier copier =
@@ -373,9 +373,10 @@ final class JobPreparer {
             JobRecord.getPrefix(origin.jobId()),
             JobRecord.getPrefix(command.job().id()),
             createName(origin.savepoint().checkpoint(), "copy") + "-");
+    List<StateHandle> handles =
+        operators.stream().flatMap(operator -> operator.handles().stream()).toList();
     Map<StateHandle, StateHandle> copies =
-        copier.copySnapshots(
-            operators.stream().flatMap(operator -> operator.handles().stream()).toList());
+        origin.isShared() ? copier.shareSnapshots(handles) : copier.copySnapshots(handles);
     return operators.stream()
         .map(
             operator ->

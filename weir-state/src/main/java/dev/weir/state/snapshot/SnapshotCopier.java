@@ -14,16 +14,19 @@ import dev.weir.state.table.TableLocation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * Copies snapshots from one job to another. The store copies the tables. Their names depend on the
- * tries that succeed, so the roots are written anew.
+ * Gives the snapshots of one job to another. The roots are written anew. Their tables are shared,
+ * or copied by the store.
  *
  * @param sourcePrefix the prefix of the job that has the snapshots
  * @param targetPrefix the prefix of the job that gets them
@@ -31,8 +34,30 @@ import java.util.TreeSet;
  */
 public record SnapshotCopier(
     ObjectStore store, String sourcePrefix, String targetPrefix, String namePrefix) {
+  private interface TableTransfer {
+    /** Returns the name by which the target job references each of {@code sources}. */
+    List<String> transferObjects(List<ObjectInfo> sources) throws IOException;
+  }
+
   /** Returns the copy of each handle. Blocks. */
   public Map<StateHandle, StateHandle> copySnapshots(List<StateHandle> handles) throws IOException {
+    return transferSnapshots(handles, this::copyObjects);
+  }
+
+  /**
+   * Like {@link #copySnapshots}, but the results reference the source job's tables. That job must
+   * keep the snapshots for as long as the target job references a shared name.
+   */
+  public Map<StateHandle, StateHandle> shareSnapshots(List<StateHandle> handles)
+      throws IOException {
+    return transferSnapshots(
+        handles,
+        sources ->
+            sources.stream().map(source -> ObjectNames.createSharedName(source.name())).toList());
+  }
+
+  private Map<StateHandle, StateHandle> transferSnapshots(
+      List<StateHandle> handles, TableTransfer transfer) throws IOException {
     Map<StateHandle, StateHandle> copies = new HashMap<>();
     Map<StateHandle, SnapshotRoot> roots = new LinkedHashMap<>();
     SortedSet<String> sourceNames = new TreeSet<>();
@@ -45,7 +70,9 @@ public record SnapshotCopier(
       roots.put(handle, root);
       RunSet.listTables(root.runs()).forEach(table -> sourceNames.add(table.getObjectName()));
     }
-    Map<String, String> targetNames = copyObjects(List.copyOf(sourceNames));
+    Iterator<String> newNames = transfer.transferObjects(findObjects(sourceNames)).iterator();
+    Map<String, String> targetNames = new HashMap<>();
+    sourceNames.forEach(name -> targetNames.put(name, newNames.next()));
     List<SnapshotPart> parts = new ArrayList<>();
     roots.forEach((handle, root) -> parts.add(createPart(handle, root, targetNames)));
     List<StateHandle> storedHandles = new ArrayList<>();
@@ -57,24 +84,33 @@ public record SnapshotCopier(
     return copies;
   }
 
-  /** Returns the name of each object's copy. */
-  private Map<String, String> copyObjects(List<String> sourceNames) throws IOException {
+  /** The source job may itself share the objects of other jobs. */
+  private List<ObjectInfo> findObjects(SortedSet<String> sourceNames) throws IOException {
+    Set<String> listedPrefixes = new HashSet<>();
     Map<String, ObjectInfo> objectsByName = new HashMap<>();
-    for (ObjectInfo object : store.listObjects(sourcePrefix + ObjectNames.DATA_PREFIX)) {
-      objectsByName.put(object.name(), object);
+    List<ObjectInfo> objects = new ArrayList<>();
+    for (String sourceName : sourceNames) {
+      String name = ObjectNames.resolveName(sourcePrefix, sourceName);
+      String prefix = name.substring(0, name.lastIndexOf('/') + 1);
+      if (listedPrefixes.add(prefix)) {
+        store.listObjects(prefix).forEach(object -> objectsByName.put(object.name(), object));
+      }
+      ObjectInfo object = objectsByName.get(name);
+      if (object == null) throw new ObjectNotFoundException(name);
+      objects.add(object);
     }
+    return objects;
+  }
+
+  private List<String> copyObjects(List<ObjectInfo> sources) throws IOException {
     List<ObjectCopy> copies = new ArrayList<>();
-    for (String name : sourceNames) {
-      ObjectInfo source = objectsByName.get(sourcePrefix + name);
-      if (source == null) throw new ObjectNotFoundException(sourcePrefix + name);
+    for (ObjectInfo source : sources) {
       copies.add(
           new ObjectCopy(source, new UploadNames(targetPrefix + namePrefix + copies.size())));
     }
-    Map<String, String> targetNames = new HashMap<>();
-    for (String name : store.copyObjects(copies)) {
-      targetNames.put(sourceNames.get(targetNames.size()), name.substring(targetPrefix.length()));
-    }
-    return targetNames;
+    return store.copyObjects(copies).stream()
+        .map(name -> name.substring(targetPrefix.length()))
+        .toList();
   }
 
   private static SnapshotPart createPart(

@@ -17,7 +17,24 @@ public final class ObjectNames {
 
   private static final Pattern NAME_PATTERN = Pattern.compile(DATA_PREFIX + "(\\d{12})-e\\d+-.+");
 
+  /** Starts a name that is relative to the store's root and not to the job's prefix. */
+  private static final String SHARED_PREFIX = "/";
+
   private ObjectNames() {}
+
+  /** Returns the name by which a job reads {@code fullName}, an object of another job. */
+  public static String createSharedName(String fullName) {
+    return SHARED_PREFIX + fullName;
+  }
+
+  public static boolean isSharedName(String name) {
+    return name.startsWith(SHARED_PREFIX);
+  }
+
+  /** Returns the full name of what the job with {@code jobPrefix} references as {@code name}. */
+  public static String resolveName(String jobPrefix, String name) {
+    return isSharedName(name) ? name.substring(SHARED_PREFIX.length()) : jobPrefix + name;
+  }
 
   /** Returns a name that is unique if {@code suffix} is unique within the checkpoint. */
   public static String createName(long checkpoint, long epoch, String suffix) {

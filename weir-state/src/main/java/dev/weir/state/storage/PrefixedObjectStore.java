@@ -5,7 +5,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** The objects of {@code store} below {@code prefix}. */
+/**
+ * The objects of {@code store} below {@code prefix}. Only reads accept the shared names of {@link
+ * ObjectNames}.
+ */
 record PrefixedObjectStore(ObjectStore store, String prefix) implements ObjectStore {
   @Override
   public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
@@ -19,12 +22,12 @@ record PrefixedObjectStore(ObjectStore store, String prefix) implements ObjectSt
 
   @Override
   public byte[] getObject(String name) throws IOException {
-    return store.getObject(prefix + name);
+    return store.getObject(ObjectNames.resolveName(prefix, name));
   }
 
   @Override
   public byte[] getRange(String name, long offset, int length) throws IOException {
-    return store.getRange(prefix + name, offset, length);
+    return store.getRange(ObjectNames.resolveName(prefix, name), offset, length);
   }
 
   @Override

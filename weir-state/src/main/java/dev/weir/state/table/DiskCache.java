@@ -2,6 +2,7 @@ package dev.weir.state.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.state.storage.ObjectNames;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -132,8 +133,15 @@ public final class DiskCache {
       this.directoryName = directoryName;
     }
 
+    /** A shared object keeps the file that it has as an object of its own job. */
     private FileKey createKey(String objectName) {
-      return new FileKey(directoryName, objectName.replace('/', '_'));
+      int end =
+          ObjectNames.isSharedName(objectName)
+              ? objectName.indexOf("/" + ObjectNames.DATA_PREFIX)
+              : -1;
+      if (end <= 0) return new FileKey(directoryName, objectName.replace('/', '_'));
+      String jobId = objectName.substring(objectName.lastIndexOf('/', end - 1) + 1, end);
+      return getJobFiles(jobId).createKey(objectName.substring(end + 1));
     }
 
     boolean hasFile(String objectName) {
@@ -189,7 +197,7 @@ public final class DiskCache {
         usedBytes += length;
       }
       evictFiles().forEach(CachedFile::deleteFile);
-      Path jobDirectory = directory.resolve(directoryName);
+      Path jobDirectory = directory.resolve(key.jobDirectoryName());
       CachedFile file = new CachedFile(jobDirectory.resolve(key.fileName()), length);
       boolean isWritten = false;
       try {

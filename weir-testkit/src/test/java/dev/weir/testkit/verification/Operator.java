@@ -54,7 +54,16 @@ final class Operator {
     Optional<JobStatus> status =
         cluster.get().jobs().stream().filter(other -> other.name().equals(name)).findAny();
     if (status.isEmpty()) {
-      submitJob("submit", settings.parallelism(), findOrigin());
+      SavepointOrigin origin = findOrigin();
+      submitJob("submit", settings.parallelism(), origin);
+      if (origin != null && random.nextBoolean()) {
+        sendRequest(
+            "delete shared savepoint",
+            control ->
+                control
+                    .deleteSavepoint(origin.jobName(), origin.checkpoint())
+                    .thenApply(_ -> name));
+      }
     } else if (!status.get().state().isActive() && status.get().state() != JobState.FINISHED) {
       // As in weir resume, the job's own decisions continue. A late submission may have dropped
       // one, and to add it again for a record that was read is refused.

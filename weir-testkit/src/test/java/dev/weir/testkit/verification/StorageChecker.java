@@ -81,7 +81,7 @@ final class StorageChecker {
       checkThat(!copies.isEmpty(), "P1: the definition %s is missing", definition);
       copies.forEach(copy -> names.add(copy.name().substring(getJobPrefix().length())));
     }
-    CheckpointLog log = job.checkpoints();
+    CheckpointLog log = job.getRetainedCheckpoints();
     List<CheckpointRef> restorable = new ArrayList<>(log.savepoints());
     if (log.saved() != null) restorable.add(log.saved());
     if (log.published() != null) restorable.add(log.published());
@@ -98,7 +98,7 @@ final class StorageChecker {
     }
     neededNames.clear();
     for (String relativeName : names) {
-      String name = JobRecord.getPrefix(job.id()) + relativeName;
+      String name = ObjectNames.resolveName(JobRecord.getPrefix(job.id()), relativeName);
       checkThat(objects.containsObject(name), "P1: the referenced object %s is missing", name);
       neededNames.add(name);
     }

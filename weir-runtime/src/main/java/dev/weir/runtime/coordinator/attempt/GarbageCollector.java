@@ -51,7 +51,7 @@ public final class GarbageCollector {
    */
   public void collectIfDue() {
     JobRecord record = job.getRecord();
-    CheckpointLog log = record.checkpoints();
+    CheckpointLog log = record.getRetainedCheckpoints();
     if (isRunning || log.published() == null) return;
     boolean hasChanged =
         log.getPublishedNumber() != collectedLog.getPublishedNumber()
@@ -89,6 +89,11 @@ public final class GarbageCollector {
               needsSweep = true; // The finder has forgotten the names that were not deleted.
               job.leader().loop().scheduleEvent(RETRY_DELAY, () -> isRunning = false);
             });
+  }
+
+  /** Returns whether the job is known to need no object of another job. */
+  public boolean isIndependent() {
+    return finder.isIndependent();
   }
 
   /** Returns why the latest collection failed, if it did. */

@@ -108,6 +108,10 @@ public final class JobController implements AttemptListener {
               "Coordinator %s became the leader".formatted(leader.settings().name()), false);
   }
 
+  public GarbageCollector getCollector() {
+    return collector;
+  }
+
   public JobContext getContext() {
     return job;
   }

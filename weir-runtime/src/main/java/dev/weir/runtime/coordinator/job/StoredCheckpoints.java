@@ -53,7 +53,8 @@ public final class StoredCheckpoints {
         jobId,
         ref,
         requested.isInputReplaced(),
-        !requested.isInputReplaced() && !requested.isOldOutputIgnored());
+        !requested.isInputReplaced() && !requested.isOldOutputIgnored(),
+        /* isShared= */ false);
   }
 
   /** A resumed job stores a checkpoint again under a later number, so only the content tells. */

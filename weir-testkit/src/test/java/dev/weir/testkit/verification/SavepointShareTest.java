@@ -1,0 +1,162 @@
+package dev.weir.testkit.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.testkit.simulation.ClusterClient;
+import dev.weir.testkit.simulation.ClusterSettings;
+import dev.weir.testkit.simulation.EventLoop;
+import dev.weir.testkit.simulation.SimulatedCluster;
+import dev.weir.testkit.simulation.SimulatedSink;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A job that starts from another's savepoint. {@link StorageChecker} checks each deletion. */
+final class SavepointShareTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final ScenarioSettings SETTINGS =
+      new ScenarioSettings(
+          new ClusterSettings(1, 2, 1, 512 << 20, 0, 64 << 20),
+          new LedgerJob.Options(0, 0, false, true, false, 600_000, true),
+          /* parallelism= */ 3,
+          /* minWorkerCount= */ 2,
+          /* checkpointIntervalMillis= */ 1000,
+          Duration.ofSeconds(200),
+          /* isBounded= */ false,
+          /* sourceCount= */ 1,
+          /* partitionCount= */ 4,
+          /* addedPartitionCount= */ 0,
+          /* entryCount= */ 3000,
+          /* accountCount= */ 12,
+          new SimulatedSink.Settings(1, false, 1000),
+          /* hasClockJumps= */ false,
+          /* hasSecondJob= */ false,
+          /* hasFaults= */ false,
+          /* hasOperations= */ false);
+
+  private final EventLoop loop = new EventLoop(1, false);
+  private final SimulatedCluster cluster = new SimulatedCluster(loop, SETTINGS.cluster());
+  private final ClusterClient client = new ClusterClient(cluster);
+  private final PaymentInput input = new PaymentInput(cluster, SETTINGS);
+  private final MonitoredJob parent =
+      new MonitoredJob("parent", cluster, SETTINGS, input.getSources(), null);
+  private final MonitoredJob fork =
+      new MonitoredJob("fork", cluster, SETTINGS, input.getSources(), parent);
+  private List<JobRecord.Share> shares = List.of();
+  private boolean hasHadShare;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void keepsDeletedSavepointUntilTheForkHasReplacedItsTables() {
+    loop.runScenario(
+        () -> {
+          long savepoint = startParent();
+          assertThat(submitFork(savepoint, "fork")).isPresent();
+          client
+              .sendRequest(control -> control.cancelJob("fork").thenApply(_ -> true), TIMEOUT)
+              .orElseThrow();
+          var _ = client
+              .sendRequest(
+                  control -> control.deleteSavepoint("parent", savepoint).thenApply(_ -> true),
+                  TIMEOUT)
+              .orElseThrow();
+          List<String> sharedNames =
+              fork.getStorageChecker().getNeededNames().stream()
+                  .filter(name -> name.startsWith(parent.getStorageChecker().getJobPrefix()))
+                  .toList();
+          assertThat(sharedNames).isNotEmpty();
+
+          cluster.crashNode("coordinator0", Duration.ofSeconds(1).toNanos());
+          loop.sleepFor(Duration.ofSeconds(60).toNanos());
+          assertThat(sharedNames).allMatch(cluster.getStoredObjects()::containsObject);
+
+          new Operator(cluster, SETTINGS, fork).resumeJob();
+          assertThat(
+                  loop.waitUntil(
+                      () ->
+                          sharedNames.stream()
+                              .noneMatch(cluster.getStoredObjects()::containsObject),
+                      TIMEOUT))
+              .isTrue();
+          assertThat(shares).isEmpty();
+          assertThat(fork.findLastCommit()).isPresent();
+        });
+  }
+
+  @Test
+  void releasesTheShareOfRefusedSubmission() {
+    loop.runScenario(
+        () -> {
+          long savepoint = startParent();
+          assertThatThrownBy(() -> submitFork(savepoint, "unknown"))
+              .hasMessageContaining("No job unknown");
+          assertThat(hasHadShare).isTrue();
+          assertThat(loop.waitUntil(() -> shares.isEmpty(), TIMEOUT)).isTrue();
+        });
+  }
+
+  /** Returns a savepoint of the running parent. */
+  private long startParent() {
+    cluster
+        .getMetadata()
+        .addWriteObserver(
+            (_, key, value) -> {
+              if (key.equals(JobRecord.getKey("parent"))) shares = decodeShares(key, value);
+              hasHadShare |= !shares.isEmpty();
+            });
+    cluster.startNodes(
+        (_, arguments) ->
+            switch (arguments.getRequiredSetting(Scenario.JOB_FLAG)) {
+              case "parent" -> parent.buildPipeline();
+              case "fork" -> fork.buildPipeline();
+              case String name -> throw new ConfigurationException("No job " + name);
+            });
+    Operator operator = new Operator(cluster, SETTINGS, parent);
+    assertThat(
+            loop.waitUntil(
+                () ->
+                    operator.superviseJob().isPresent()
+                        && parent
+                            .findLastCommit()
+                            .filter(commit -> commit.checkpoint() > 10)
+                            .isPresent(),
+                TIMEOUT))
+        .isTrue();
+    return client.sendRequest(control -> control.createSavepoint("parent"), TIMEOUT).orElseThrow();
+  }
+
+  private static List<JobRecord.Share> decodeShares(String key, byte[] record) {
+    try {
+      return JobRecord.FORMAT.decodeDocument(key, record).shares();
+    } catch (IOException exception) {
+      throw new AssertionError(exception);
+    }
+  }
+
+  private Optional<Boolean> submitFork(long savepoint, String jobFlag) {
+    JobSubmission submission =
+        new JobSubmission(
+            "fork",
+            new JobDefinition("ledger", null, Map.of(Scenario.JOB_FLAG, jobFlag), "/", Map.of()),
+            new JobSettings(2, SETTINGS.checkpointIntervalMillis(), 1, Map.of()),
+            false,
+            new SavepointOrigin("parent", savepoint, false, false));
+    return client.sendRequest(
+        control -> control.submitJob(submission).thenApply(_ -> true), TIMEOUT);
+  }
+}
