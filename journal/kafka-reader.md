@@ -67,6 +67,25 @@ Each comparison is one run, so trust the counts more than the times.
 - A new partition starts at offset 0 and not at its first offset, which would silently skip what was deleted before discovery.
 - The consumer follows a recreated topic at the old offset. Its records are held back after each metadata update until the id is verified.
 
+## Requests of a live job
+
+512 readers of one partition each sent 2,560 fetches a second to 12 brokers, and 17 requests a second for the metadata of all 512 partitions. After a rollback, all 512 asked the first bootstrap server.
+One broker's share, 43 readers at 400 records/s, raised its CPU time from 0.7 to 0.9 s to 2.0 to 3.1 s in 10 s on a loaded machine. That is 0.6 to 1 ms for each fetch.
+
+| Option | Fetches a second at a 1 s interval | Oldest unread record at a barrier | Verdict |
+| --- | --- | --- | --- |
+| Every 200 ms, as before | 5 | 200 ms | |
+| Every 300 ms | 3.3 | 300 ms | It trades lag for about 3% of a broker |
+| One fetch when the checkpoint is triggered | 1 | One round trip | The slowest of 512 fetches would delay every barrier |
+| One fetch for each worker and broker | Nearly 5 | 200 ms | A worker's two or three partitions rarely share a leader |
+| **Halfway to the expected barrier, and 100 ms before it** (`FetchSchedule`) | 3 | 100 ms; up to 700 ms before an early barrier | Chosen |
+
+These counts are calculated, and `FetchScheduleTest` checks those of the last row. `MetadataCache` leaves one request for each worker in 30 s, and none at a rollback.
+Connections are not kept through a rollback: a pending long poll would block the next request, and a new connection costs two round trips.
+
+With one of three brokers stopped and Kafka's default session timeout, the metadata named the new leaders after 7.30 s, and the last of 20 readers read again after 7.63 s (one run).
+A reader of an idle partition notices a silent leader only after 6 s, which is later than the failover with a short session timeout.
+
 ## Wrong guesses
 
 - The cursor was expected to dominate. In a process's first 100 million records, compiling the library's network code costs more.

@@ -21,6 +21,38 @@ One fixed timeout is either too long for a hung server or too short for a slow o
 The SDK's attempt timeout ends with the headers of a streamed response; a timer aborts a body that hangs. The SDK's own retries are off, because they
 can neither lengthen the timeout nor change the endpoint. Several endpoints are supported because a multi-node MinIO would otherwise need a load balancer.
 
+## Hedges
+
+The slowest of a checkpoint's uploads sets the lag. At `4bcc293` one frozen MinIO server of 8 stopped the output for its whole pause.
+
+**What the store does**, seen with `curl` against 8 processes on one machine, in two sets of 3+1, one of them stopped with SIGSTOP, and requests only to the other seven:
+
+| Setting besides `MINIO_CONN_USER_TIMEOUT=5s` | Writes of a name in the frozen set | Reads of such a name |
+| --- | --- | --- |
+| None | Hang for the first 12 to 17 s | No answer within 4 s, for all 45 s |
+| `MINIO_DRIVE_MAX_TIMEOUT=2s` (chosen) | The same | 3 s, and later 2 s |
+| `MINIO_DRIVE_MAX_TIMEOUT=1s` | The same | No answer: that value has no effect |
+| `_MINIO_DRIVE_MAX_TIMEOUT=1s`, an internal variable | The same | 2 s, and later 1 s |
+
+The other set is not affected. Another endpoint alone therefore does not help, and a new name does in half of all tries. The slowest of 200 uploads needs about nine.
+A read has only one name, so no client can avoid its delay.
+
+**What a client can do.** 40 clients each uploaded 100 KB in each round, on a machine with a load average of about 40. A healthy round took 0.1 to 1.2 s.
+
+| Design | Slowest round during the pause, s | Verdict |
+| --- | --- | --- |
+| `4bcc293`: timeouts of 3 s, 6 s and so on | 21.5 | |
+| Up to 16 hedges with bodies, one after each twice the median; a hedge that wins promptly returns the tokens | 2.7; 2.0 without the drive timeout | **Failed on 204 machines.** On a saturated store 200 uploads became 1,873, and then 800 in each checkpoint, because the timeouts discarded attempts that would have succeeded |
+| A hedge sends `HEAD` for its name first, and at most one body; the first timeout is 12 s | 11.8 | MinIO answers that probe after 1 s, and then holds the upload |
+| The same, and a probe is replaced after 250 ms | 10.6 | While MinIO takes the peer offline, it answers probes at once and still holds uploads |
+| **The same, and a hedge that hangs after its probe is replaced for another token** | 5.8; 3.3 in a run at whose end one server process had exited | Chosen. Not yet run against a saturated store |
+
+The median was preferred to a high quantile because a worker has one sample a second, and half of its attempts may hang. It follows an overload only after eight samples,
+so the latest sample counts too.
+
+**The client's own cost was left alone.** In a worker's profile in the 204-machine run, one upload a second took 7.4 ms of CPU: 1.5 ms in Apache HttpClient, 0.9 ms in the signer, and the rest
+in the SDK's pipeline, which stays interpreted at that rate. Bypassing the pipeline would save about 5 ms of an upload phase of 475 ms.
+
 ## Directory
 
 A directory that exists is not known to be durable: its creator may have died before syncing the parent. Each process therefore syncs each path once.

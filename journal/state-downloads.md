@@ -1,5 +1,7 @@
 # State: refilling the disk cache after a loss
 
+The last section describes the present design, which replaced the pauses and the pacing of the first three.
+
 ## Problem
 
 At 16 GB a worker, the survivors of a loss download its history. On one core that left 4% for the tasks (`scale.md`). Pacing the downloads
@@ -74,3 +76,22 @@ had caught up about 50 s after its restart. `b2b0cce` was still 0.8 million reco
 
 **Not changed: the initial credit windows** (`scale.md`). The 13 million records ahead of the first barrier were about 50 for each of 512 × 512 channels. A budget that matters
 would leave a few records for each window, and need many more credit messages in every recovery. That was not built or measured.
+
+## One queue, paid for by foreground requests
+
+Pauses that scale with the interval mean nothing at 1 s, and pacing by a worker's cores does not protect the store: 200 workers at a fifth each saturate it.
+
+| Option | Verdict |
+| --- | --- |
+| One priority queue for uploads, lookups and downloads | Not built. Priorities on a worker do not order the store's queue, and lookups that saturate it would starve the download that ends them |
+| Downloads only on demand | A job with few late records would stay cold for ever, and so depend on every store server |
+| **Lookups and snapshots earn credit; tables are ordered by reads for each byte, and read in ranges from 1 MiB** | Chosen (`DownloadQueue`). It needs no clock, and replaced `DownloadGate`, `DownloadPacing`, `DownloadPause` and `DemandDownloads` |
+| The same, without a limit while the worker is idle | Added, because an idle job earns nothing |
+
+**With all caches empty, the store of the test setting cannot carry the load.** On 204 workers with 30 GB and 0.1% late readings, lag grew to 150 s, and 26 of each worker's 150 MB were local after 3 minutes.
+The estimate of 64 KiB for a request is the client's cost, not MinIO's: it reads a whole erasure block for any range. An 8 KiB read moved 0.93 MB between 8 local servers.
+So 200 late readings a second need 186 MB/s, and those eight servers' links carried about 200 MB/s in all, uploads included. They answered 233 reads a second.
+Ten cold workers need a twentieth of that.
+
+By calculation, keeping the aligned 1 MiB of each miss would double its cost and end the overload after 3 minutes instead of 12, still with a lag of about 45 s. It would also
+cost a one-core worker 20 ms for each miss on any store. It was not built. The remedy is a store with twice the bandwidth, or one whose range reads are small.
