@@ -131,8 +131,9 @@ final class ChaosRun implements AutoCloseable {
       printLine(
           "The input has %d records, %.0f for each second of the load"
               .formatted(recordCount, (double) recordCount / loadSeconds));
-      while (monitor.countPublishedOffsets() < countRecords(input)) {
+      while (true) {
         long publishedCount = monitor.countPublishedOffsets();
+        if (publishedCount >= countRecords(input)) break;
         monitor.waitUntil(
             "the rest of the input", () -> monitor.countPublishedOffsets() > publishedCount);
       }
