@@ -70,11 +70,12 @@ final class SavepointShareTest {
           client
               .sendRequest(control -> control.cancelJob("fork").thenApply(_ -> true), TIMEOUT)
               .orElseThrow();
-          var _ = client
-              .sendRequest(
-                  control -> control.deleteSavepoint("parent", savepoint).thenApply(_ -> true),
-                  TIMEOUT)
-              .orElseThrow();
+          var _ =
+              client
+                  .sendRequest(
+                      control -> control.deleteSavepoint("parent", savepoint).thenApply(_ -> true),
+                      TIMEOUT)
+                  .orElseThrow();
           List<String> sharedNames =
               fork.getStorageChecker().getNeededNames().stream()
                   .filter(name -> name.startsWith(parent.getStorageChecker().getJobPrefix()))
