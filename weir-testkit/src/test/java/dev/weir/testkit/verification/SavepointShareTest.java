@@ -67,9 +67,10 @@ final class SavepointShareTest {
         () -> {
           long savepoint = startParent();
           assertThat(submitFork(savepoint, "fork")).isPresent();
-          client
-              .sendRequest(control -> control.cancelJob("fork").thenApply(_ -> true), TIMEOUT)
-              .orElseThrow();
+          var _ =
+              client
+                  .sendRequest(control -> control.cancelJob("fork").thenApply(_ -> true), TIMEOUT)
+                  .orElseThrow();
           var _ =
               client
                   .sendRequest(
