@@ -9,7 +9,9 @@ import java.time.Duration;
  * unused credit floods a receiver that suddenly slows down (journal/exchange.md).
  */
 final class SendWindow {
-  /** A queue on a link looks like a longer round trip, so only this much counts as one. */
+  /**
+   * A queue on a link looks like a longer round trip, so only this much for each hop counts as one.
+   */
   private static final long MAX_ROUND_TRIP_NANOS = Duration.ofMillis(400).toNanos();
 
   /** A few records for each task, so that the tasks of a slow function still run in parallel. */
@@ -22,6 +24,7 @@ final class SendWindow {
 
   private static final int MAX_GROWTH_FACTOR = 4;
 
+  private final long maxRoundTripNanos;
   private final long targetNanos;
   private final long minBytes;
   private final long efficientBytes;
@@ -29,7 +32,9 @@ final class SendWindow {
   private long sampleStartNanos;
   private long sampleStartByteCount;
 
-  SendWindow(int localTaskCount, int linkCount, Duration targetQueueTime, long nowNanos) {
+  SendWindow(
+      int localTaskCount, int linkCount, int hopCount, Duration targetQueueTime, long nowNanos) {
+    maxRoundTripNanos = hopCount * MAX_ROUND_TRIP_NANOS;
     targetNanos = targetQueueTime.toNanos();
     minBytes = (long) MIN_BYTES_PER_TASK * localTaskCount;
     efficientBytes = (long) EFFICIENT_FRAME_BYTES * Math.max(1, linkCount);
@@ -48,7 +53,7 @@ final class SendWindow {
 
   /** Returns the age of a credit request at which the senders stop, whatever its size. */
   long getMaxWaitNanos() {
-    return computeBudgetNanos(MAX_ROUND_TRIP_NANOS);
+    return computeBudgetNanos(maxRoundTripNanos);
   }
 
   /** Adapts the window to a completed request, unless it was sent before the last adaptation. */
@@ -56,7 +61,7 @@ final class SendWindow {
     if (request.sentNanos - sampleStartNanos < 0) return;
     long delayNanos = Math.max(1, nowNanos - request.sentNanos);
     long roundTripNanos =
-        Math.clamp(delayNanos - request.slowestCredit.queueNanos(), 0, MAX_ROUND_TRIP_NANOS);
+        Math.clamp(delayNanos - request.slowestCredit.queueNanos(), 0, maxRoundTripNanos);
     double budgetNanos = (double) computeBudgetNanos(roundTripNanos);
 
     double factor = budgetNanos / delayNanos;

@@ -75,7 +75,11 @@ final class Shuffle {
     nextFlushNanos = clock.getAsLong();
     SendWindow window =
         new SendWindow(
-            localTasks.length, routes.countLinks(), policy.getTargetQueueTime(), clock.getAsLong());
+            localTasks.length,
+            routes.countLinks(),
+            routes.countHops(),
+            policy.getTargetQueueTime(),
+            clock.getAsLong());
     account =
         new SendAccount(junctions.getFirst(), window, budget, routes.workerCount(), countInputs(0));
     account.updateLimits(clock.getAsLong());

@@ -35,6 +35,10 @@ final class UpsertTable {
    */
   private long[] slots = new long[MIN_SLOT_COUNT];
 
+  /** Consumes prefetch loads, which the compiler would otherwise remove. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSink;
+
   private final int[] prefetchHashes = new int[PREFETCH_ROW_COUNT];
   private int keyCount;
   private int deferredCount;
@@ -163,7 +167,7 @@ final class UpsertTable {
       if ((int) (entry >>> 32) == hashes[index] && entry != 0)
         sink += getPage(getAddress(entry))[getOffset(getAddress(entry))];
     }
-    if (sink == Long.MIN_VALUE) Thread.onSpinWait(); // The compiler would remove unused loads.
+    prefetchSink = sink;
     return offset;
   }
 
