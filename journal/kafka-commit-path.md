@@ -64,7 +64,7 @@ The early begin and the shared request for a broker's partitions were not timed 
   costs only a store read. The bytes of a checkpoint are bounded, because the links also carry the next barrier. Large output stays local when a shard is one task's.
   Small parts without a copy, as after a recovery, are read 16 at a time.
 - **The transaction begins when all workers have acknowledged**, because its partitions are known only then. Adding every partition earlier would put a marker into each at every commit.
-  The simulator now checks at each write that the checkpoint is saved; the mutation `publish-before-save` fails that check. The model still begins after the save.
+  The simulator now checks at each write that the checkpoint is saved; the mutation `publish-before-save` fails that check. The model begins early too.
 - **Chunks below 256 KiB are merged**, and a single one is not recompressed. The old limit of 16 KiB compressed was just below a task's share in the large setting.
 - **About two partitions for each broker.** With fewer, some brokers lead twice as many as others. Few rows without a key go to four partitions. A sparse stream with keys cannot be helped, because keys must not move.
 - **Cold clients were overlooked at first.** The first commit with rows took 6 s on the one-core machines. A worker's first request loads Kafka's message classes, and a recovery can make any worker a writer.

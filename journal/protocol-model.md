@@ -25,4 +25,7 @@ One more variant asserts that no third checkpoint is published after a recovery,
 - Skipping checkpoint numbers at recovery makes the epoch in object names and acknowledgements redundant: the model passes without those two,
   and fails when the skip goes as well. All three stay.
 - The check of the sink's last commit record is not enough alone. Two publishers can both pass it, so a sink must fence the earlier session or repeat the check inside the commit.
+- A transaction that begins during the save gets its rows as soon as the record lists any unpublished checkpoint; the code compares no ids. That is safe only because it begins
+  when none is listed, and because it ends with its epoch. The model fails without either guard. The early begin raised the states from 1.7 to 2.1 million (3 x 3) and from 2.4 to 3.1 million (2 x 4),
+  and the CPU time of `model/check` from 28 to 32 s.
 - The publisher's epoch check prevents a commit by an old epoch after a newer one has opened a session. The rows would be the same, since a saved checkpoint's output is immutable.

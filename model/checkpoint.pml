@@ -68,7 +68,7 @@ byte highestSessionEpoch;
 
 #define check(property, condition) property = (condition); assert(property)
 hidden byte SavedOnlyWhenComplete, SavedExtendsHistory, RetainedObjectsExist, ObjectsImmutable;
-hidden byte OnlySavedVisible, NoDuplicateOrGap, NoStaleCommit, SinkCanContinue, NothingPublished;
+hidden byte OnlySavedWritten, NoDuplicateOrGap, NoStaleCommit, SinkCanContinue, NothingPublished;
 
 inline checkRetainedObjects() {
   check(RetainedObjectsExist,
@@ -94,10 +94,14 @@ inline copyRecord(target, source) {
   (IS_ACKNOWLEDGED(stateAcknowledgements, id) && IS_ACKNOWLEDGED(outputAcknowledgements, id))
 #endif
 
-#ifdef NO_SAVE_BEFORE_PUBLISH
-#define PUBLISHABLE (own.unpublished0 == 0 && IS_COMPLETE(pending) -> pending : own.unpublished0)
+/*
+ * The checkpoint whose transaction may begin: the oldest unpublished one, or else one that is being
+ * saved. The code begins early only after an attempt's first publication; the model also before it.
+ */
+#ifdef NO_WAIT_FOR_EARLIER_PUBLICATIONS
+#define NEXT_PUBLICATION (IS_COMPLETE(pending) -> pending : own.unpublished0)
 #else
-#define PUBLISHABLE own.unpublished0
+#define NEXT_PUBLICATION (own.unpublished0 == 0 && IS_COMPLETE(pending) -> pending : own.unpublished0)
 #endif
 
 proctype Coordinator(byte index) {
@@ -182,11 +186,20 @@ proctype Workers() {
 #define CAN_COMMIT (sinkSession == index + 1)
 #endif
 
+/* Like the code, this does not compare ids: any unpublished checkpoint must be the transaction's. */
+#if defined(NO_SAVE_BEFORE_WRITE)
+#define CAN_WRITE_ROWS true
+#elif defined(NO_EPOCH_IN_TRANSACTION)
+#define CAN_WRITE_ROWS (own.unpublished0 != 0)
+#else
+#define CAN_WRITE_ROWS (own.unpublished0 != 0 && own.epoch == epoch)
+#endif
+
 /* Publishes for coordinator index, again and again. It may abandon any transaction. */
 proctype Publisher(byte index) {
   byte id, epoch;
 idle:
-  atomic { PUBLISHABLE != 0 -> id = PUBLISHABLE; epoch = own.epoch }
+  atomic { NEXT_PUBLICATION != 0 -> id = NEXT_PUBLICATION; epoch = own.epoch }
   atomic { /* Open a session, which fences all earlier ones. */
     sinkSession = index + 1;
     highestSessionEpoch = (epoch > highestSessionEpoch -> epoch : highestSessionEpoch)
@@ -209,10 +222,13 @@ idle:
     fi
   }
 #endif
+  if /* Write the rows. savedIds only grows, so the property also holds at the commit. */
+  :: d_step { CAN_WRITE_ROWS -> check(OnlySavedWritten, HAS(savedIds, id)) }
+  :: goto done
+  fi;
   if
   :: d_step { /* Commit the rows, which it may have read before a collection. */
        CAN_COMMIT ->
-       check(OnlySavedVisible, HAS(savedIds, id));
        check(NoDuplicateOrGap, sinkCommit == parent[id]);
 #ifndef IGNORE_STALE_COMMIT
        check(NoStaleCommit, epoch == highestSessionEpoch);
