@@ -53,7 +53,7 @@ class ExchangeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0, 0.95", "4, 1, 0.95", "4, 200, 0.7", "36, 1, 0.95"})
+  @CsvSource({"1, 0, 0.95", "4, 1, 0.95", "4, 200, 0.8", "36, 1, 0.95"})
   void boundsTheQueueOfSaturatedReceiversAndKeepsThemBusy(
       int workerCount, int latencyMillis, double minUtilization) {
     int parallelism = 2 * workerCount;
@@ -64,7 +64,7 @@ class ExchangeTest {
     model.runCheckpoints(5);
     long startCount = model.countProcessedRecords();
 
-    assertThat(model.runCheckpoints(5)).isLessThan(Duration.ofMillis(600 + 2L * latencyMillis));
+    assertThat(model.runCheckpoints(5)).isLessThan(Duration.ofMillis(300 + 2L * latencyMillis));
     assertThat((double) (model.countProcessedRecords() - startCount))
         .isGreaterThan(minUtilization * 5 * 2000 * parallelism);
   }
@@ -87,8 +87,39 @@ class ExchangeTest {
     model.runCheckpoints(3);
     model.receivers.getFirst().recordsPerSecond = 400;
 
-    assertThat(model.runCheckpoints(8)).isLessThan(Duration.ofSeconds(workerCount == 4 ? 1 : 4));
+    assertThat(model.runCheckpoints(8)).isLessThan(Duration.ofSeconds(workerCount == 4 ? 1 : 2));
     assertThat(model.runCheckpoints(3)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 8})
+  void keepsLittleUnusedCreditWhenCapacityFallsToATenthOfTheInput(int workerCount) {
+    int recordsPerSecondPerTask = 16_000;
+    ClusterModel model = createModel(workerCount, workerCount);
+    model.setInputRate(workerCount * recordsPerSecondPerTask);
+    model.runCheckpoints(5);
+    model.setCapacityPerTask(recordsPerSecondPerTask / 10.0);
+
+    assertThat(model.runCheckpoints(10)).isLessThan(Duration.ofSeconds(2));
+    assertThat(model.runCheckpoints(5)).isLessThan(Duration.ofMillis(400));
+  }
+
+  /** With 20 workers, a path has two links. */
+  @ParameterizedTest
+  @CsvSource({"4, 20", "4, 100", "4, 200", "20, 100", "20, 200"})
+  void regainsItsRateAfterTheRoundTripGrows(int workerCount, int latencyMillis) {
+    int recordsPerSecond = 25_000;
+    ClusterModel model = createModel(workerCount, workerCount);
+    model.setCapacityPerTask(10.0 * recordsPerSecond / workerCount);
+    model.setInputRate(recordsPerSecond);
+    model.runCheckpoints(5);
+    model.latencyNanos = Duration.ofMillis(latencyMillis).toNanos();
+    model.runCheckpoints(20);
+    long startCount = model.countProcessedRecords();
+    model.runFor(Duration.ofSeconds(10));
+
+    assertThat((double) (model.countProcessedRecords() - startCount))
+        .isGreaterThan(0.95 * 10 * recordsPerSecond);
   }
 
   @ParameterizedTest
