@@ -57,6 +57,7 @@ final class Faults {
     long downtimeNanos = beginFault(kind, node);
     // A killed process closes its connections. A lost machine is silent until it returns.
     long silenceNanos = random.nextBoolean() ? 0 : downtimeNanos;
+    node.changeClockSkew();
     cluster.crashNode(
         node,
         silenceNanos,
@@ -127,6 +128,7 @@ final class Faults {
   private void switchOffCluster() {
     loop.getTrace().countEvent("cluster power-off", "all nodes");
     for (SimulatedNode node : cluster.getNodes()) {
+      node.changeClockSkew();
       cluster.crashNode(
           node, 0, random.drawNanos(100, 4000), LocalDisk.Condition.UNSYNCED_WRITES_LOST);
     }

@@ -1,6 +1,7 @@
 package dev.weir.testkit.simulation;
 
 import dev.weir.runtime.control.ClusterControl;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs one coordinator or one worker process at a time. */
@@ -8,9 +9,11 @@ final class SimulatedNode {
   private static final long MAX_CLOCK_SKEW_MILLIS = 3_600_000;
 
   final String name;
-  final long clockSkewMillis;
   final boolean isCoordinator;
   final @Nullable LocalDisk disk;
+
+  /** The error of the wall clock of the next process. */
+  long clockSkewMillis;
 
   /** The running process, or null between a crash and the restart. */
   @Nullable SimulatedProcess process;
@@ -28,6 +31,13 @@ final class SimulatedNode {
     this.name = name;
     this.isCoordinator = isCoordinator;
     this.disk = disk;
+  }
+
+  /** Gives the next process another wall clock, as a restart of the machine may. */
+  void changeClockSkew() {
+    clockSkewMillis =
+        new SplittableRandom(clockSkewMillis)
+            .nextLong(-MAX_CLOCK_SKEW_MILLIS, MAX_CLOCK_SKEW_MILLIS);
   }
 
   @Override
