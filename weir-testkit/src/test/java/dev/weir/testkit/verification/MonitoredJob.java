@@ -58,6 +58,10 @@ final class MonitoredJob {
     return sink;
   }
 
+  ProtocolChecker getProtocolChecker() {
+    return protocolChecker;
+  }
+
   StorageChecker getStorageChecker() {
     return storageChecker;
   }

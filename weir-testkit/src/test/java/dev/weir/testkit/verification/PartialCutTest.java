@@ -12,7 +12,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A process that is cut off is replaced, and a server that is down for all replaces nothing. */
 final class PartialCutTest {
-
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(90);
   private static final long PERMANENT_NANOS = Duration.ofDays(1).toNanos();
   private static final long DOWNTIME_NANOS = Duration.ofSeconds(5).toNanos();
@@ -53,23 +52,26 @@ final class PartialCutTest {
     ScriptedRun.runSeeds(
         createSettings(/* workerCount= */ 2, /* minWorkerCount= */ 1, /* partitionCount= */ 1),
         run -> {
-          // The crash makes worker1 the primary. Task 0, which reads the partition, returns to
-          // worker0.
+          // The worker that joined first is the primary, and has task 0, which reads the partition.
+          // Its crash makes the other one the primary, and task 0 returns to it.
+          String reader = run.job.getProtocolChecker().getPrimaryName();
           long epoch = run.getJobStatus().epoch();
-          run.cluster.crashNode("worker0", DOWNTIME_NANOS);
+          run.cluster.crashNode(reader, DOWNTIME_NANOS);
           run.waitForOutputAfterEpoch(epoch);
           run.waitForOutputOfAllWorkers();
+          String primary = run.job.getProtocolChecker().getPrimaryName();
+          assertThat(primary).isNotEqualTo(reader);
 
           epoch = run.getJobStatus().epoch();
-          run.cluster.getService("source").startOutage("worker1", PERMANENT_NANOS);
+          run.cluster.getService("source").startOutage(primary, PERMANENT_NANOS);
           run.loop.sleepFor(Duration.ofSeconds(3).toNanos());
           run.waitForOutputOfReadableInput();
-          assertThat(run.getJobStatus().epoch()).as("worker1 reads no partition").isEqualTo(epoch);
+          assertThat(run.getJobStatus().epoch()).as("the primary reads nothing").isEqualTo(epoch);
 
           run.input.addPartition(0, /* durationNanos= */ 0);
           run.waitForOutputAfterEpoch(epoch);
           run.waitForOutputOfReadableInput();
-          run.assertExcluded("worker1");
+          run.assertExcluded(primary);
           run.checkCompletion();
         });
   }

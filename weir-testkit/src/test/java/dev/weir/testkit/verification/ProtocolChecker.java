@@ -86,6 +86,11 @@ final class ProtocolChecker {
     return savedCommits;
   }
 
+  /** Returns the name of the latest attempt's primary, which must have been deployed. */
+  String getPrimaryName() {
+    return attemptsByEpoch.get(job.epoch()).placement.workers().getFirst().name();
+  }
+
   /** Returns the savepoint of another job from which this one started, or 0. */
   long getOriginCheckpoint() {
     return originCheckpoint;

@@ -93,10 +93,7 @@ final class ScriptedFaultTest {
               client.sendRequest(control -> control.stopJob(job.getName()), TIMEOUT).orElseThrow();
           invertState(damagesTables);
           // A worker that keeps running has intact roots in its memory.
-          for (int index = 0; index < SETTINGS.cluster().workerCount(); index++) {
-            cluster.crashNode("worker" + index, Duration.ofSeconds(1).toNanos());
-          }
-          loop.sleepFor(Duration.ofSeconds(10).toNanos());
+          restartWorkers();
 
           operator.resumeJob();
           loop.waitUntil(() -> !getStatus().state().isActive(), TIMEOUT);
@@ -108,6 +105,38 @@ final class ScriptedFaultTest {
           operator.resumeJob();
           finishJob();
         });
+  }
+
+  /** The running workers have intact roots in their memory, but no copy of a table. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publishesOnlyExactOutputWhenRunningWorkersResumeDamagedState(boolean damagesTables) {
+    loop.runScenario(
+        () -> {
+          startJob();
+          long savepoint =
+              client.sendRequest(control -> control.stopJob(job.getName()), TIMEOUT).orElseThrow();
+          invertState(damagesTables);
+
+          operator.resumeJob();
+          loop.waitUntil(() -> !getStatus().state().isActive(), TIMEOUT);
+
+          if (damagesTables) {
+            assertThat(getStatus().state()).isEqualTo(JobState.HALTED);
+            assertThat(getStatus().message()).contains("is damaged");
+            assertThat(job.findLastCommit().orElseThrow().checkpoint()).isEqualTo(savepoint);
+            invertState(damagesTables);
+            operator.resumeJob();
+          }
+          finishJob();
+        });
+  }
+
+  private void restartWorkers() {
+    for (int index = 0; index < SETTINGS.cluster().workerCount(); index++) {
+      cluster.crashNode("worker" + index, Duration.ofSeconds(1).toNanos());
+    }
+    loop.sleepFor(Duration.ofSeconds(10).toNanos());
   }
 
   /** Inverts only the saved roots, or only the tables, which share objects with them. */
