@@ -45,7 +45,8 @@ worst 975), and manifest and save 52 ms (worst 94). That run also had the new ex
 
 The rule for garbage is unchanged. Only its inputs are: candidates replace the listing, and counts replace the roots.
 A wrong count would delete live state, so the simulator has mutations for it. One older mutation, `collect-compaction-retry`, then survived 9,000 seeds, because only a listing
-sees such a table in time. The patch now also makes every collection list, and the simulated store rejects some writes at once; seed 1352 detected it.
+sees such a table in time. With a listing at every collection, and a simulated store that rejects some writes at once, seed 1352 detected it, but only until the seeds moved.
+The patch now skips the name of the first try instead, and seed 0 detects it.
 
 ## Bytes
 
