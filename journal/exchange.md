@@ -44,6 +44,7 @@ The code did not get shorter: windows, read limit and congestion rules went, but
 | The window followed the bytes ahead of the timed request | 47% busy after the change above. Credit returns in bursts, and the timed request is the first of a burst | The delay scales the window itself; about 80% |
 | Merged batches made the steps of a slow task long, and the snapshot's copy got one step for each | `slow-task`: 670 ms in the upload phase | The copy gets as much time as the input; 70 ms |
 | A target of 100 ms, and a quarter of the window in the tasks' buffers | `slow-task` took 2,268 ms when the trigger came just after the slowdown | 75 ms and an eighth |
+| The longest round trip stayed at 400 ms, although a path on the grid has two links | The rewrite had deleted the test with a growing round trip. Restored, it showed 0.8% of the input rate on 20 workers with 200 ms each way | 400 ms for each hop; above 95% |
 
 ## Results on one machine
 

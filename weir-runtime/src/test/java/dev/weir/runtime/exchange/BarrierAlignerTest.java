@@ -33,7 +33,7 @@ class BarrierAlignerTest {
       if (random.nextInt(3) == 0) {
         int index = barrierCounts[input]++;
         expectedWatermarks[index] = Math.min(expectedWatermarks[index], watermarks[input]);
-        barrier = index + 1;
+        barrier = index + 1L;
       }
       aligner.acceptMessage(input, new Progress(barrier, watermarks[input], Long.MAX_VALUE, 0));
 
