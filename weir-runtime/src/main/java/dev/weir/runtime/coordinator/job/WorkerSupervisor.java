@@ -85,7 +85,13 @@ public final class WorkerSupervisor {
   Optional<String> handleTick(AttemptController attempt) {
     attemptTickCount++;
     List<WorkerSession> cutOffSuspects = listCutOffSuspects(attempt);
-    List<WorkerSession> slowSuspects = listSlowSuspects(attempt);
+    // A silence may be the first sign of a slow machine, so a worker is probed before it returns.
+    List<WorkerSession> slowSuspects =
+        Stream.concat(
+                listSlowSuspects(attempt).stream(),
+                job.leader().workers().listResponsive().stream().filter(WorkerSession::isUnstable))
+            .distinct()
+            .toList();
     for (Map.Entry<Resource, PeerComparison> entry : comparisons.entrySet()) {
       Resource resource = entry.getKey();
       List<WorkerSession> suspects =

@@ -202,6 +202,12 @@ public final class PeerComparison {
     if (isConsistent && ++completedRoundCount < ROUND_COUNT) return Optional.empty();
     completedRoundCount = 0;
 
+    if (isConsistent && isMachine()) {
+      // A slow worker that has no tasks is kept from getting any, which needs no restart.
+      for (WorkerSession worker : suspects) {
+        if (!request.attemptWorkers().contains(worker)) excludeWorker(worker);
+      }
+    }
     suspects.retainAll(request.attemptWorkers());
     // An outage may have ended meanwhile. A slow worker lets a checkpoint through now and then.
     boolean isHeldUp = isMachine() || !request.suspects().isEmpty();
@@ -223,9 +229,13 @@ public final class PeerComparison {
         >= request.minWorkerCount();
   }
 
+  private void excludeWorker(WorkerSession worker) {
+    worker.markImpaired(EXCLUSION);
+    excludedWorkers.add(worker);
+  }
+
   private String excludeSuspects() {
-    suspects.forEach(worker -> worker.markImpaired(EXCLUSION));
-    excludedWorkers.addAll(suspects);
+    suspects.forEach(this::excludeWorker);
     exclusionRoundNumber = roundNumber;
     String names = suspects.stream().map(WorkerSession::getName).collect(Collectors.joining(", "));
     String controlName = controls.iterator().next().getName();
