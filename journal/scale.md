@@ -1,6 +1,6 @@
 # Runs on 14 to 314 machines
 
-The figures are in docs/capacity.md. This entry has the bottlenecks, in the order in which they appeared.
+The figures are in capacity-60s.md. This entry has the bottlenecks, in the order in which they appeared.
 
 ## Copying a savepoint
 
