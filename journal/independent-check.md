@@ -5,7 +5,54 @@ and no fault halted a job. Each part ran once at that commit: 453 broker kills a
 
 **This check is smaller than [the third](#the-third-check)**, whose run on 21 machines was of `aa1ce04`. The Kafka sink has changed since.
 
+The code has changed since; [the latest check](#the-check-of-the-redesigned-checkpoint-path) is of `a034293`.
+
 P5's two intervals hold without faults at a 10 s interval, but not always at shorter ones. The check confirmed a silent loss of rows at `cf33f06`, finding 14, which is fixed.
+
+## The check of the redesigned checkpoint path
+
+This is the latest check. It followed the redesign of snapshots, the exchange, publication, failure detection and restore, and was made by somebody
+who had written none of them. **At `a034293` it found no wrong, lost, repeated or early row, no halt and no hang.** Reading that code found no hole either.
+
+The independent checker compared Kafka and directory output at every commit record; `weir verify` alone checked PostgreSQL.
+It also generated the input, with 2 to 5% dirty records and a fifth of the meters added to one partition, except in `weir chaos`, which has its own load.
+
+| Experiment on one loaded machine | At `a034293` | At five earlier commits, from `70fb654` on |
+| --- | --- | --- |
+| `weir chaos` with new seeds, on each sink, at intervals of 100 to 500 ms | 3 runs with 90 faults; one had 18 workers | 10 runs with 320 faults; four had 18 or 19 workers |
+| A job of `4bcc293` is killed between a save and its publication. The new code resumes it, is rescaled, and is killed twice more | 1 run | 5 runs |
+| A job starts from a savepoint, and a third from one of the second. Both savepoints are deleted, and all workers restart with empty disks. With 256 MiB for each worker, state and output spill. The three outputs are checked as one | 1 run | 1 run |
+
+All were exact. On 28 machines with 32 cores, 18 workers ran the meter job at `a034293` with 100,000 meters, 20,000 records/s and a 1 s interval, so records went through the grid.
+There were 2 coordinators, 3 brokers, 3 ZooKeeper servers and 4 MinIO servers. Two runs had 8,333,793 records, 376 commit records and 7,619,020 rows, and all were exact.
+The generator's count equalled the input's, and a consumer that followed the output during the faults saw the same records as a second read.
+
+| Fault, once each | Worst lag |
+| --- | --- |
+| None, for the first 30 s | 1.9 s |
+| A worker is killed; is paused for 8 s; loses power | 2.7 s; 3.7 s; 2.6 s |
+| The leader is killed; is paused for 8 s | 4.5 s; 4.4 s |
+| Five workers' and both coordinators' clocks are wrong by -20 to +120 minutes; the leader is killed meanwhile | 1.8 s; 3.4 s |
+| A broker and a MinIO server lose power | 7.5 s |
+| A one-way cut from one worker to two others, for 15 s | 17 s; output resumed only when the cut ended |
+| The leader, two workers and one server of each kind are cut off for 20 s; for 60 s | 22 s, until the cut ended; 19 s. These are the job's own figures, sampled every 3 to 5 s, because the lag meter stalled in the first cut |
+| All workers, coordinators and ZooKeeper servers lose power | 34 s, of which the restart of the processes took about 16 s |
+
+| Promise | Result |
+| --- | --- |
+| P1: the saved checkpoint and the epoch never decrease, and each saved checkpoint is published | Held in `weir chaos`. On separate machines, no status sample of the first run decreased |
+| P2: nothing is visible before it is saved; each commit record is an exact prefix; visible rows never change | Held. Only `weir chaos` checks the first part |
+| P3 and P4: log order for each key; no input is dropped, skipped or partly applied | Held |
+| P5: about two intervals without faults, and output resumes without an operator | Held |
+| Stale processes change nothing; collection keeps what checkpoints, savepoints and their new jobs need; a worker may lose its disk; safety depends on no clock | Held |
+
+Two things were noticed:
+
+- `weir chaos` rescaled to at most 12 tasks, so the first run with 18 workers left the grid at its third fault. The range now follows the worker count.
+- Simulator seed 350 of `1ea39a1` looked like a hang. It gives two jobs 27 KB of state memory, writes 95,267 spilled objects, and passes after 159 s.
+
+Not checked: jobs other than the meter job, the halts and refusals of the earlier checks, a power loss of all brokers or all MinIO servers,
+a writer whose clock is more than 30 minutes wrong, and directory or PostgreSQL output on separate machines.
 
 ## The check of the fixes after `4bcc293`
 
