@@ -71,7 +71,7 @@ The later changes gain about 0.5 s through SIGSTOP, and nothing through SIGKILL.
 - Weir ran the two commands above, with `--aged-windows 760 --cores 28` at `51a5eff`. The baseline's engine ran under the later benchmark sources. All six outputs were verified.
 - At `51a5eff` the pause still misses. The checkpoints at 10, 20, 30, 40 and 50 s paused for 97, 57, 21, 48 and 13 ms; 126, 70, 19, 127 and 20 ms; and 78, 68, 16, 68 and 12 ms.
   The 27 after SIGKILL paused for 1 to 52 ms. That commit still scanned for old runs in the pause; see snapshot-pause.md. The worst trigger to save of all, the first under load, was 1,020, 1,146 and 877 ms.
-- Flink ran the hand-tuned job of docs/performance.md on 4 TaskManagers with 4 slots, 4 GiB of heap and 4 GiB of managed memory each, with incremental checkpoints, local recovery,
+- Flink ran the hand-tuned job of earlier-performance.md on 4 TaskManagers with 4 slots, 4 GiB of heap and 4 GiB of managed memory each, with incremental checkpoints, local recovery,
   spare TaskManagers that were already running, and Weir's 3 s heartbeat timeout. RocksDB was chosen because earlier single runs with this much state had the heap backend
   at 15 s steady and 30 to 34 s through SIGKILL. Aging through Kafka took 167 s, so 30 GB was not tried.
 - Flink's three figures are three cycles of one job, each with 24 million events, a window close, and both faults. A signal came 0.5 to 0.7 s after a trigger, and that checkpoint

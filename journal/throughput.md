@@ -1,7 +1,7 @@
 # Throughput of the drain
 
 The target is 4 times Flink's events per CPU-second on a Kafka backlog of 256 million events: about 55 CPU-seconds where Flink takes 220.
-**It is missed**; docs/performance.md has the final figures. All numbers here are CPU seconds of the whole process, for
+**It is missed**; earlier-performance.md has the final figures. All numbers here are CPU seconds of the whole process, for
 1 million meters x 256 rounds on 8 vCPUs, from Kafka to Kafka. Output was checked only in the final comparison.
 
 There were three ways to measure, and only numbers of one kind can be compared:
@@ -121,7 +121,7 @@ The host withheld CPU during the first pair. The copy gained nothing, and was re
 ## What remains
 
 `RooflineBenchmark` drains the same topic with only what any engine must do for an event: fetch, decode, update one row and one sum, in loops over primitive
-arrays. It has no shuffle, timers, snapshots or output. On the loaded machine it took 47 s, twice, where Weir took 124 s. docs/performance.md has both from an idle machine.
+arrays. It has no shuffle, timers, snapshots or output. On the loaded machine it took 47 s, twice, where Weir took 124 s. earlier-performance.md has both from an idle machine.
 
 A profile on the loaded machine, in ns of each event; the total is 445, of which that benchmark accounts for about 185.
 
