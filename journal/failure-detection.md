@@ -78,3 +78,11 @@ bin/benchmark failure --fault stop --meters 300000 --rate 20000 --cores 6 --work
 
 - One report in each heartbeat does not replace all detection. Broken links, the leader's own reach to the store and the workers' report of an unreachable leader keep their rules, and the code has grown.
 - A silent link between two live workers still takes 10 s to notice.
+
+## A slow worker that was first lost as silent
+
+`evictsSlowWorkerUntilItIsFastAgain` failed for a slow link with seed 0. The worker missed its pings, returned, got its tasks back after 10 s, and was evicted as slow 7 s later:
+three restarts instead of one. A worker that returns from a silence is now a suspect of the machine's probes, and one that fails them is excluded without a restart.
+The test is unchanged, and that case passes with 25 seeds. The cost is a few probes on three other workers after each return, which was not measured.
+
+`evictsNobodyIfAllWorkersAreSlow` failed once for slow disks, with seed 2 at an earlier commit. It passes with 25 seeds now, but no cause was found, so a false eviction may remain possible.
