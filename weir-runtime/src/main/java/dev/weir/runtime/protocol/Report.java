@@ -75,7 +75,10 @@ public sealed interface Report {
   }
 
   /** The worker's tasks are restored and its links are up. */
-  record Restored(AttemptId attempt) implements AttemptReport {}
+  record Restored(AttemptId attempt, RestoreTimings timings) implements AttemptReport {}
+
+  /** The primary has opened its sink session ahead of the first publication. */
+  record SinkOpened(AttemptId attempt) implements AttemptReport {}
 
   /** A {@link Command.CheckOutput} has passed. */
   record OutputChecked(AttemptId attempt) implements AttemptReport {}

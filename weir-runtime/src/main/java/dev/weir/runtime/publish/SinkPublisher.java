@@ -95,7 +95,12 @@ public final class SinkPublisher implements SessionContext {
    */
   public void preparePublication() {
     if (deployment.workerIndex() == 0) {
-      runStep(NO_TRY_NUMBER, () -> getOrOpenSession());
+      runStep(
+          NO_TRY_NUMBER,
+          () -> {
+            getOrOpenSession();
+            reporter.accept(new Report.SinkOpened(deployment.attempt()));
+          });
     } else if (graph.sink().hasSharedTransactions()) {
       loop.runBlocking(
           () -> {

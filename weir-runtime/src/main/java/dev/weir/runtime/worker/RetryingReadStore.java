@@ -16,7 +16,8 @@ import java.util.function.Supplier;
  * The snapshot store as a task's state sees it: a read waits through an outage until the attempt
  * ends. A failed read would restart the job, and repeated ones would halt it.
  */
-record RetryingReadStore(ObjectStore store, Retrier retrier) implements ObjectStore {
+record RetryingReadStore(ObjectStore store, Retrier retrier, RestoreMeter meter)
+    implements ObjectStore {
   @Override
   public byte[] getObject(String name) throws IOException {
     return readBytes(() -> store.getObject(name));
@@ -56,7 +57,7 @@ record RetryingReadStore(ObjectStore store, Retrier retrier) implements ObjectSt
               "read state",
               () -> {
                 try {
-                  byte[] bytes = read.call();
+                  byte[] bytes = meter.measureRead(read);
                   return () -> bytes;
                 } catch (ObjectNotFoundException | CorruptObjectException exception) {
                   return () -> {

@@ -30,7 +30,8 @@ record TaskRestorer(
     TaskEnvironment environment,
     StateBackend stateBackend,
     ObjectStore objects,
-    Retrier retrier) {
+    Retrier retrier,
+    RestoreMeter meter) {
   Task restoreTask(int stage, int task) throws IOException {
     environment.platform().observer().observeStep(ProtocolStep.TASK_RESTORING);
     return switch (environment.plan().getStageNode(stage)) {
@@ -42,9 +43,13 @@ record TaskRestorer(
   }
 
   private <T> Task restoreSourceTask(int stage, int task, SourceNode<T> node) throws IOException {
-    return retrier.callUntilSuccess(
-        "read " + node.source().describeLocation(),
-        new SourceTask<>(environment, stage, task, node, assignPartitions(task, node))::openReader);
+    Task opened =
+        retrier.callUntilSuccess(
+            "read " + node.source().describeLocation(),
+            new SourceTask<>(environment, stage, task, node, assignPartitions(task, node))
+                ::openReader);
+    meter.recordSourceOpened();
+    return opened;
   }
 
   private SourceAssignment assignPartitions(int task, SourceNode<?> node) {
@@ -75,7 +80,7 @@ record TaskRestorer(
     StoreSpec spec =
         new StoreSpec(
             deployment.attempt().jobId(),
-            new RetryingReadStore(objects, retrier),
+            new RetryingReadStore(objects, retrier, meter),
             node.name() + "." + task + "-" + environment.platform().scheduler().createNonce(),
             keyGroups,
             deployment.attempt().epoch(),
@@ -84,6 +89,7 @@ record TaskRestorer(
     KeyedStore store =
         retrier.callUntilSuccess(
             "restore the state of " + node.name(), () -> stateBackend.openStore(spec));
+    meter.recordStateLoaded();
     try {
       return new KeyedTask<>(environment, stage, task, node, store, saved.watermark());
     } catch (RuntimeException exception) {

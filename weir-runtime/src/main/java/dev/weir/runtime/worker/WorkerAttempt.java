@@ -70,6 +70,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private final BufferBudget budget;
   private final StagedOutput stagedOutput;
   private final IntakeGate gate;
+  private final RestoreMeter restoreMeter;
   private final List<WorkerAddress> peers;
   private volatile @Nullable Parts parts;
   private Phase phase = Phase.RESTORING;
@@ -86,6 +87,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   WorkerAttempt(WorkerContext context, Command.Deploy deployment) {
     this.context = context;
     this.deployment = deployment;
+    restoreMeter = new RestoreMeter(context.platform().scheduler());
     loop = context.loop().createScope();
     retrier = new Retrier(context.platform().scheduler());
     objects =
@@ -138,6 +140,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   }
 
   private void restoreTasks(ExecutionPlan plan) {
+    restoreMeter.recordJobLoaded();
     ExchangeLayout layout =
         new ExchangeLayout(
             getId(),
@@ -175,7 +178,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
                 this::postReport));
     getParts().publisher().preparePublication();
     TaskRestorer restorer =
-        new TaskRestorer(deployment, environment, context.stateBackend(), objects, retrier);
+        new TaskRestorer(
+            deployment, environment, context.stateBackend(), objects, retrier, restoreMeter);
     IntStream.range(0, plan.getStageCount())
         .forEach(
             stage ->
@@ -217,7 +221,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             "it cannot be opened");
     } else if (current != null && current.tasks().isComplete()) {
       phase = Phase.RESTORED;
-      context.reporter().accept(new Report.Restored(getId()));
+      context.reporter().accept(new Report.Restored(getId(), restoreMeter.getTimings()));
     }
   }
 

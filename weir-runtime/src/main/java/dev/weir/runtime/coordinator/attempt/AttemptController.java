@@ -8,6 +8,7 @@ import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.collection.SavedChanges;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.platform.ProtocolStep;
@@ -18,6 +19,7 @@ import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.RestoreTimings;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
 import java.util.BitSet;
@@ -50,6 +52,7 @@ public final class AttemptController {
   private final Retrier retrier;
   private final CheckpointSchedule schedule;
   private final PublicationController publication;
+  private final RecoveryTrace trace;
   private final BitSet restoredWorkers = new BitSet();
   private @Nullable CheckpointManifest savedManifest;
   private @Nullable PendingCheckpoint pending;
@@ -81,7 +84,9 @@ public final class AttemptController {
         new CheckpointSchedule(
             Duration.ofMillis(job.getConfiguration().settings().checkpointIntervalMillis()),
             workers.size());
-    publication = new PublicationController(job, id, placement, workers, loop, retrier, listener);
+    trace = new RecoveryTrace(job);
+    publication =
+        new PublicationController(job, id, placement, workers, loop, retrier, listener, trace);
     nextCheckpoint = job.getRecord().checkpoints().nextCheckpoint();
   }
 
@@ -120,6 +125,7 @@ public final class AttemptController {
                     .sendCommand(
                         DeploymentBuilder.buildDeployment(
                             job, id, nextCheckpoint, placement, manifest, index));
+              trace.recordDeployment();
             },
             listener::handleFailure);
   }
@@ -129,13 +135,19 @@ public final class AttemptController {
     int workerIndex = workers.indexOf(worker);
     if (workerIndex < 0) return;
     switch (report) {
-      case Report.Restored _ -> recordRestored(workerIndex);
+      case Report.Restored restored -> recordRestored(workerIndex, restored.timings());
+      case Report.SinkOpened _ -> trace.recordSinkOpened(worker.getName());
       case Report.OutputChecked _ -> isOutputChecked = true;
-      case Report.IntakeChanged intake -> schedule.recordIntake(workerIndex, intake);
+      case Report.IntakeChanged intake -> {
+        schedule.recordIntake(workerIndex, intake);
+        if (schedule.isCaughtUp()) trace.recordCaughtUp(worker.getName(), nextCheckpoint);
+      }
       case Report.Acknowledged acknowledgement -> {
         if (pending != null
-            && pending.addAcknowledgement(workerIndex, acknowledgement, job.leader().getNanos()))
+            && pending.addAcknowledgement(workerIndex, acknowledgement, job.leader().getNanos())) {
+          trace.recordAcknowledged(acknowledgement.checkpoint(), worker.getName());
           storeManifest(pending);
+        }
       }
       case Report.Failed failed -> {
         listener.recordFailedWorker(worker);
@@ -149,8 +161,9 @@ public final class AttemptController {
     loop.execute(this::advanceProtocol);
   }
 
-  private void recordRestored(int workerIndex) {
+  private void recordRestored(int workerIndex, RestoreTimings timings) {
     restoredWorkers.set(workerIndex);
+    trace.recordRestored(workers.get(workerIndex).getName(), timings, isRunning());
     if (workerIndex == 0 && !isOutputChecked)
       workers.getFirst().sendCommand(new Command.CheckOutput(id, job.getRecord().checkpoints()));
     if (!isRunning()) return;
@@ -182,6 +195,7 @@ public final class AttemptController {
     pending =
         new PendingCheckpoint(nextCheckpoint, workers.size(), job.leader().platform().scheduler());
     pendingTickCount = 0;
+    trace.recordTrigger(nextCheckpoint);
     broadcastCommand(
         new Command.Trigger(id, nextCheckpoint++, record.checkpoints().getPublishedNumber()));
     loop.scheduleEvent(schedule.recordTrigger(job.leader().getNanos()), this::advanceProtocol);
@@ -222,11 +236,11 @@ public final class AttemptController {
               pending = null;
               savedManifest = manifest;
               job.manifests().addManifest(ref, manifest);
-              job.history()
-                  .recordSave(
-                      checkpoint.describeSaved(
-                          manifest, job.objects().takeRequestCounts(), job.leader().getNanos()),
-                      manifest.output());
+              JobStatus.CheckpointStatus status =
+                  checkpoint.describeSaved(
+                      manifest, job.objects().takeRequestCounts(), job.leader().getNanos());
+              job.history().recordSave(status, manifest.output());
+              trace.recordSave(status);
               listener.handleSaved(
                   new SavedChanges(
                       id.epoch(),
@@ -297,6 +311,7 @@ public final class AttemptController {
    * connection closes.
    */
   public void close() {
+    trace.closeTrace("attempt ended");
     loop.close();
     retrier.cancelCalls();
   }

@@ -53,7 +53,7 @@ final class CheckpointSchedule {
 
   /** Starts the next interval, and returns its length. */
   Duration recordTrigger(long nowNanos) {
-    hasTriggeredCaughtUp = caughtUpWorkers.cardinality() == workerCount;
+    hasTriggeredCaughtUp = isCaughtUp();
     return startInterval(
         nowNanos,
         hasTriggeredCaughtUp ? intervalNanos : Math.min(intervalNanos, 2 * currentIntervalNanos));
@@ -69,11 +69,15 @@ final class CheckpointSchedule {
     requestedCheckpoint = Math.max(requestedCheckpoint, checkpoint);
   }
 
+  boolean isCaughtUp() {
+    return caughtUpWorkers.cardinality() == workerCount;
+  }
+
   boolean isDue(long checkpoint, long nowNanos) {
     return nowNanos - dueNanos >= 0
         || requestedCheckpoint >= checkpoint
         || finishedWorkers.cardinality() == workerCount
-        || (!hasTriggeredCaughtUp && caughtUpWorkers.cardinality() == workerCount);
+        || (!hasTriggeredCaughtUp && isCaughtUp());
   }
 
   private Duration startInterval(long nowNanos, long lengthNanos) {

@@ -60,6 +60,7 @@ final class PublicationController {
   private final EventLoop loop;
   private final Retrier retrier;
   private final AttemptListener listener;
+  private final RecoveryTrace trace;
   private final BitSet busyWriters = new BitSet();
   private Phase phase = Phase.IDLE;
   private long tryNumber;
@@ -80,7 +81,8 @@ final class PublicationController {
       List<WorkerSession> workers,
       EventLoop loop,
       Retrier retrier,
-      AttemptListener listener) {
+      AttemptListener listener,
+      RecoveryTrace trace) {
     this.job = job;
     this.attempt = attempt;
     this.placement = placement;
@@ -88,6 +90,7 @@ final class PublicationController {
     this.loop = loop;
     this.retrier = retrier;
     this.listener = listener;
+    this.trace = trace;
   }
 
   Optional<String> findOutage() {
@@ -152,6 +155,7 @@ final class PublicationController {
     switch (report) {
       case Report.PublicationBegun begun -> {
         sharedHandle = begun.sharedHandle();
+        trace.recordTransactionBegun(Objects.requireNonNull(manifest).checkpoint());
         phase = Phase.BEGUN;
         publishNext();
       }
@@ -200,6 +204,8 @@ final class PublicationController {
 
   private void commitIfWritten() {
     if (!busyWriters.isEmpty()) return;
+    trace.recordRowsWritten(
+        Objects.requireNonNull(manifest).checkpoint(), workers.get(lastWriterIndex).getName());
     phase = Phase.COMMITTING;
     commitNanos = job.leader().getNanos();
     workers.getFirst().sendCommand(new Command.CommitPublication(attempt, tryNumber));
@@ -228,6 +234,7 @@ final class PublicationController {
     outage = null;
     CheckpointRef published = job.getRecord().checkpoints().unpublished().getFirst();
     job.history().recordPublication(published.checkpoint());
+    trace.recordPublication(published.checkpoint());
     job.store()
         .updateRecord(
             record -> record.withCheckpoints(record.checkpoints().withPublished(published)),
