@@ -75,7 +75,8 @@ public final class WorkerOptions {
             name,
             ProcessHandle.current().pid(),
             getCoreCount(),
-            HeapBudget.STAGED_OUTPUT.getLimitBytes());
+            HeapBudget.STAGED_OUTPUT.getLimitBytes(),
+            stateDirectory);
     Worker worker =
         new Worker(
             platform,

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * All that the metadata store holds about one job. Each change is one compare-and-swap.
  *
  * @param term the leader term that last claimed the record
- * @param workerCount the workers of the latest attempt; a new leader waits briefly for as many
+ * @param workerCount the most workers of an attempt since the latest saved checkpoint; a new leader
+ *     waits briefly for as many
  * @param configuration null until the first submission is accepted
  * @param shares absent in records of version 1
  */
@@ -135,11 +136,16 @@ public record JobRecord(
         id,
         term,
         epoch + 1,
-        newWorkerCount,
+        Math.max(workerCount, newWorkerCount),
         configuration,
         goal,
         epoch == 0 ? checkpoints : checkpoints.withUsedNumbersSkipped(),
         shares);
+  }
+
+  public JobRecord withWorkerCount(int newWorkerCount) {
+    return new JobRecord(
+        name, id, term, epoch, newWorkerCount, configuration, goal, checkpoints, shares);
   }
 
   public JobRecord withConfiguration(Configuration newConfiguration) {

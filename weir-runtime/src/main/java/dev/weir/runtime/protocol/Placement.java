@@ -1,8 +1,6 @@
 package dev.weir.runtime.protocol;
 
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -14,12 +12,6 @@ import java.util.stream.IntStream;
 public record Placement(List<WorkerAddress> workers, List<Integer> taskOwners) {
   public int getParallelism() {
     return taskOwners.size();
-  }
-
-  public Map<String, List<Integer>> mapTasksByWorkerName() {
-    return IntStream.range(0, workers.size())
-        .boxed()
-        .collect(Collectors.toMap(index -> workers.get(index).name(), this::listTasks));
   }
 
   public List<Integer> listTasks(int workerIndex) {

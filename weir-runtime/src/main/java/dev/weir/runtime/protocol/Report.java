@@ -18,7 +18,7 @@ public sealed interface Report {
       WorkerAddress worker,
       long pid,
       int coreCount,
-      Map<String, List<Integer>> lastTasksByJobId)
+      Map<String, List<CachedRange>> cachedRangesByJobId)
       implements Report {}
 
   /** A standby's first message. It serves only the status. */

@@ -19,10 +19,8 @@ import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import dev.weir.runtime.publish.OutputCopy;
 import dev.weir.state.StateBackend;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,7 +44,7 @@ public final class Worker implements AutoCloseable {
   private final Prober prober;
   private final Preloader preloader;
   private final Map<String, WorkerAttempt> attemptsByJobId = new ConcurrentHashMap<>();
-  private final Map<String, List<Integer>> lastTasksByJobId = new TreeMap<>();
+  private final CacheIndex cacheIndex;
   private boolean isDraining;
   private long pingCount;
 
@@ -76,6 +74,8 @@ public final class Worker implements AutoCloseable {
             this::sendReport);
     prober = new Prober(context, machine);
     preloader = new Preloader(context);
+    cacheIndex =
+        new CacheIndex(settings.cacheDirectory(), platform.scheduler().getBlockingExecutor());
   }
 
   private void sendReport(Report report) {
@@ -160,8 +160,7 @@ public final class Worker implements AutoCloseable {
     WorkerAttempt attempt = new WorkerAttempt(context, command);
     attemptsByJobId.put(command.attempt().jobId(), attempt);
     divideStagedOutputLimit();
-    lastTasksByJobId.put(
-        command.attempt().jobId(), command.placement().listTasks(command.workerIndex()));
+    cacheIndex.recordDeployment(command);
     attempt.restoreTasks();
   }
 
@@ -182,7 +181,7 @@ public final class Worker implements AutoCloseable {
               divideStagedOutputLimit();
             });
     if (command.deletesLocalFiles()) {
-      lastTasksByJobId.remove(jobId);
+      cacheIndex.removeJob(jobId);
       context.catalog().forgetJob(jobId);
       platform
           .scheduler()
@@ -202,7 +201,7 @@ public final class Worker implements AutoCloseable {
               address,
               context.settings().pid(),
               context.settings().coreCount(),
-              lastTasksByJobId));
+              cacheIndex.getRangesByJobId()));
     }
 
     @Override

@@ -1,10 +1,19 @@
 package dev.weir.runtime.worker;
 
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The identity and limits of a worker.
  *
  * @param name unique in the cluster, and the same after a restart
  * @param stagedOutputLimitBytes the output that all jobs, in equal shares, may stage for one
  *     checkpoint each; above it, staged output spills to the snapshot store
+ * @param cacheDirectory the directory of the state's disk cache, or null if there is none
  */
-public record WorkerSettings(String name, long pid, int coreCount, long stagedOutputLimitBytes) {}
+public record WorkerSettings(
+    String name,
+    long pid,
+    int coreCount,
+    long stagedOutputLimitBytes,
+    @Nullable Path cacheDirectory) {}

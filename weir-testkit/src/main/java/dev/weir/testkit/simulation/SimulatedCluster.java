@@ -144,6 +144,13 @@ public final class SimulatedCluster implements AutoCloseable {
         .forEach(node -> crashNode(node, 0, downtimeNanos, LocalDisk.Condition.EMPTY));
   }
 
+  /** Kills the node's process, and restarts it with its disk after {@code downtime}. */
+  public void restartNode(String nodeName, Duration downtime) {
+    nodes.stream()
+        .filter(node -> node.name.equals(nodeName))
+        .forEach(node -> crashNode(node, 0, downtime.toNanos(), LocalDisk.Condition.CURRENT));
+  }
+
   /** Stops all threads of the node's process for {@code duration}. Its connections stay open. */
   public void pauseNode(String nodeName, Duration duration) {
     for (SimulatedNode node : nodes) {
@@ -281,7 +288,11 @@ public final class SimulatedCluster implements AutoCloseable {
     node.stateBackend = backend;
     WorkerSettings workerSettings =
         new WorkerSettings(
-            node.name, process.getPid(), settings.coreCount(), settings.stagedOutputLimitBytes());
+            node.name,
+            process.getPid(),
+            settings.coreCount(),
+            settings.stagedOutputLimitBytes(),
+            node.disk == null ? null : node.disk.getDirectory());
     Worker worker =
         new Worker(
             platform,

@@ -76,7 +76,11 @@ final class Operator {
   }
 
   void resumeJob() {
-    submitJob("resume", random.nextBoolean() ? drawParallelism() : settings.parallelism(), null);
+    resumeJob(random.nextBoolean() ? drawParallelism() : settings.parallelism());
+  }
+
+  void resumeJob(int parallelism) {
+    submitJob("resume", parallelism, null);
   }
 
   /** Returns a savepoint of the parent job, or null if none can be taken now. */

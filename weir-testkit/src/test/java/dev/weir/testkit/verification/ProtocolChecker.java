@@ -88,7 +88,12 @@ final class ProtocolChecker {
 
   /** Returns the name of the latest attempt's primary, which must have been deployed. */
   String getPrimaryName() {
-    return attemptsByEpoch.get(job.epoch()).placement.workers().getFirst().name();
+    return getPlacement().workers().getFirst().name();
+  }
+
+  /** Returns the placement of the latest attempt, which must have been deployed. */
+  Placement getPlacement() {
+    return attemptsByEpoch.get(job.epoch()).placement;
   }
 
   /** Returns the savepoint of another job from which this one started, or 0. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.protocol.Placement;
 import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.EventLoop;
@@ -19,7 +20,7 @@ import java.util.stream.IntStream;
 
 /** One cluster with one job, whose checkers verify all output. */
 final class ScriptedRun {
-  private static final int SEED_COUNT = 5;
+  private static final int SEED_COUNT = Integer.getInteger("weir.scriptedSeedCount", 5);
   private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
 
@@ -52,10 +53,26 @@ final class ScriptedRun {
       int partitionCount,
       Duration checkpointInterval,
       int entryCount) {
-    return new ScenarioSettings(
+    return createSettings(
         new ClusterSettings(3, workerCount, 1, 16 << 20, 0, 64 << 20),
-        new LedgerJob.Options(0, 0, false, true, false, 600_000, true),
         /* parallelism= */ workerCount,
+        minWorkerCount,
+        partitionCount,
+        checkpointInterval,
+        entryCount);
+  }
+
+  static ScenarioSettings createSettings(
+      ClusterSettings cluster,
+      int parallelism,
+      int minWorkerCount,
+      int partitionCount,
+      Duration checkpointInterval,
+      int entryCount) {
+    return new ScenarioSettings(
+        cluster,
+        new LedgerJob.Options(0, 0, false, true, false, 600_000, true),
+        parallelism,
         minWorkerCount,
         checkpointInterval.toMillis(),
         Duration.ofMinutes(4),
@@ -158,6 +175,14 @@ final class ScriptedRun {
 
   String getLeaderName() {
     return client.findStatus().orElseThrow().coordinators().getFirst().name();
+  }
+
+  /** Returns the name of each task's worker in the latest deployment. */
+  List<String> listTaskOwners() {
+    Placement placement = job.getProtocolChecker().getPlacement();
+    return placement.taskOwners().stream()
+        .map(index -> placement.workers().get(index).name())
+        .toList();
   }
 
   int countTasks(String workerName) {

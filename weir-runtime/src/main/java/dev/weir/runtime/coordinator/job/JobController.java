@@ -238,7 +238,7 @@ public final class JobController implements AttemptListener {
             record -> accepted.applyTo(record, report.restorePoint()),
             () -> {
               if (phase instanceof Suspended) phase = new Waiting();
-              if (accepted.isSubmission()) placements.recordSubmission();
+              if (accepted.isSubmission()) placements.recordSubmission(accepted.findOriginJobId());
               isOutputChecked = true;
               restarts.recordProgress();
               accepted.getResult().complete(null);
@@ -295,6 +295,7 @@ public final class JobController implements AttemptListener {
 
   public void handleWorkerLoss(WorkerSession worker, String cause) {
     restarts.forgetWorker(worker);
+    placements.recordWorkerLoss();
     getPreparation().ifPresent(preparation -> preparation.handleWorkerLoss(worker));
     if (phase instanceof Attempting(var attempt) && attempt.getWorkers().contains(worker))
       restartJob(cause, false, Duration.ZERO);
@@ -356,16 +357,15 @@ public final class JobController implements AttemptListener {
   public JobRecord completeSave(
       JobRecord saved, CheckpointManifest manifest, Optional<String> haltMessage) {
     Set<Kind> kinds = requests.assignCheckpoint(manifest.checkpoint());
-    JobRecord record =
-        kinds.contains(Kind.SAVEPOINT) || kinds.contains(Kind.STOP)
-            ? saved.withCheckpoints(saved.checkpoints().withSavepoint())
-            : saved;
+    JobRecord record = saved.withWorkerCount(placements.getLastWorkerCount());
+    if (kinds.contains(Kind.SAVEPOINT) || kinds.contains(Kind.STOP))
+      record = record.withCheckpoints(record.checkpoints().withSavepoint());
     if (manifest.isInputFinished())
       return record.withGoal(new Goal(JobState.FINISHED, "All input is published.", true));
     if (kinds.contains(Kind.STOP)) return record.withGoal(createStoppedGoal(manifest.checkpoint()));
-    return haltMessage
-        .map(message -> record.withGoal(new Goal(JobState.HALTED, message, true)))
-        .orElse(record);
+    return haltMessage.isPresent()
+        ? record.withGoal(new Goal(JobState.HALTED, haltMessage.get(), true))
+        : record;
   }
 
   static Goal createStoppedGoal(long checkpoint) {

@@ -1,12 +1,15 @@
 package dev.weir.runtime.coordinator.job;
 
+import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.membership.TaskPlacer;
 import dev.weir.runtime.coordinator.membership.WorkerRegistry;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
+import dev.weir.runtime.protocol.CachedRange;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.WorkerAddress;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +26,12 @@ import java.util.stream.Collectors;
  * Runs in the leader's event loop.
  */
 final class PlacementPolicy {
+  /** How long a cold start waits for the next worker, if at least half have arrived. */
+  private static final Duration ARRIVAL_TIMEOUT = Duration.ofSeconds(2);
+
+  /** With fewer, most tasks would start without their caches, on overloaded workers. */
+  private static final Duration MINORITY_ARRIVAL_TIMEOUT = Duration.ofSeconds(10);
+
   /** {@code workers} are those of {@code placement}, in its order. */
   record Assignment(Placement placement, List<WorkerSession> workers) {}
 
@@ -30,15 +39,13 @@ final class PlacementPolicy {
   private final WorkerRegistry workers;
   private final ToIntFunction<WorkerSession> taskCounter;
 
-  /**
-   * The tasks of the latest attempt, those that a worker has had for longest first. It keeps those
-   * when it must give some up, so the contiguous ranges of the first attempt return.
-   */
-  private Map<String, List<Integer>> tasksByWorkerName = Map.of();
-
   private Set<WorkerAddress> lastWorkers = Set.of();
-  private int lastParallelism;
-  private boolean hasRunSinceSubmission;
+
+  /** The job whose savepoint this one starts from, and whose cached tables it therefore reads. */
+  private Optional<String> originJobId = Optional.empty();
+
+  /** Whether no attempt has begun since the term, a submission or a shortage of workers did. */
+  private boolean isColdStart = true;
 
   /** Creates a policy. {@code taskCounter} gives a worker's task count over all jobs. */
   PlacementPolicy(JobContext job, ToIntFunction<WorkerSession> taskCounter) {
@@ -47,8 +54,17 @@ final class PlacementPolicy {
     workers = job.leader().workers();
   }
 
-  void recordSubmission() {
-    hasRunSinceSubmission = false;
+  void recordSubmission(Optional<String> newOriginJobId) {
+    originJobId = newOriginJobId;
+    isColdStart = true;
+  }
+
+  void recordWorkerLoss() {
+    isColdStart |= job.getRecord().configuration() != null && findShortage().isPresent();
+  }
+
+  int getLastWorkerCount() {
+    return lastWorkers.size();
   }
 
   boolean wasUsed(WorkerSession worker) {
@@ -59,9 +75,12 @@ final class PlacementPolicy {
   Optional<String> findShortage() {
     int count = workers.listUsable(getMinWorkerCount()).size();
     int neededCount = getMinWorkerCount();
-    // A new leader waits for the workers of the previous attempt, while any are arriving.
-    if (job.leader().settings().resumesJobs() && lastWorkers.isEmpty() && workers.isGrowing())
-      neededCount = Math.max(neededCount, job.getRecord().workerCount());
+    int previousCount = job.getRecord().workerCount();
+    if (isColdStart
+        && job.leader().settings().resumesJobs()
+        && workers.hasGrownWithin(
+            2 * count < previousCount ? MINORITY_ARRIVAL_TIMEOUT : ARRIVAL_TIMEOUT))
+      neededCount = Math.max(neededCount, previousCount);
     return count >= neededCount
         ? Optional.empty()
         : Optional.of(
@@ -74,13 +93,11 @@ final class PlacementPolicy {
     List<WorkerSession> selected = selectWorkers();
     if (current.stream().anyMatch(worker -> worker.isDraining() && !selected.contains(worker)))
       return Optional.of("A worker is drained");
-    boolean lowersHighestTaskCount =
-        !selected.isEmpty()
-            && Math.ceilDiv(lastParallelism, selected.size())
-                < Math.ceilDiv(lastParallelism, current.size());
-    return lowersHighestTaskCount && selected.stream().allMatch(WorkerSession::isSettled)
-        ? Optional.of("Tasks move to workers that have joined")
-        : Optional.empty();
+    if (Set.copyOf(current).containsAll(selected)
+        || !selected.stream().allMatch(WorkerSession::isSettled)) return Optional.empty();
+    return lastWorkers.containsAll(placeTasks(selected).placement().workers())
+        ? Optional.empty()
+        : Optional.of("Tasks move to workers that have joined");
   }
 
   /** Returns how many workers a later leader should wait for. */
@@ -90,17 +107,34 @@ final class PlacementPolicy {
 
   /** Places the tasks of a new attempt. There must be no shortage. */
   Assignment assignTasks() {
+    Assignment assignment = placeTasks(selectWorkers());
+    JobRecord record = job.getRecord();
+    for (int index = 0; index < assignment.workers().size(); index++) {
+      WorkerSession worker = assignment.workers().get(index);
+      worker.setCachedRanges(
+          record.id(),
+          CachedRange.updateRanges(
+              worker.listCachedRanges(record.id()), assignment.placement(), index, record.epoch()));
+    }
+    lastWorkers = Set.copyOf(assignment.placement().workers());
+    originJobId = Optional.empty();
+    isColdStart = false;
+    return assignment;
+  }
+
+  private Assignment placeTasks(List<WorkerSession> selected) {
     Map<WorkerAddress, WorkerSession> sessions = new LinkedHashMap<>();
-    selectWorkers().stream()
-        .sorted(Comparator.comparingInt(taskCounter))
+    Map<WorkerSession, Integer> taskCounts =
+        selected.stream().collect(Collectors.toMap(worker -> worker, taskCounter::applyAsInt));
+    selected.stream()
+        .sorted(Comparator.comparingInt(worker -> taskCounts.getOrDefault(worker, 0)))
         .forEach(worker -> sessions.put(worker.getAddress(), worker));
-    Map<String, List<Integer>> previousTasks = findPreviousTasks();
+    String jobId = originJobId.orElse(job.getRecord().id());
     Placement placement =
-        TaskPlacer.placeTasks(getParallelism(), List.copyOf(sessions.keySet()), previousTasks);
-    tasksByWorkerName = TaskPlacer.orderBySeniority(placement, previousTasks);
-    lastWorkers = Set.copyOf(placement.workers());
-    lastParallelism = placement.getParallelism();
-    hasRunSinceSubmission = true;
+        TaskPlacer.placeTasks(
+            getParallelism(),
+            List.copyOf(sessions.keySet()),
+            address -> Objects.requireNonNull(sessions.get(address)).listCachedRanges(jobId));
     return new Assignment(
         placement,
         placement.workers().stream()
@@ -111,7 +145,7 @@ final class PlacementPolicy {
   /** Leaves out the cold workers, unless they are needed or are the majority. */
   private List<WorkerSession> selectWorkers() {
     List<WorkerSession> usable = workers.listUsable(getMinWorkerCount());
-    if (!hasRunSinceSubmission) return usable;
+    if (isColdStart) return usable;
     Command.LoadJob load =
         new Command.LoadJob(job.getRecord().id(), job.getConfiguration().definitionObject());
     List<WorkerSession> warm =
@@ -123,16 +157,6 @@ final class PlacementPolicy {
     int neededCount =
         Math.max(getMinWorkerCount(), Math.ceilDiv(Math.min(getParallelism(), usable.size()), 2));
     return warm.size() >= neededCount ? warm : usable;
-  }
-
-  /** Returns where tasks last ran, by worker name. A new leader learns it from the workers. */
-  private Map<String, List<Integer>> findPreviousTasks() {
-    if (!lastWorkers.isEmpty())
-      return lastParallelism == getParallelism() ? tasksByWorkerName : Map.of();
-    return workers.listResponsive().stream()
-        .collect(
-            Collectors.toMap(
-                WorkerSession::getName, worker -> worker.listEarlierTasks(job.getRecord().id())));
   }
 
   private int getParallelism() {

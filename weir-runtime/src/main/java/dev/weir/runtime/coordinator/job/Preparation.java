@@ -9,6 +9,7 @@ import dev.weir.runtime.protocol.Command;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,11 @@ public final class Preparation {
 
   CompletableFuture<Void> getResult() {
     return result;
+  }
+
+  /** Returns the id of the job whose savepoint this one starts from. */
+  Optional<String> findOriginJobId() {
+    return Optional.ofNullable(origin).map(Command.Origin::jobId);
   }
 
   public boolean copiesSavepoint(String jobId, long checkpoint) {

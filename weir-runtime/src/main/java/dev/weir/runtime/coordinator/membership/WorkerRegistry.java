@@ -105,9 +105,9 @@ public final class WorkerRegistry {
     return standbys.values();
   }
 
-  /** Returns whether a worker has connected so recently that more may follow. */
-  public boolean isGrowing() {
-    return tickCount - lastJoinTickCount < 2 * Timeouts.SILENCE_TICKS;
+  /** Returns whether a worker has connected, or the term has begun, within {@code duration}. */
+  public boolean hasGrownWithin(Duration duration) {
+    return tickCount - lastJoinTickCount < Timeouts.countTicks(duration);
   }
 
   /** Returns the workers that have answered lately. If all are silent, none is lost so soon. */

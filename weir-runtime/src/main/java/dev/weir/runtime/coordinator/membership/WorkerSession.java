@@ -3,6 +3,7 @@ package dev.weir.runtime.coordinator.membership;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.platform.Connection;
 import dev.weir.runtime.protocol.AttemptId;
+import dev.weir.runtime.protocol.CachedRange;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.protocol.Report;
@@ -10,6 +11,7 @@ import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +27,7 @@ public final class WorkerSession {
 
   private final Connection connection;
   private final Report.WorkerHello hello;
+  private final Map<String, List<CachedRange>> cachedRangesByJobId;
   private boolean isResponsive;
   private boolean isDraining;
   private boolean wasLost;
@@ -43,6 +46,7 @@ public final class WorkerSession {
   WorkerSession(Connection connection, Report.WorkerHello hello) {
     this.connection = connection;
     this.hello = hello;
+    cachedRangesByJobId = new HashMap<>(hello.cachedRangesByJobId());
   }
 
   public Connection getConnection() {
@@ -57,9 +61,13 @@ public final class WorkerSession {
     return hello.worker().name();
   }
 
-  /** Returns the job's tasks that the worker last ran before it connected. */
-  public List<Integer> listEarlierTasks(String jobId) {
-    return hello.lastTasksByJobId().getOrDefault(jobId, List.of());
+  /** Returns the key groups of the job that the worker has cached. */
+  public List<CachedRange> listCachedRanges(String jobId) {
+    return cachedRangesByJobId.getOrDefault(jobId, List.of());
+  }
+
+  public void setCachedRanges(String jobId, List<CachedRange> ranges) {
+    cachedRangesByJobId.put(jobId, ranges);
   }
 
   public boolean isResponsive() {
