@@ -21,6 +21,16 @@ public interface ConnectorFactory {
     throw new ConfigurationException("A %s location cannot be an input".formatted(getScheme()));
   }
 
+  /**
+   * Creates the source of a table. It starts at the input's beginning, and may omit a record that a
+   * later one with the same key replaces. The table is complete when each partition has reported
+   * {@link dev.weir.api.source.ReadStatus#CAUGHT_UP} or {@code FINISHED}.
+   */
+  default <T> Source<T> createTableSource(
+      String location, InputFormat<T> format, JobArguments arguments) {
+    return createSource(location, format, arguments);
+  }
+
   default Sink createSink(String location, JobArguments arguments) {
     throw new ConfigurationException("A %s location cannot be an output".formatted(getScheme()));
   }

@@ -40,6 +40,15 @@ public interface InputFormat<T> {
   }
 
   /**
+   * Returns a format whose records {@code mapper} creates from each message's key, headers and
+   * value, where this format decodes the value. It also receives tombstones, which are otherwise
+   * invalid. A record of a file has no key and no headers.
+   */
+  default <R> InputFormat<R> mapMessages(Message.Mapper<T, R> mapper) {
+    return new MessageFormat<>(this, mapper);
+  }
+
+  /**
    * Returns the schema that a connector decodes messages with, instead of {@link #decodeBinary}.
    */
   default Optional<ProtobufSchema> getProtobufSchema() {

@@ -2,6 +2,7 @@ package dev.weir.api.source;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A partitioned input that returns the same records whenever it is read from the same position.
@@ -35,6 +36,11 @@ public interface Source<T> {
    * finished partitions when it opens and before each barrier, so it must not wait for the network.
    */
   default void checkFinishedPartitions(List<PartitionPosition> positions) throws IOException {}
+
+  /** Returns the listener that is told the offsets of published checkpoints, if there is one. */
+  default Optional<OffsetListener> findOffsetListener() {
+    return Optional.empty();
+  }
 
   /** Returns whether every partition has an end, and no partition is ever added. */
   boolean isBounded();

@@ -6,7 +6,9 @@ import dev.weir.api.sink.Sink;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.Source;
 import dev.weir.connectors.kafka.sink.KafkaSink;
+import dev.weir.connectors.kafka.source.InputOptions;
 import dev.weir.connectors.kafka.source.KafkaSource;
+import dev.weir.connectors.kafka.source.KafkaTableSource;
 
 /** Creates the source and the sink of {@code kafka://} locations. */
 public final class KafkaConnectorFactory implements ConnectorFactory {
@@ -19,10 +21,14 @@ public final class KafkaConnectorFactory implements ConnectorFactory {
   public <T> Source<T> createSource(
       String location, InputFormat<T> format, JobArguments arguments) {
     return new KafkaSource<>(
-        KafkaLocation.parseLocation(location),
-        KafkaClientConfig.createForInput(arguments),
-        format,
-        arguments);
+        new InputOptions(location), KafkaClientConfig.createForInput(arguments), format, arguments);
+  }
+
+  @Override
+  public <T> Source<T> createTableSource(
+      String location, InputFormat<T> format, JobArguments arguments) {
+    return new KafkaTableSource<>(
+        new InputOptions(location), KafkaClientConfig.createForInput(arguments), format, arguments);
   }
 
   @Override

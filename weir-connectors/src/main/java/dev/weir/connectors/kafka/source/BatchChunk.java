@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the position passes a batch, even a marker or an aborted one, only after its CRC
  * was checked, and passes an offset only if it is a consumed record, a marker or aborted. A corrupt
- * batch or a missing offset halts the job at every attempt to read it.
+ * batch, or a missing offset that the {@link GapPolicy} does not allow, halts the job at every
+ * attempt to read it.
  */
 final class BatchChunk implements RecordChunk {
   private static final short ABORT_MARKER_TYPE = 0;
@@ -125,7 +126,7 @@ final class BatchChunk implements RecordChunk {
   private int locateRecords(ReadPosition position, int readCount, RecordGroup<?> group) {
     int startIndex = recordIndex;
     long firstOffset = position.getOffset();
-    if (firstOffset + readCount <= position.getEndOffset()) {
+    if (firstOffset + readCount <= position.getEndOffset() && !group.readsMessages()) {
       int endIndex =
           UsualRecords.locateRecords(
               records,
@@ -165,8 +166,14 @@ final class BatchChunk implements RecordChunk {
       }
       long offset = baseOffset + Varints.getValue(offsetDelta);
       if (offset >= nextOffset && nextOffset < endOffset) {
-        if (offset > nextOffset) throw InputFailures.createCompacted(position, nextOffset);
-        group.setRecord(groupCount++, offset, valueIndex, valueLength);
+        if (offset > nextOffset && !position.allowsGap())
+          throw InputFailures.createCompacted(position, nextOffset);
+        if (group.readsMessages()) {
+          int keyIndex = Varints.getNextIndex(offsetDelta);
+          group.setRecord(groupCount++, offset, keyIndex, recordEnd - keyIndex);
+        } else {
+          group.setRecord(groupCount++, offset, valueIndex, valueLength);
+        }
         nextOffset = offset + 1;
       }
       index = recordEnd;
@@ -196,7 +203,7 @@ final class BatchChunk implements RecordChunk {
     if (recordCount < 0) {
       throw createCorrupt(position, "its record count is " + recordCount);
     }
-    if (baseOffset > position.getOffset() && !position.isFinished()) {
+    if (baseOffset > position.getOffset() && !position.isFinished() && !position.allowsGap()) {
       throw InputFailures.createCompacted(position, position.getOffset());
     }
     recordIndex = 0;
@@ -227,7 +234,8 @@ final class BatchChunk implements RecordChunk {
     if (hasUncountedRecords
         || (hasVisibleOffsets
             && position.getOffset() < batchNextOffset
-            && !position.isFinished())) {
+            && !position.isFinished()
+            && !position.allowsGap())) {
       nextBatchIndex = batchIndex; // No later read passes the batch.
       throw hasUncountedRecords
           ? createCorrupt(position, "it has more records than its header says")

@@ -21,6 +21,7 @@ final class BoundedDeserializer implements Deserializer<byte[]> {
   private final int pollBytes;
   private final int maxRecordBytes;
   private long polledBytes;
+  private int lastKeyBytes;
 
   BoundedDeserializer(int pollBytes, int maxRecordBytes) {
     this.pollBytes = pollBytes;
@@ -29,6 +30,14 @@ final class BoundedDeserializer implements Deserializer<byte[]> {
 
   void beginPoll() {
     polledBytes = 0;
+    lastKeyBytes = 0;
+  }
+
+  /** Counts a key from the next record on, so that it cannot end the poll at its own value. */
+  void countKey(byte[] key) {
+    polledBytes += lastKeyBytes;
+    lastKeyBytes = key.length;
+    if (polledBytes > pollBytes) throw new LimitExceededException();
   }
 
   @Override

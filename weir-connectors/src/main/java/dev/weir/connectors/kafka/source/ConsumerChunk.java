@@ -5,8 +5,8 @@ import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
- * The values that one poll of the stock consumer returned for one partition. It does not keep the
- * records, whose headers refer to the consumer's buffers.
+ * The values, or the encoded messages, that one poll of the stock consumer returned for one
+ * partition. It does not keep the records, whose headers refer to the consumer's buffers.
  */
 final class ConsumerChunk implements RecordChunk {
   /** The heap size of a record's array elements, and of its value's header and alignment. */
@@ -21,7 +21,11 @@ final class ConsumerChunk implements RecordChunk {
   private int recordIndex;
 
   /** {@code nextOffset} lies after any markers and aborted records that follow {@code records}. */
-  ConsumerChunk(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset, int leaderEpoch) {
+  ConsumerChunk(
+      List<ConsumerRecord<byte[], byte[]>> records,
+      long nextOffset,
+      int leaderEpoch,
+      boolean readsMessages) {
     this.nextOffset = nextOffset;
     this.leaderEpoch = leaderEpoch;
     offsets = new long[records.size()];
@@ -32,8 +36,8 @@ final class ConsumerChunk implements RecordChunk {
       ConsumerRecord<byte[], byte[]> record = records.get(index);
       offsets[index] = record.offset();
       leaderEpochs[index] = record.leaderEpoch().orElse(KafkaPosition.NO_EPOCH);
-      values[index] = record.value();
-      totalBytes += (long) RECORD_OVERHEAD_BYTES + record.serializedValueSize();
+      values[index] = readsMessages ? KafkaMessage.encodeMessage(record) : record.value();
+      totalBytes += RECORD_OVERHEAD_BYTES + (values[index] == null ? 0L : values[index].length);
     }
     sizeBytes = Math.toIntExact(totalBytes);
   }

@@ -59,12 +59,17 @@ final class ConsumerFetcher extends Fetcher {
   /** What the consumer keeps of a paused partition: a response, and a decompression stream. */
   private static final int PAUSED_PARTITION_BYTES = 2 << 20;
 
-  /** Drops keys. The consumer reports its metadata updates to a deserializer that listens. */
+  /**
+   * Drops keys that are not read. The consumer reports its metadata updates to a deserializer that
+   * listens.
+   */
   private final class ListeningDeserializer
       implements Deserializer<byte[]>, ClusterResourceListener {
     @Override
     public byte[] deserialize(String topicName, byte[] key) {
-      return NO_KEY;
+      if (!readsMessages) return NO_KEY;
+      valueDeserializer.countKey(key);
+      return key;
     }
 
     @Override
@@ -83,6 +88,7 @@ final class ConsumerFetcher extends Fetcher {
   private final Set<TopicPartition> assignedPartitions = new HashSet<>();
   private final BoundedDeserializer valueDeserializer;
   private final int maxRecordBytes;
+  private final boolean readsMessages;
   private final StallDetector stallDetector = new StallDetector();
   private ConsumerRecords<byte[], byte[]> heldRecords = ConsumerRecords.empty();
   private boolean isVerified;
@@ -93,9 +99,11 @@ final class ConsumerFetcher extends Fetcher {
       KafkaClientConfig config,
       List<KafkaPosition> positions,
       InputMemory memory,
+      boolean readsMessages,
       Runnable dataListener)
       throws IOException {
     super(positions, memory, PAUSED_PARTITION_BYTES, dataListener);
+    this.readsMessages = readsMessages;
     maxRecordBytes = memory.maxBatchBytes;
     valueDeserializer = new BoundedDeserializer(partitionFetchBytes, maxRecordBytes);
     this.location = location;
@@ -293,7 +301,7 @@ final class ConsumerFetcher extends Fetcher {
     recordActivity(queue);
     queue.clearFailure();
     int leaderEpoch = next.leaderEpoch().orElse(KafkaPosition.NO_EPOCH);
-    ConsumerChunk chunk = new ConsumerChunk(records, next.offset(), leaderEpoch);
+    ConsumerChunk chunk = new ConsumerChunk(records, next.offset(), leaderEpoch, readsMessages);
     if (!queue.reserveChunk(chunk.getSizeBytes())) return false;
     queue.addChunk(chunk, next.offset(), leaderEpoch);
     return true;

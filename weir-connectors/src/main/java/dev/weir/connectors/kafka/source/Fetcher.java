@@ -70,7 +70,11 @@ abstract class Fetcher {
 
   abstract void closeClients();
 
-  final void startThread() {
+  final void startThread(GapPolicy gapPolicy) {
+    for (PartitionQueue queue : queues) {
+      queue.getFetchPosition().setGapPolicy(gapPolicy);
+      queue.getReadPosition().setGapPolicy(gapPolicy);
+    }
     thread.start();
   }
 

@@ -16,7 +16,8 @@ import org.apache.kafka.common.requests.FetchResponse;
  * Checks the offsets that the stock consumer skips in one partition. The consumer hides markers,
  * aborted records and compacted records alike, so the batches around a gap are fetched again.
  *
- * <p>Invariant: a skipped offset passes only if it was seen in a marker or an aborted batch.
+ * <p>Invariant: a skipped offset passes only if it was seen in a marker or an aborted batch, or if
+ * the {@link GapPolicy} allows it.
  */
 final class GapVerifier {
   /** Fetches the batches from an offset on, with {@code read_committed} isolation. */
@@ -43,7 +44,7 @@ final class GapVerifier {
   void verifyRecords(
       ReadPosition position, List<? extends ConsumerRecord<?, ?>> records, long nextOffset)
       throws IOException {
-    if (nextOffset - position.getOffset() == records.size()) return;
+    if (nextOffset - position.getOffset() == records.size() || position.allowsGap()) return;
     long expectedOffset = position.getOffset();
     for (ConsumerRecord<?, ?> record : records) {
       verifyGap(position, expectedOffset, record.offset());

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The task thread's side of a reader. It decodes what a {@link Fetcher} has queued. */
@@ -24,6 +25,7 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   private final Fetcher fetcher;
   private final RecordGroup<T> group;
+  private final Supplier<Optional<String>> registryOutage;
   private final @Nullable PartitionQueue[] queuesByPartition;
 
   /**
@@ -34,7 +36,11 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   private final AtomicBoolean isMemoryPollScheduled = new AtomicBoolean();
 
-  KafkaReader(Fetcher fetcher, RecordGroup<T> group) {
+  /** The last schema look-up whose end notifies the listener. */
+  private @Nullable CompletableFuture<?> observedLookup;
+
+  KafkaReader(Fetcher fetcher, RecordGroup<T> group, Supplier<Optional<String>> registryOutage) {
+    this.registryOutage = registryOutage;
     this.fetcher = fetcher;
     this.group = group;
     int maxPartition =
@@ -73,7 +79,7 @@ final class KafkaReader<T> implements SourceReader<T> {
         refillablePartitions.set(partition);
       }
     }
-    ReadStatus status = queue.getStatus();
+    ReadStatus status = observeLookup() ? ReadStatus.FETCHING : queue.getStatus();
     if (queue.isWaitingForMemory() && isMemoryPollScheduled.compareAndSet(false, true)) {
       MEMORY_POLL_EXECUTOR.execute(
           () -> {
@@ -107,7 +113,7 @@ final class KafkaReader<T> implements SourceReader<T> {
         return outage;
       }
     }
-    return Optional.empty();
+    return registryOutage.get();
   }
 
   @Override
@@ -118,6 +124,18 @@ final class KafkaReader<T> implements SourceReader<T> {
   @Override
   public void close() {
     fetcher.close();
+  }
+
+  /** Returns whether the last read has stopped at a record whose schema is being looked up. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean observeLookup() {
+    CompletableFuture<?> lookup = group.pollAwaitedLookup();
+    if (lookup == null) return false;
+    if (lookup.isDone() || lookup != observedLookup) {
+      observedLookup = lookup;
+      var _ = lookup.whenComplete((_, _) -> fetcher.notifyListener());
+    }
+    return true;
   }
 
   private PartitionQueue getQueue(int partition) {

@@ -6,6 +6,7 @@ import static dev.weir.connectors.kafka.source.KafkaPosition.NO_EPOCH;
 import dev.weir.api.JobArguments;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.OffsetListener;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
@@ -13,14 +14,12 @@ import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.MonotonicTime;
-import dev.weir.connectors.protobuf.ProtobufRecordDecoder;
-import dev.weir.connectors.text.JsonRecordDecoder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /**
@@ -28,7 +27,6 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
  * if a replay could differ from the first read, it halts the job.
  */
 public final class KafkaSource<T> implements Source<T> {
-  private static final String JSON_FORMAT = "json";
   private static final String DIRECT_READER = "direct";
 
   /**
@@ -43,30 +41,44 @@ public final class KafkaSource<T> implements Source<T> {
 
   private final KafkaLocation location;
   private final KafkaClientConfig config;
-  private final InputFormat<T> format;
+  private final boolean isTable;
   private final boolean isBounded;
-  private final String formatName;
+  private final StartPosition start;
+  private final RecordDecoding<T> decoding;
+  private final Optional<OffsetListener> groupCommitter;
   private final String readerName;
 
   public KafkaSource(
-      KafkaLocation location,
+      InputOptions options,
       KafkaClientConfig config,
       InputFormat<T> format,
       JobArguments arguments) {
-    this.location = location;
+    this(options, config, format, arguments, /* isTable= */ false);
+  }
+
+  /** {@link KafkaTableSource} decides about the end and the compaction of a table's topic. */
+  KafkaSource(
+      InputOptions options,
+      KafkaClientConfig config,
+      InputFormat<T> format,
+      JobArguments arguments,
+      boolean isTable) {
+    location = options.getLocation();
     this.config = config;
-    this.format = format;
-    List<String> formatNames =
-        Stream.concat(format.getBinaryFormatName().stream(), Stream.of(JSON_FORMAT)).toList();
-    isBounded = arguments.getBoolean("bounded");
-    formatName =
-        arguments.getParameter(
-            "input-format", formatNames.getFirst(), text -> checkChoice(text, formatNames));
+    this.isTable = isTable;
+    isBounded = !isTable && arguments.getBoolean("bounded");
+    start =
+        options
+            .findOption("start", StartPosition::parsePosition)
+            .orElse(new StartPosition.Earliest());
+    decoding = new RecordDecoding<>(format, options, config, arguments, isTable);
+    groupCommitter =
+        options.findOption("group", name -> new GroupCommitter(location, config, name));
     readerName =
         arguments.getSetting(
             "kafka-reader",
             DIRECT_READER,
-            text -> checkChoice(text, List.of(DIRECT_READER, CONSUMER_READER)));
+            text -> InputOptions.checkChoice(text, List.of(DIRECT_READER, CONSUMER_READER)));
   }
 
   @Override
@@ -93,7 +105,7 @@ public final class KafkaSource<T> implements Source<T> {
       if (savedPositions.isEmpty()) {
         return waitForStartPositions(inspector, metadata);
       }
-      inspector.checkCleanupPolicy();
+      if (!isTable) inspector.checkCleanupPolicy();
       List<PartitionPosition> positions = new ArrayList<>(savedPositions);
       while (!isBounded && positions.size() < metadata.partitionCount()) {
         // Offset 0 rather than the first offset, so that deleted records halt the job.
@@ -103,6 +115,11 @@ public final class KafkaSource<T> implements Source<T> {
       }
       return positions;
     }
+  }
+
+  @Override
+  public Optional<OffsetListener> findOffsetListener() {
+    return groupCommitter;
   }
 
   /** Asks each partition's leader. */
@@ -120,29 +137,24 @@ public final class KafkaSource<T> implements Source<T> {
   @Override
   public SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
       throws IOException {
-    return openReader(positions, InputMemory.PROCESS, dataListener);
+    return openReader(positions, InputMemory.PROCESS, GapPolicy.NO_GAPS, dataListener);
   }
 
   SourceReader<T> openReader(
-      List<PartitionPosition> positions, InputMemory memory, Runnable dataListener)
+      List<PartitionPosition> positions,
+      InputMemory memory,
+      GapPolicy gapPolicy,
+      Runnable dataListener)
       throws IOException {
     List<KafkaPosition> startPositions = decodePositions(positions);
-    RecordGroup<T> group = createGroup();
+    RecordGroup<T> group = decoding.createGroup();
     Fetcher fetcher =
         readerName.equals(DIRECT_READER)
             ? new DirectFetcher(location, config, startPositions, memory, dataListener)
-            : new ConsumerFetcher(location, config, startPositions, memory, dataListener);
-    fetcher.startThread();
-    return new KafkaReader<>(fetcher, group);
-  }
-
-  private RecordGroup<T> createGroup() {
-    if (formatName.equals(JSON_FORMAT))
-      return RecordGroup.forDecoder(new JsonRecordDecoder<>(format));
-    return format
-        .getProtobufSchema()
-        .map(schema -> RecordGroup.forDecoder(new ProtobufRecordDecoder<>(format, schema)))
-        .orElseGet(() -> RecordGroup.forBinary(format));
+            : new ConsumerFetcher(
+                location, config, startPositions, memory, group.readsMessages(), dataListener);
+    fetcher.startThread(gapPolicy);
+    return new KafkaReader<>(fetcher, group, decoding::findRegistryOutage);
   }
 
   private List<KafkaPosition> decodePositions(List<PartitionPosition> positions) {
@@ -161,7 +173,7 @@ public final class KafkaSource<T> implements Source<T> {
     long deadlineMillis = MonotonicTime.INSTANCE.milliseconds() + LEADER_TIMEOUT_MILLIS;
     for (TopicMetadata metadata = firstMetadata; ; metadata = inspector.describeTopic(List.of())) {
       try {
-        inspector.checkCleanupPolicy();
+        if (!isTable) inspector.checkCleanupPolicy();
         return listStartPositions(inspector, metadata);
       } catch (IOException exception) {
         if (MonotonicTime.INSTANCE.milliseconds() >= deadlineMillis) {
@@ -178,7 +190,7 @@ public final class KafkaSource<T> implements Source<T> {
       TopicInspector inspector, TopicMetadata metadata) throws IOException {
     List<Integer> partitions = IntStream.range(0, metadata.partitionCount()).boxed().toList();
     Map<Integer, Long> firstOffsets =
-        inspector.listOffsets(metadata, partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+        start.resolveOffsets(timestamp -> inspector.listOffsets(metadata, partitions, timestamp));
     Map<Integer, Long> endOffsets =
         isBounded
             ? inspector.listOffsets(metadata, partitions, ListOffsetsRequest.LATEST_TIMESTAMP)
@@ -205,12 +217,5 @@ public final class KafkaSource<T> implements Source<T> {
       throw new IOException("Kafka returned no offset for partition=" + partition);
     }
     return offset;
-  }
-
-  private static String checkChoice(String text, List<String> choices) {
-    if (!choices.contains(text)) {
-      throw new IllegalArgumentException("expected " + String.join(" or ", choices));
-    }
-    return text;
   }
 }

@@ -5,6 +5,7 @@ final class ReadPosition {
   private final KafkaPosition start;
   private long offset;
   private int leaderEpoch;
+  private GapPolicy gapPolicy = GapPolicy.NO_GAPS;
 
   ReadPosition(KafkaPosition start) {
     this.start = start;
@@ -18,6 +19,19 @@ final class ReadPosition {
       offset = Math.min(newOffset, start.endOffset());
       leaderEpoch = newLeaderEpoch;
     }
+  }
+
+  /** Must precede the first fetch. */
+  void setGapPolicy(GapPolicy newGapPolicy) {
+    gapPolicy = newGapPolicy;
+  }
+
+  boolean allowsGap() {
+    return gapPolicy.allowsGap(start.partition());
+  }
+
+  boolean isOfTable() {
+    return !gapPolicy.equals(GapPolicy.NO_GAPS);
   }
 
   void rewindTo(KafkaPosition position) {

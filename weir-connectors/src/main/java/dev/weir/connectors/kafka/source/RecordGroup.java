@@ -3,9 +3,10 @@ package dev.weir.connectors.kafka.source;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.RecordConsumer;
+import dev.weir.connectors.registry.SchemaPendingException;
 import dev.weir.connectors.text.RecordDecoder;
-import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,16 @@ final class RecordGroup<T> {
         throws InvalidRecordException;
   }
 
+  /** What the bytes that are decoded hold. */
+  private enum Content {
+    VALUE,
+    /** A value after the prefix of the Schema Registry. */
+    FRAMED_VALUE,
+    /** What {@link KafkaMessage} reads. */
+    MESSAGE
+  }
+
+  private final Content content;
   private final Decoder<T> decoder;
   private final long[] offsets = new long[MAX_RECORD_COUNT];
   private final int[] valueIndexes = new int[MAX_RECORD_COUNT];
@@ -33,21 +44,49 @@ final class RecordGroup<T> {
   private final @Nullable Object[] records = new Object[MAX_RECORD_COUNT];
   private final String[] failures = new String[MAX_RECORD_COUNT];
 
-  private RecordGroup(Decoder<T> decoder) {
+  private @Nullable CompletableFuture<?> awaitedLookup;
+
+  private RecordGroup(Content content, Decoder<T> decoder) {
+    this.content = content;
     this.decoder = decoder;
   }
 
   static <T> RecordGroup<T> forDecoder(RecordDecoder<T> decoder) {
+    return createGroup(Content.VALUE, decoder);
+  }
+
+  static <T> RecordGroup<T> forFramedValues(RecordDecoder<T> decoder) {
+    return createGroup(Content.FRAMED_VALUE, decoder);
+  }
+
+  static <T> RecordGroup<T> forMessages(RecordDecoder<T> decoder) {
+    return createGroup(Content.MESSAGE, decoder);
+  }
+
+  private static <T> RecordGroup<T> createGroup(Content content, RecordDecoder<T> decoder) {
     return new RecordGroup<>(
-        (bytes, offset, length, _) -> decoder.decodeRecord(bytes, offset, length));
+        content, (bytes, offset, length, _) -> decoder.decodeRecord(bytes, offset, length));
   }
 
   static <T> RecordGroup<T> forBinary(InputFormat<T> format) {
     return new RecordGroup<>(
+        Content.VALUE,
         (bytes, offset, length, previous) ->
             previous == null
                 ? format.decodeBinary(bytes, offset, length)
                 : format.decodeBinary(bytes, offset, length, previous));
+  }
+
+  /** Returns whether {@link #setRecord} takes a record's key and headers along with its value. */
+  boolean readsMessages() {
+    return content == Content.MESSAGE;
+  }
+
+  /** Returns, once, the schema look-up for which {@link #emitRecords} has stopped early. */
+  @Nullable CompletableFuture<?> pollAwaitedLookup() {
+    CompletableFuture<?> lookup = awaitedLookup;
+    if (lookup != null) awaitedLookup = null;
+    return lookup;
   }
 
   void setRecord(int index, long offset, int valueIndex, int valueLength) {
@@ -63,8 +102,8 @@ final class RecordGroup<T> {
   /** Passes on the first {@code count} records, and returns how many {@code consumer} consumed. */
   @SuppressWarnings("unchecked")
   int emitRecords(byte[] bytes, int count, RecordConsumer<T> consumer) {
-    decodeRecords(bytes, count);
-    for (int index = 0; index < count; index++) {
+    int decodedCount = decodeRecords(bytes, count);
+    for (int index = 0; index < decodedCount; index++) {
       T record = (T) records[index];
       boolean isConsumed =
           record == null
@@ -72,11 +111,12 @@ final class RecordGroup<T> {
               : consumer.acceptRecord(offsets[index], record);
       if (!isConsumed) return index;
     }
-    return count;
+    return decodedCount;
   }
 
+  /** Returns {@code count}, or the index of a record that must wait for its schema. */
   @SuppressWarnings({"unchecked", "ReferenceEquality"})
-  private void decodeRecords(byte[] bytes, int count) {
+  private int decodeRecords(byte[] bytes, int count) {
     for (int index = 0; index < count; index++) {
       T previous = (T) records[index];
       try {
@@ -88,18 +128,18 @@ final class RecordGroup<T> {
       } catch (InvalidRecordException exception) {
         records[index] = null;
         failures[index] = describeFailure(exception, bytes, index);
+      } catch (SchemaPendingException pending) {
+        awaitedLookup = pending.getLookup();
+        return index;
       }
     }
+    return count;
   }
 
-  /** Names the prefix of a zero byte and a 32-bit schema id, if the value has one. */
   private String describeFailure(InvalidRecordException failure, byte[] bytes, int index) {
     String detail = String.valueOf(failure.getMessage());
-    if (valueLengths[index] <= 1 + Integer.BYTES || bytes[valueIndexes[index]] != 0) return detail;
-    int schemaId = ByteBuffer.wrap(bytes).getInt(valueIndexes[index] + 1);
-    if (schemaId <= 0) return detail;
-    return ("%s; the value seems to start with the Confluent Schema Registry prefix (schema id"
-            + " %d), which Weir does not remove")
-        .formatted(detail, schemaId);
+    if (content != Content.VALUE) return detail;
+    return RecordDecoding.describeUnexpectedPrefix(
+        detail, bytes, valueIndexes[index], valueLengths[index]);
   }
 }

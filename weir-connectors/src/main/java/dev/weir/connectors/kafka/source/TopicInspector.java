@@ -140,11 +140,22 @@ final class TopicInspector {
 
   /** Halts the job if the topic is compacted, because a replay could then differ. */
   void checkCleanupPolicy() throws IOException {
+    String policy = fetchConfig(TopicConfig.CLEANUP_POLICY_CONFIG);
+    if (policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+      throw new JobHaltedException(
+          ("Kafka topic %s is compacted (cleanup.policy=%s), so a replay could miss records;"
+                  + " use a topic with cleanup.policy=delete, or read this one as a table")
+              .formatted(topicName, policy));
+    }
+  }
+
+  /** Returns the topic's configuration {@code name}, which is empty if the broker has none. */
+  String fetchConfig(String name) throws IOException {
     DescribeConfigsResource resource =
         new DescribeConfigsResource()
             .setResourceType(ConfigResource.Type.TOPIC.id())
             .setResourceName(topicName)
-            .setConfigurationKeys(List.of(TopicConfig.CLEANUP_POLICY_CONFIG));
+            .setConfigurationKeys(List.of(name));
     DescribeConfigsResponse response =
         client.executeOnAnyBroker(
             new DescribeConfigsRequest.Builder(
@@ -154,20 +165,17 @@ final class TopicInspector {
     DescribeConfigsResult result = response.data().results().getFirst();
     checkErrorCode(result.errorCode());
     for (DescribeConfigsResourceResult config : result.configs()) {
-      if (config.value() != null && config.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
-        throw new JobHaltedException(
-            ("Kafka topic %s is compacted (cleanup.policy=%s), so a replay could miss records;"
-                    + " use a topic with cleanup.policy=delete")
-                .formatted(topicName, config.value()));
-      }
+      if (config.name().equals(name) && config.value() != null) return config.value();
     }
+    return "";
   }
 
   /**
    * Returns an offset of each of {@code partitions}.
    *
-   * @param timestamp {@link ListOffsetsRequest#EARLIEST_TIMESTAMP} for the first offset, or {@link
-   *     ListOffsetsRequest#LATEST_TIMESTAMP} for the last stable offset
+   * @param timestamp {@link ListOffsetsRequest#EARLIEST_TIMESTAMP} for the first offset, {@link
+   *     ListOffsetsRequest#LATEST_TIMESTAMP} for the last stable offset, or a time for the first
+   *     stable record that is not before it, whose offset is -1 if there is none
    */
   Map<Integer, Long> listOffsets(
       TopicMetadata metadata, Collection<Integer> partitions, long timestamp) throws IOException {

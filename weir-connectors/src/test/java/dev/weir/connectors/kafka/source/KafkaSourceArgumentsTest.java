@@ -52,6 +52,19 @@ final class KafkaSourceArgumentsTest {
           kafka://host:65536/topic          | is not HOST:PORT
           kafka://host:1,/topic             | is not HOST:PORT
           kafka://user:hunter2@host:1/topic | cannot have credentials
+          kafka://user:hunter2?@host:1/t    | cannot have credentials
+          kafka://host:1/t?password=hunter2 | one of the names start, group
+          kafka://host:1/t?start            | is not NAME=VALUE
+          kafka://host:1/t?group=a&group=b  | it is repeated
+          kafka://host:1/t?group=%z         | two hexadecimal digits
+          kafka://host:1/t?start=5          | expected earliest, latest, a time
+          kafka://host:1/t?start=0:5,0:6    | at most once
+          kafka://host:1/t?start=2027-01-01T00:00:00 | expected earliest, latest, a time
+          kafka://host:1/t?format=confluent-protobuf | expected utf8 or json
+          kafka://host:1/t?format=confluent-avro     | confluent-avro needs it
+          kafka://host:1/t?invalid-schema-ids=x      | expected ID
+          kafka://host:1/t?registry=http://a:hunter2@host   | cannot have credentials
+          kafka://host:1/t?registry=http://a:hunter2%40host | credentials belong in
           """)
   void refusesInvalidLocation(String location, String expectedText) {
     assertThatThrownBy(() -> createSource(location, "direct"))
@@ -63,7 +76,8 @@ final class KafkaSourceArgumentsTest {
   @Test
   void refusesUnknownFormatAndReader() {
     assertThatThrownBy(() -> createSource("kafka://host:1/t", "direct", "input-format", "avro"))
-        .hasMessage("Invalid --input-format=avro: expected utf8 or json");
+        .hasMessage(
+            "Invalid --input-format=avro: expected utf8 or json or confluent-json or confluent-avro");
     assertThatThrownBy(() -> createSource("kafka://host:1/t", "fast"))
         .hasMessage("Invalid --kafka-reader=fast: expected direct or consumer");
   }

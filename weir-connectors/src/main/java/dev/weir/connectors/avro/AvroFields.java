@@ -1,0 +1,135 @@
+package dev.weir.connectors.avro;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.api.source.FieldValues;
+import dev.weir.api.source.InvalidRecordException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** The reusable fields of one Avro record, and their promotions to the types that a job reads. */
+final class AvroFields implements FieldValues {
+  private static final byte[] NO_BYTES = {};
+
+  private final List<String> names;
+
+  /** The type in which each field was written, or null if it is absent. */
+  private final @Nullable Schema[] schemas;
+
+  /** An integer, a boolean, an enum's index or a double's bits. */
+  private final long[] numbers;
+
+  private final byte[][] contents;
+
+  AvroFields(List<String> names) {
+    this.names = names;
+    schemas = new Schema[names.size()];
+    numbers = new long[names.size()];
+    contents = new byte[names.size()][];
+  }
+
+  void clearFields() {
+    Arrays.fill(schemas, null);
+    Arrays.fill(contents, NO_BYTES);
+  }
+
+  void setNumber(int index, Schema schema, long number) {
+    schemas[index] = schema;
+    numbers[index] = number;
+  }
+
+  void setBytes(int index, Schema schema, byte[] bytes) {
+    schemas[index] = schema;
+    contents[index] = bytes;
+  }
+
+  /** Avro writes every field of its schema, so a null is its only way to omit one. */
+  @Override
+  public boolean isPresent(int index) {
+    Schema schema = schemas[index];
+    return schema != null && schema.getType() != Schema.Type.NULL;
+  }
+
+  @Override
+  public long getLong(int index) throws InvalidRecordException {
+    return switch (getSchema(index).getType()) {
+      case INT, LONG -> numbers[index];
+      default -> throw createMismatch(index, "an integer");
+    };
+  }
+
+  @Override
+  public double getDouble(int index) throws InvalidRecordException {
+    return switch (getSchema(index).getType()) {
+      case INT, LONG -> (double) numbers[index];
+      case FLOAT, DOUBLE -> Double.longBitsToDouble(numbers[index]);
+      default -> throw createMismatch(index, "a number");
+    };
+  }
+
+  @Override
+  public boolean getBoolean(int index) throws InvalidRecordException {
+    if (getSchema(index).getType() != Schema.Type.BOOLEAN) throw createMismatch(index, "a boolean");
+    return numbers[index] != 0;
+  }
+
+  /** Returns a logical type in the spelling that a text format has for it. */
+  @Override
+  public String getString(int index) throws InvalidRecordException {
+    Schema schema = getSchema(index);
+    long number = numbers[index];
+    return switch (schema.getLogicalType()) {
+      case LogicalTypes.TimestampMillis _ -> Instant.ofEpochMilli(number).toString();
+      case LogicalTypes.TimestampMicros _ ->
+          Instant.EPOCH.plus(number, ChronoUnit.MICROS).toString();
+      case LogicalTypes.TimestampNanos _ -> Instant.EPOCH.plusNanos(number).toString();
+      case LogicalTypes.Date _ -> LocalDate.ofEpochDay(number).toString();
+      case LogicalTypes.Decimal decimal when contents[index].length > 0 ->
+          new BigDecimal(new BigInteger(contents[index]), decimal.getScale()).toPlainString();
+      case LogicalTypes.Uuid _ when schema.getType() == Schema.Type.FIXED -> {
+        ByteBuffer bytes = ByteBuffer.wrap(contents[index]);
+        yield new UUID(bytes.getLong(), bytes.getLong()).toString();
+      }
+      case null, default -> getPlainString(index, schema);
+    };
+  }
+
+  private String getPlainString(int index, Schema schema) throws InvalidRecordException {
+    try {
+      return switch (schema.getType()) {
+        case STRING, BYTES ->
+            UTF_8.newDecoder().decode(ByteBuffer.wrap(contents[index])).toString();
+        case ENUM -> schema.getEnumSymbols().get((int) numbers[index]);
+        case INT, LONG -> Long.toString(numbers[index]);
+        default -> throw createMismatch(index, "a string");
+      };
+    } catch (CharacterCodingException _) {
+      throw new InvalidRecordException(names.get(index) + " is not valid UTF-8");
+    }
+  }
+
+  private Schema getSchema(int index) throws InvalidRecordException {
+    Schema schema = schemas[index];
+    if (schema != null && isPresent(index)) return schema;
+    throw new InvalidRecordException(
+        names.get(index) + (schema == null ? " is not in the writer's schema" : " is null"));
+  }
+
+  private InvalidRecordException createMismatch(int index, String expectedKind)
+      throws InvalidRecordException {
+    return new InvalidRecordException(
+        "%s has the Avro type %s; expected %s"
+            .formatted(names.get(index), getSchema(index).getType().getName(), expectedKind));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.weir.connectors.kafka.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.connectors.kafka.KafkaLocation;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URLDecoder;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * A parsed {@code kafka://HOST:PORT/TOPIC?NAME=VALUE&...}. No message quotes a value, which may
+ * hold a secret by mistake.
+ */
+public final class InputOptions {
+  private static final List<String> NAMES =
+      List.of("start", "group", "format", "key-format", "registry", "invalid-schema-ids");
+
+  private final KafkaLocation location;
+  private final Map<String, String> valuesByName = new HashMap<>();
+
+  /** Parses {@code text}, or throws {@link ConfigurationException}. */
+  public InputOptions(String text) {
+    String[] parts = text.split("\\?", 2);
+    // A password with a question mark would otherwise be quoted in parts.
+    location = KafkaLocation.parseLocation(text.contains("@") ? text : parts[0]);
+    if (parts.length == 1) return;
+    for (String option : parts[1].split("&", -1)) {
+      String[] pair = option.split("=", 2);
+      if (pair.length < 2 || pair[1].isEmpty() || !NAMES.contains(pair[0])) {
+        throw new ConfigurationException(
+            "An option of %s is not NAME=VALUE with one of the names %s"
+                .formatted(location, String.join(", ", NAMES)));
+      }
+      if (valuesByName.put(pair[0], pair[1]) != null) throw createError(pair[0], "it is repeated");
+    }
+  }
+
+  KafkaLocation getLocation() {
+    return location;
+  }
+
+  /** {@code parser} throws {@link IllegalArgumentException} with what it expects. */
+  <T> Optional<T> findOption(String name, Function<String, T> parser) {
+    try {
+      return Optional.ofNullable(valuesByName.get(name)).map(InputOptions::decodeValue).map(parser);
+    } catch (IllegalArgumentException exception) {
+      throw createError(name, String.valueOf(exception.getMessage()));
+    }
+  }
+
+  ConfigurationException createError(String name, String cause) {
+    return new ConfigurationException(
+        "Invalid option %s of %s: %s".formatted(name, location, cause));
+  }
+
+  static String checkChoice(String text, List<String> choices) {
+    if (!choices.contains(text)) {
+      throw new IllegalArgumentException("expected " + String.join(" or ", choices));
+    }
+    return text;
+  }
+
+  static URI parseRegistryUrl(String text) {
+    try {
+      if (text.matches("https?://[^@?#,]+")) return new URI(text).parseServerAuthority();
+    } catch (URISyntaxException _) {
+      // Its message quotes the text.
+    }
+    throw new IllegalArgumentException(
+        "expected http[s]://HOST[:PORT][/PATH]; credentials belong in --kafka-config FILE");
+  }
+
+  static Set<Integer> parseSchemaIds(String text) {
+    try {
+      return Arrays.stream(text.split(",", -1)).map(Integer::valueOf).collect(Collectors.toSet());
+    } catch (NumberFormatException _) {
+      throw new IllegalArgumentException("expected ID[,ID]");
+    }
+  }
+
+  /** A plus sign stands for itself, as in the offset of a time. */
+  private static String decodeValue(String text) {
+    try {
+      return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+    } catch (IllegalArgumentException _) {
+      throw new IllegalArgumentException("expected two hexadecimal digits after %");
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.weir.connectors.kafka.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.InvalidRecordException;
+import dev.weir.api.source.Message;
+import dev.weir.connectors.text.RecordDecoder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/** A view of the key, the value and the headers of a record, in the layout of a record batch. */
+final class KafkaMessage<V> implements Message<V> {
+  /** A length-prefixed part of the record, which is null if its length is negative. */
+  private record Field(int index, int length) {
+    int getEndIndex() {
+      return index + Math.max(0, length);
+    }
+  }
+
+  private static final class CopiedHeader implements Header {
+    private final String name;
+    private final byte @Nullable [] value;
+
+    CopiedHeader(String name, byte @Nullable [] value) {
+      this.name = name;
+      this.value = value;
+    }
+
+    @Override
+    public String getName() {
+      return name;
+    }
+
+    @Override
+    public byte @Nullable [] getValue() {
+      return value;
+    }
+  }
+
+  private final byte[] bytes;
+  private final int endIndex;
+  private final Field key;
+  private final Field value;
+  private final RecordDecoder<V> valueDecoder;
+  private final Function<InputFormat<?>, RecordDecoder<?>> keyDecoders;
+
+  KafkaMessage(
+      byte[] bytes,
+      int index,
+      int length,
+      RecordDecoder<V> valueDecoder,
+      Function<InputFormat<?>, RecordDecoder<?>> keyDecoders)
+      throws InvalidRecordException {
+    this.bytes = bytes;
+    this.valueDecoder = valueDecoder;
+    this.keyDecoders = keyDecoders;
+    endIndex = index + length;
+    key = readField(index);
+    value = readField(key.getEndIndex());
+  }
+
+  /** Restores the layout that the stock consumer has parsed. */
+  static byte[] encodeMessage(ConsumerRecord<byte[], byte[]> record) {
+    org.apache.kafka.common.header.Header[] headers = record.headers().toArray();
+    List<byte @Nullable []> headerFields = new ArrayList<>();
+    for (var header : headers) {
+      headerFields.add(header.key().getBytes(UTF_8));
+      headerFields.add(header.value());
+    }
+    ByteBuffer buffer =
+        ByteBuffer.allocate(
+            computeFieldBytes(record.key())
+                + computeFieldBytes(record.value())
+                + ByteUtils.sizeOfVarint(headers.length)
+                + headerFields.stream().mapToInt(KafkaMessage::computeFieldBytes).sum());
+    writeField(record.key(), buffer);
+    writeField(record.value(), buffer);
+    ByteUtils.writeVarint(headers.length, buffer);
+    headerFields.forEach(field -> writeField(field, buffer));
+    return buffer.array();
+  }
+
+  @Override
+  public boolean hasValue() {
+    return value.length() >= 0;
+  }
+
+  @Override
+  public V getValue() throws InvalidRecordException {
+    return decodeField("value", value, valueDecoder);
+  }
+
+  @Override
+  public byte @Nullable [] getKey() {
+    return copyField(key);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The decoder was created for keyFormat.
+  public <K> K decodeKey(InputFormat<K> keyFormat) throws InvalidRecordException {
+    return (K) decodeField("key", key, keyDecoders.apply(keyFormat));
+  }
+
+  @Override
+  public List<Header> getHeaders() throws InvalidRecordException {
+    long headerCount = Varints.readInt(bytes, value.getEndIndex());
+    List<Header> headers = new ArrayList<>();
+    int index = Varints.getNextIndex(headerCount);
+    while (headers.size() < Varints.getValue(headerCount)) {
+      Field name = readField(index);
+      Field content = readField(name.getEndIndex());
+      headers.add(
+          new CopiedHeader(
+              new String(bytes, name.index(), Math.max(0, name.length()), UTF_8),
+              copyField(content)));
+      index = content.getEndIndex();
+    }
+    return headers;
+  }
+
+  private <T> T decodeField(String name, Field field, RecordDecoder<T> decoder)
+      throws InvalidRecordException {
+    if (field.length() < 0) throw new InvalidRecordException("the record " + name + " is null");
+    return decoder.decodeRecord(bytes, field.index(), field.length());
+  }
+
+  private Field readField(int index) throws InvalidRecordException {
+    long length = Varints.readInt(bytes, index);
+    Field field = new Field(Varints.getNextIndex(length), Varints.getValue(length));
+    if ((long) field.index() + Math.max(0, field.length()) > endIndex)
+      throw new InvalidRecordException("a header exceeds the length of its record");
+    return field;
+  }
+
+  private byte @Nullable [] copyField(Field field) {
+    return field.length() < 0
+        ? null
+        : Arrays.copyOfRange(bytes, field.index(), field.getEndIndex());
+  }
+
+  private static int computeFieldBytes(byte @Nullable [] field) {
+    return field == null ? 1 : ByteUtils.sizeOfVarint(field.length) + field.length;
+  }
+
+  private static void writeField(byte @Nullable [] field, ByteBuffer buffer) {
+    ByteUtils.writeVarint(field == null ? -1 : field.length, buffer);
+    if (field != null) buffer.put(field);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.weir.connectors.registry;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.source.InvalidRecordException;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.avro.Schema;
+
+/**
+ * The schemas of one registry, which the readers of a source share. Thread-safe; never blocks.
+ *
+ * <p>Invariant: only a schema, or the operator's list of invalid ids, decides about a record. No
+ * failure does, not even "not found", because a replay could get another answer.
+ */
+public final class SchemaRegistry {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  /** Loads the client properties anew for each try, so that credentials can be replaced. */
+  @FunctionalInterface
+  public interface PropertyLoader {
+    Map<String, Object> loadProperties() throws IOException;
+  }
+
+  private final URI url;
+  private final Set<Integer> invalidIds;
+  private final PropertyLoader propertyLoader;
+  private final Map<Integer, Optional<Schema>> schemasById = new ConcurrentHashMap<>();
+  private final Map<Integer, CompletableFuture<Void>> lookupsById = new ConcurrentHashMap<>();
+  private final Map<Integer, String> failuresById = new ConcurrentHashMap<>();
+
+  public SchemaRegistry(URI url, Set<Integer> invalidIds, PropertyLoader propertyLoader) {
+    this.url = url;
+    this.invalidIds = invalidIds;
+    this.propertyLoader = propertyLoader;
+  }
+
+  /** Returns why the last try to look up a schema that is still missing has failed. */
+  public Optional<String> findOutage() {
+    return failuresById.values().stream().findFirst();
+  }
+
+  /** Returns the schema, or starts one try to look it up and throws SchemaPendingException. */
+  Schema getAvroSchema(int id) throws InvalidRecordException {
+    if (invalidIds.contains(id))
+      throw new InvalidRecordException("schema id %d is one of invalid-schema-ids".formatted(id));
+    Optional<Schema> schema = schemasById.get(id);
+    if (schema == null) throw new SchemaPendingException(startLookup(id));
+    return schema.orElseThrow(
+        () -> new InvalidRecordException("schema id %d is not an Avro schema".formatted(id)));
+  }
+
+  private CompletableFuture<Void> startLookup(int id) {
+    return lookupsById.compute(
+        id,
+        (_, lookup) ->
+            lookup != null && !lookup.isDone()
+                ? lookup
+                : CompletableFuture.runAsync(
+                    () -> fetchSchema(id),
+                    Thread.ofPlatform().daemon().name("weir-schema-lookup")::start));
+  }
+
+  private void fetchSchema(int id) {
+    try (RegistryClient client = new RegistryClient(url, propertyLoader.loadProperties())) {
+      schemasById.put(id, client.fetchAvroSchema(id));
+      failuresById.remove(id);
+    } catch (IOException | RuntimeException exception) {
+      boolean isMessageSafe =
+          exception instanceof IOException || exception instanceof ConfigurationException;
+      failuresById.put(
+          id,
+          "Cannot get schema id %d from the Schema Registry at %s: %s"
+              .formatted(
+                  id,
+                  url,
+                  isMessageSafe ? exception.getMessage() : exception.getClass().getName()));
+      LockSupport.parkNanos(RETRY_DELAY.toNanos());
+    }
+  }
+}

@@ -1,0 +1,392 @@
+package dev.weir.connectors.kafka.source;
+
+import static dev.weir.connectors.kafka.source.TestTopic.generateValues;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobArguments;
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.OffsetListener;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.ReadStatus;
+import dev.weir.api.source.Source;
+import dev.weir.connectors.kafka.KafkaConnectorFactory;
+import dev.weir.connectors.registry.MockRegistry;
+import dev.weir.servers.KafkaCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** Messages, tables, start positions, registry formats and consumer groups, on one broker. */
+final class KafkaInputOptionsTest {
+  static final List<String> READER_NAMES = TestTopic.READER_NAMES;
+
+  /** Gives {@code KEY:VALUE}, or {@code KEY:} for a tombstone. */
+  private static final InputFormat<String> CHANGE_FORMAT =
+      new TextFormat()
+          .mapMessages(
+              message ->
+                  message.getKeyText() + ":" + (message.hasValue() ? message.getValue() : ""));
+
+  private static final String TEXT_SCHEMA =
+      """
+      {"type": "record", "name": "Row", "fields": [{"name": "text", "type": "string"}]}""";
+
+  private static KafkaCluster cluster;
+  private static Admin admin;
+
+  private final TestTopic topic = new TestTopic(cluster.getBootstrapServers(), admin);
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster =
+        KafkaCluster.createBuilder(directory)
+            .addProperties(Map.of("log.cleaner.backoff.ms", "100"))
+            .start();
+    admin = TestTopic.createAdmin(cluster.getBootstrapServers());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    admin.close();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void readsKeysHeadersAndTombstones(String readerName) throws Exception {
+    topic.createTopic(1);
+    String longKey = "k".repeat(400_000);
+    try (var producer = topic.createProducer(Map.of("compression.type", "lz4"))) {
+      ProducerRecord<String, String> first = new ProducerRecord<>(topic.name, "a", "1");
+      first.headers().add("unit", "Wh".getBytes(UTF_8)).add("empty", null);
+      first.headers().add("unit", "kWh".getBytes(UTF_8));
+      producer.send(first).get();
+      sendRecords(producer, "b", null, null, "2", "c", "bad", longKey, "3", longKey, null);
+    }
+    InputFormat<String> format =
+        CHANGE_FORMAT.mapMessages(
+            message ->
+                message.getValue().replace(longKey, "long")
+                    + message.getHeaders().stream().map(header -> header.getName()).toList()
+                    + message.findHeaderText("unit").orElse("")
+                    + message.findHeaderText("empty").orElse(""));
+    try (ReaderDriver driver = new ReaderDriver(createStream("", format, readerName))) {
+      driver.readRecords(0, 2); // The consumer refuses the third record once.
+      assertThat(driver.readToOffset(0, 6))
+          .containsExactly(
+              "0=a:1[unit, empty, unit]kWh",
+              "1=b:[]",
+              "2!the record key is null",
+              "3!the text is bad",
+              "4=long:3[]",
+              "5=long:[]");
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void loadsCompactedTableAndContinuesWithItsUpdates(String readerName) throws Exception {
+    createCompactedTopic(Duration.ofDays(1));
+    Map<String, String> expectedRows = new HashMap<>();
+    Random random = new Random(19);
+    try (var producer = topic.createProducer(Map.of("batch.size", 200, "linger.ms", 50))) {
+      sendRecords(producer, "key-0", "replaced");
+      for (int index = 0; index < 300; index++) {
+        String key = "key-" + (index == 0 ? 0 : random.nextInt(60));
+        String value = random.nextInt(4) == 0 ? null : "value-" + index;
+        var _ = producer.send(new ProducerRecord<>(topic.name, key, value));
+        expectedRows.compute(key, (_, _) -> value);
+      }
+      compactPast(producer, 0);
+    }
+    Source<String> source = createTable(readerName, true);
+    List<String> changes;
+    PartitionPosition position;
+    try (ReaderDriver driver = new ReaderDriver(source)) {
+      changes = new ArrayList<>(driver.readRecords(0, 10));
+      position = driver.reader.getPosition(0);
+    }
+    try (ReaderDriver driver =
+        new ReaderDriver(source, source.discoverPartitions(List.of(position)))) {
+      changes.addAll(driver.readToEnd(0));
+      assertThat(driver.reader.getPosition(0).isFinished()).isTrue();
+      assertThat(driver.reader.getPosition(0).offset())
+          .isEqualTo(findOffset(OffsetSpec.latest()))
+          .isGreaterThan(changes.size());
+    }
+    Map<String, String> rows = new HashMap<>();
+    for (String change : changes) {
+      String[] fields = change.split("[=:]", -1);
+      rows.compute(fields[1], (_, _) -> fields[2].isEmpty() ? null : fields[2]);
+    }
+    rows.remove("filler");
+    assertThat(rows).isEqualTo(expectedRows);
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void haltsWhereTableHasMissedARemovedTombstone(String readerName) throws Exception {
+    createCompactedTopic(Duration.ofMillis(200));
+    Source<String> source = createTable(readerName, false);
+    List<PartitionPosition> positions;
+    try (var producer = topic.createProducer(Map.of())) {
+      sendRecords(producer, "a", "1");
+      try (ReaderDriver driver = new ReaderDriver(source)) {
+        assertThat(driver.readToOffset(0, 1)).containsExactly("0=a:1");
+        positions = List.of(driver.reader.getPosition(0));
+      }
+      sendRecords(producer, "a", null);
+      compactPast(producer, 1);
+    }
+    try (ReaderDriver driver = new ReaderDriver(source, positions)) {
+      assertThatThrownBy(() -> driver.readRecords(0, 1))
+          .isInstanceOf(JobHaltedException.class)
+          .hasMessageContaining("has removed offset=1, which may have been a delete");
+      assertThat(driver.reader.getPosition(0).offset()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void movesTheWindowOfATableOnlyWhenItHasCaughtUp() throws Exception {
+    createCompactedTopic(Duration.ofDays(1));
+    try (var producer = topic.createProducer(Map.of())) {
+      sendRecords(producer, "a", "1", "b", "2", "c", "3");
+    }
+    Source<String> source = createTable("direct", false);
+    PartitionPosition first;
+    try (ReaderDriver driver = new ReaderDriver(source)) {
+      driver.readRecords(0, 1);
+      first = TombstoneWindow.unwrapPosition(driver.reader.getPosition(0));
+    }
+    TombstoneWindow oldWindow = new TombstoneWindow(1_000, Duration.ofHours(1).toMillis());
+    try (ReaderDriver driver =
+        new ReaderDriver(source, List.of(oldWindow.wrapPosition(first, false)))) {
+      driver.readRecords(0, 1);
+      assertThat(TombstoneWindow.decodeWindow(driver.reader.getPosition(0))).isEqualTo(oldWindow);
+      driver.readToOffset(0, 3); // No offset is missing, so the old window does not matter.
+      TombstoneWindow window = TombstoneWindow.decodeWindow(driver.reader.getPosition(0));
+      assertThat(window.containsTime(System.currentTimeMillis())).isTrue();
+    }
+  }
+
+  @Test
+  void resolvesTheStartOnceAndStartsAddedPartitionsAtZero() throws Exception {
+    topic.createTopic(1).appendValues(0, generateValues("old", 5));
+    Source<String> source = createStream("?start=latest", new TextFormat(), "direct");
+    List<PartitionPosition> saved = source.discoverPartitions(List.of());
+    List<String> expectedRecords = topic.appendValues(0, generateValues("new", 3));
+    admin.createPartitions(Map.of(topic.name, NewPartitions.increaseTo(2))).all().get();
+    topic.waitForDescription(description -> description.partitions().size() == 2);
+    List<String> addedRecords = topic.appendValues(1, generateValues("added", 2));
+
+    try (ReaderDriver driver = new ReaderDriver(source, source.discoverPartitions(saved))) {
+      assertThat(driver.readToOffset(0, 8)).isEqualTo(expectedRecords);
+      assertThat(driver.readToOffset(1, 2)).isEqualTo(addedRecords);
+    }
+  }
+
+  @Test
+  void startsAtOffsetsAndTimes() throws Exception {
+    topic.createTopic(2);
+    long firstMillis = System.currentTimeMillis() - 60_000;
+    try (var producer = topic.createProducer(Map.of())) {
+      for (int index = 0; index < 6; index++) {
+        int partition = index < 2 ? 1 : 0;
+        producer
+            .send(new ProducerRecord<>(topic.name, partition, firstMillis + index, "k", "v"))
+            .get();
+      }
+    }
+    assertThat(resolveStart("earliest")).containsExactly(0L, 0L);
+    assertThat(resolveStart("0:3")).containsExactly(3L, 0L);
+    assertThat(resolveStart("1:2,0:1")).containsExactly(1L, 2L);
+    assertThat(resolveStart(Instant.ofEpochMilli(firstMillis + 3).toString()))
+        .containsExactly(1L, 2L);
+    assertThat(resolveStart("2020-01-01T01:00:00+01:00")).containsExactly(0L, 0L);
+    Map.of(
+            "0:5", "expected 0 to 4",
+            "0:-1", "expected 0 to 4",
+            "2:0", "the topic has 2 partitions",
+            "2999-01-01T00:00:00Z", "between 1970 and the present")
+        .forEach(
+            (start, expectedText) ->
+                assertThatThrownBy(() -> resolveStart(start))
+                    .isInstanceOf(ConfigurationException.class)
+                    .hasMessageContaining(expectedText));
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void waitsForTheRegistryAndRejectsNoRecord(String readerName, @TempDir Path directory)
+      throws Exception {
+    topic.createTopic(1);
+    try (var producer = topic.createProducer(Map.of())) {
+      sendRecords(producer, "k", "plain", "\0\0\0\0\3\2k", "\0\0\0\0\7\4ab", "k", "\0\0\0\0\11x");
+    }
+    Path configFile = Files.writeString(directory.resolve("config"), "basic.auth.user.info=a:old");
+    try (MockRegistry registry = new MockRegistry("a:hunter2")) {
+      String location =
+          topic.getLocation()
+              + "?format=confluent-avro&invalid-schema-ids=9&registry="
+              + registry.getUrl();
+      Source<String> source =
+          new KafkaConnectorFactory()
+              .createSource(
+                  location,
+                  new TextFormat()
+                      .mapMessages(
+                          message -> message.getValue() + message.decodeKey(new TextFormat())),
+                  new JobArguments(
+                      Map.of("kafka-reader", readerName, "kafka-config", configFile.toString())));
+      try (ReaderDriver driver = new ReaderDriver(source)) {
+        driver.readRecords(0, 1);
+        waitForOutage(driver, "schema id 7", "HTTP status 401");
+        Files.writeString(configFile, "basic.auth.user.info=a:hunter2");
+        waitForOutage(driver, "HTTP status 404", "invalid-schema-ids");
+        registry.addDocument("/schemas/ids/7", Map.of("schema", TEXT_SCHEMA));
+        registry.addDocument("/schemas/ids/3", Map.of("schema", "\"string\""));
+
+        assertThat(driver.readToOffset(0, 3))
+            .satisfiesExactly(
+                record -> assertThat(record).startsWith("0!the data lacks the Schema Registry"),
+                record -> assertThat(record).isEqualTo("1=abk"),
+                record -> assertThat(record).startsWith("2!schema id 9"));
+        assertThat(driver.reader.findOutage()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void commitsToAGroupWithoutReadingItBack() throws Exception {
+    topic.createTopic(1).appendValues(0, generateValues("value", 5));
+    Source<String> source = createStream("?group=" + topic.name, new TextFormat(), "direct");
+    OffsetListener listener = source.findOffsetListener().orElseThrow();
+    listener.acceptPublishedOffsets(Map.of(0, 3L));
+
+    assertThat(admin.listConsumerGroupOffsets(topic.name).partitionsToOffsetAndMetadata().get())
+        .hasEntrySatisfying(
+            new TopicPartition(topic.name, 0), offset -> assertThat(offset.offset()).isEqualTo(3));
+    assertThat(source.discoverPartitions(List.of()).getFirst().offset()).isZero();
+    Map<String, Object> properties =
+        Map.of(
+            "bootstrap.servers",
+            cluster.getBootstrapServers(),
+            "group.id",
+            topic.name,
+            "enable.metrics.push",
+            false);
+    try (var consumer =
+        new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
+      consumer.subscribe(List.of(topic.name));
+      ReaderDriver.waitUntil(
+          "the consumer has joined", () -> !consumer.poll(Duration.ofMillis(100)).isEmpty());
+      assertThatThrownBy(() -> listener.acceptPublishedOffsets(Map.of(0, 4L)))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("it has active consumers");
+    }
+  }
+
+  private static void waitForOutage(ReaderDriver driver, String... expectedTexts) throws Exception {
+    ReaderDriver.waitUntil(
+        "the outage has " + List.of(expectedTexts),
+        () -> {
+          try {
+            assertThat(driver.reader.readRecords(0, 10, driver.getCollector(0)))
+                .isEqualTo(ReadStatus.FETCHING);
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
+          assertThat(driver.reader.getPosition(0).offset()).isEqualTo(1);
+          String outage = driver.reader.findOutage().orElse("");
+          assertThat(outage).doesNotContain("hunter2", "a:old", "Basic");
+          return List.of(expectedTexts).stream().allMatch(outage::contains);
+        });
+  }
+
+  private List<Long> resolveStart(String start) throws IOException {
+    return createStream("?start=" + start, new TextFormat(), "direct")
+        .discoverPartitions(List.of())
+        .stream()
+        .map(PartitionPosition::offset)
+        .toList();
+  }
+
+  private Source<String> createStream(String query, InputFormat<String> format, String readerName) {
+    return new KafkaConnectorFactory()
+        .createSource(
+            topic.getLocation() + query,
+            format,
+            new JobArguments(Map.of("kafka-reader", readerName)));
+  }
+
+  private Source<String> createTable(String readerName, boolean isBounded) {
+    Map<String, String> flags =
+        Map.of("kafka-reader", readerName, "bounded", "" + isBounded, "input-format", "json");
+    return new KafkaConnectorFactory()
+        .createTableSource(topic.getLocation(), CHANGE_FORMAT, new JobArguments(flags));
+  }
+
+  private void createCompactedTopic(Duration tombstoneRetention) throws Exception {
+    topic.createTopic(
+        new NewTopic(topic.name, 1, (short) 1)
+            .configs(
+                Map.of(
+                    "cleanup.policy", "compact",
+                    "min.cleanable.dirty.ratio", "0",
+                    "segment.ms", "1",
+                    "delete.retention.ms", "" + tombstoneRetention.toMillis())));
+  }
+
+  /** Starts new segments until compaction has removed every record up to {@code offset}. */
+  private void compactPast(KafkaProducer<String, String> producer, long offset) throws Exception {
+    OffsetSpec firstRecord = OffsetSpec.forTimestamp(0);
+    for (int attempt = 0; attempt < 500 && findOffset(firstRecord) <= offset; attempt++) {
+      sendRecords(producer, "filler", "starts a segment");
+      Thread.sleep(100);
+    }
+    producer.flush();
+    assertThat(findOffset(firstRecord)).isGreaterThan(offset);
+  }
+
+  private long findOffset(OffsetSpec spec) throws Exception {
+    TopicPartition partition = new TopicPartition(topic.name, 0);
+    return admin.listOffsets(Map.of(partition, spec)).all().get().get(partition).offset();
+  }
+
+  private void sendRecords(
+      KafkaProducer<String, String> producer, @Nullable String... keysAndValues) throws Exception {
+    for (int index = 0; index < keysAndValues.length; index += 2) {
+      producer
+          .send(new ProducerRecord<>(topic.name, keysAndValues[index], keysAndValues[index + 1]))
+          .get();
+    }
+  }
+}

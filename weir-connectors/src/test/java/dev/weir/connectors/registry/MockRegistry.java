@@ -1,0 +1,54 @@
+package dev.weir.connectors.registry;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.Base64;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Serves JSON documents on loopback, to a client that has the expected user and password. */
+public final class MockRegistry implements AutoCloseable {
+  private final Map<String, Object> documentsByPath = new ConcurrentHashMap<>();
+  private final String expectedAuthorization;
+  private final HttpServer server;
+
+  public MockRegistry(String userInfo) throws IOException {
+    expectedAuthorization = "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8));
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::handleRequest);
+    server.start();
+  }
+
+  public URI getUrl() {
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  public void addDocument(String path, Object document) {
+    documentsByPath.put(path, document);
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+
+  /** An error echoes the credentials, as the error page of a proxy may. */
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String authorization = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
+      Object document = documentsByPath.get(exchange.getRequestURI().getPath());
+      int status =
+          !authorization.equals(expectedAuthorization) ? 401 : document == null ? 404 : 200;
+      byte[] body = new ObjectMapper().writeValueAsBytes(status == 200 ? document : authorization);
+      exchange.sendResponseHeaders(status, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+}
