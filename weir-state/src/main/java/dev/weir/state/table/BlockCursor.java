@@ -5,8 +5,9 @@ import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
- * Reads the entries of one verified block at a time. A block is LZ4-compressed if it is stored in
- * fewer bytes than its uncompressed length. An entry is, with numbers as varints:
+ * Reads the entries of one verified block at a time. A block is compressed, by {@link BitPacking}
+ * or LZ4, if it is stored in fewer bytes than its uncompressed length. An entry is, with numbers as
+ * varints:
  *
  * <pre>
  * length of the prefix shared with the previous key, length of the rest of the key,
@@ -38,7 +39,11 @@ public final class BlockCursor {
     bytes = stored;
     if (storedLength < length) {
       if (decompressed.length < length) decompressed = new byte[length + length / 4];
-      DECOMPRESSOR.decompress(stored, offset, storedLength, decompressed, 0, length);
+      if (BitPacking.isPacked(stored, offset)) {
+        BitPacking.unpackBlock(stored, offset, decompressed, length);
+      } else {
+        DECOMPRESSOR.decompress(stored, offset, storedLength, decompressed, 0, length);
+      }
       bytes = decompressed;
       start = 0;
     }

@@ -1,6 +1,7 @@
 package dev.weir.state.table;
 
 import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.codec.LittleEndian;
 import dev.weir.state.KeyGroupRange;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,8 +28,8 @@ public final class RunWriter {
 
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
 
-  /** How many blocks are stored uncompressed after one that compression did not shrink enough. */
-  private static final int UNCOMPRESSED_BLOCK_COUNT = 15;
+  /** For how many blocks a compression is not tried after one that it did not shrink enough. */
+  private static final int SKIPPED_BLOCK_COUNT = 15;
 
   private final int treeId;
   private final KeyGroupRange keyGroups;
@@ -54,6 +55,16 @@ public final class RunWriter {
   private int minSequence = Integer.MAX_VALUE;
   private int maxSequence;
   private int skippedCompressionCount;
+  private int skippedPackingCount;
+  private int previousValueLength;
+
+  /**
+   * The entries after the block's first, while all have one layout, and otherwise -1. They share no
+   * key prefix, so that they have one length for {@link BitPacking}.
+   */
+  private int uniformEntryCount;
+
+  private int uniformEntryOffset;
 
   /**
    * Creates a writer.
@@ -102,7 +113,17 @@ public final class RunWriter {
       index.addSeparator(key, sharedLength + 1);
       sharedLength = 0;
       previousSequence = 0;
+      uniformEntryCount = skippedPackingCount > 0 ? -1 : 0;
+    } else if (uniformEntryCount >= 0
+        && sequence == previousSequence
+        && keyLength == previousKey.getLength()
+        && valueLength == previousValueLength) {
+      if (uniformEntryCount++ == 0) uniformEntryOffset = block.getLength();
+      sharedLength = 0;
+    } else {
+      uniformEntryCount = -1;
     }
+    previousValueLength = valueLength;
     boolean hasSequence = sequence != previousSequence;
     block.writeVarLong(sharedLength);
     block.writeVarLong(keyLength - sharedLength);
@@ -113,7 +134,11 @@ public final class RunWriter {
       minSequence = Math.min(minSequence, sequence);
       maxSequence = Math.max(maxSequence, sequence);
     }
-    block.writeBytes(key.getBytes(), sharedLength, keyLength - sharedLength);
+    if (keyLength - sharedLength == Long.BYTES) {
+      block.writeLong(LittleEndian.getLong(key.getBytes(), sharedLength));
+    } else {
+      block.writeBytes(key.getBytes(), sharedLength, keyLength - sharedLength);
+    }
     if (!isDense) index.addFilterKey(key);
     previousKey.copyFrom(key);
     entryCount++;
@@ -131,6 +156,9 @@ public final class RunWriter {
   }
 
   private int countSharedBytes(EntryKey key) {
+    if (previousKey.getLength() > 0
+        && Long.compareUnsigned(previousKey.getLong(0), key.getLong(0)) < 0)
+      return Long.numberOfLeadingZeros(previousKey.getLong(0) ^ key.getLong(0)) / Byte.SIZE;
     byte[] bytes = key.getBytes();
     byte[] previous = previousKey.getBytes();
     int count = Arrays.mismatch(previous, 0, previousKey.getLength(), bytes, 0, key.getLength());
@@ -146,13 +174,23 @@ public final class RunWriter {
   private void finishBlock() {
     int length = block.getLength();
     int start = table.getLength();
-    if (!compressBlock()) table.writeBytes(block.getArray(), 0, length);
+    if (!packBlock() && !compressBlock()) table.writeBytes(block.getArray(), 0, length);
     int end = table.getLength();
     index.addBlock(
         end - sectionOffset,
         length,
         Checksums.computeChecksum(table.getArray(), start, end - start));
     block.truncateTo(0);
+  }
+
+  /** Appends the packed block to the table if its entries allow that. */
+  private boolean packBlock() {
+    if (skippedPackingCount > 0) skippedPackingCount--;
+    if (uniformEntryCount <= 0) return false;
+    int entryLength = (block.getLength() - uniformEntryOffset) / uniformEntryCount;
+    boolean isPacked = BitPacking.tryPackBlock(block, entryLength, uniformEntryCount, table);
+    if (!isPacked) skippedPackingCount = SKIPPED_BLOCK_COUNT;
+    return isPacked;
   }
 
   /** Appends the compressed block to the table if that saves more than an eighth. */
@@ -168,7 +206,7 @@ public final class RunWriter {
         COMPRESSOR.compress(block.getArray(), 0, length, table.getArray(), start, maxLength);
     boolean isSmaller = compressedLength < length - length / 8;
     table.truncateTo(isSmaller ? start + compressedLength : start);
-    if (!isSmaller) skippedCompressionCount = UNCOMPRESSED_BLOCK_COUNT;
+    if (!isSmaller) skippedCompressionCount = SKIPPED_BLOCK_COUNT;
     return isSmaller;
   }
 

@@ -23,7 +23,11 @@ import java.util.List;
  * the sections as blocks, with the length and checksum of each section's index.
  */
 final class TableIndex {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** The same, without blocks of {@link BitPacking}. */
+  private static final int FIRST_FORMAT_VERSION = 1;
+
   private static final int HEADER_BYTES = 12;
   private static final int RECORD_BYTES = 16;
   private static final int FILTER_KEYS_PER_WORD = 5;
@@ -40,7 +44,9 @@ final class TableIndex {
   /** Verifies the index of {@code table}. */
   TableIndex(Table table, byte[] bytes) throws CorruptObjectException {
     Checksums.checkChecksum(table.name, bytes, 0, bytes.length, table.indexChecksum);
-    Checksums.checkVersion(table.name, LittleEndian.getInt(bytes, 0), FORMAT_VERSION);
+    int version = LittleEndian.getInt(bytes, 0);
+    if (version != FIRST_FORMAT_VERSION)
+      Checksums.checkVersion(table.name, version, FORMAT_VERSION);
     this.bytes = bytes;
     blockCount = LittleEndian.getInt(bytes, 4);
     int wordCount = LittleEndian.getInt(bytes, 8);
