@@ -13,6 +13,12 @@ public interface KeyedContext<K, R> extends RecordContext<R> {
   void deleteTimer(long timestamp);
 
   /**
+   * Returns the job watermark for which this task has fired all due timers. It never decreases, but
+   * depends on timing: use it to find obsolete state, and {@link #getRecordWatermark} for results.
+   */
+  long getJobWatermark();
+
+  /**
    * Schedules one {@link KeyedFunction#processCheckpoint} for this key at the next checkpoint.
    *
    * @return false if it was already scheduled

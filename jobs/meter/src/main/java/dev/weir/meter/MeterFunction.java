@@ -19,6 +19,10 @@ import java.time.Duration;
  * nothing else. An earlier window is in {@link #openWindows} until it closes, and then in {@link
  * #closedWindows}. Each open window has a timer at its end. A checkpoint callback is scheduled if
  * and only if the latest billing period changed since the last checkpoint.
+ *
+ * <p>All meters' windows close in one checkpoint, which would also store every meter's row if the
+ * timers changed it. So a timer leaves the window before the latest in {@link #openWindows}, where
+ * the job watermark marks it as obsolete, and a later reading removes it (journal/window-close.md).
  */
 final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> {
   private final ValueState<MeterState> meterState;
@@ -68,6 +72,10 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
       RejectedRow.rejectReading(reading, RejectedRow.Reason.DUPLICATE, context);
       return;
     }
+    long windowStart = reading.computeWindowEnd() - Intervals.WINDOW_MILLIS;
+    if (context.getJobWatermark() >= windowStart
+        && context.getJobWatermark() < windowStart + Intervals.MINUTE_MILLIS)
+      removeObsoleteWindow(reading.computeWindowIndex() - 1, context);
     long minuteEnd = Intervals.computeMinuteEnd(reading.timestamp());
     if (minuteEnd > context.getRecordWatermark()) {
       context.emitRecord(new FeederEnergy(reading.feederId(), minuteEnd, reading.energyMilliwh()));
@@ -79,7 +87,12 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   @Override
   public void processTimer(long windowEnd, KeyedContext<Long, FeederEnergy> context) {
     int windowIndex = Intervals.computeWindowIndex(windowEnd - 1);
-    storeWindow(windowIndex, emitRevision(findWindow(windowIndex), windowIndex, context));
+    Window window = emitRevision(findWindow(windowIndex, context), windowIndex, context);
+    if (windowIndex == getState().windowIndex() - 1) {
+      closedWindows.putValue(windowEnd, window);
+    } else {
+      storeWindow(windowIndex, window);
+    }
   }
 
   @Override
@@ -103,6 +116,7 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     MeterState state = getState();
     if (!state.precedesReading(reading, tariff)) return false;
     if (reading.computeWindowIndex() > state.windowIndex()) {
+      removeObsoleteWindow(state.windowIndex() - 1, context);
       if (!state.window().isEmpty()) storeEarlierWindow(state.windowIndex(), state.window());
       state = state.withWindow(reading.computeWindowIndex(), Window.EMPTY);
     }
@@ -141,7 +155,7 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   /** Adds a reading to any window and period, and returns false if it is a duplicate. */
   private boolean addOtherReading(Reading reading, Tariff tariff, KeyedContext<Long, ?> context) {
     int windowIndex = reading.computeWindowIndex();
-    Window window = findWindow(windowIndex);
+    Window window = findWindow(windowIndex, context);
     if (window.hasReading(reading)) return false;
     if (isLate(reading, window, context)) {
       window = closeWindow(window, reading, context).addReading(reading);
@@ -173,12 +187,20 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     return window.advanceRevision();
   }
 
-  private Window findWindow(int windowIndex) {
+  private Window findWindow(int windowIndex, KeyedContext<Long, ?> context) {
     MeterState state = getState();
     if (windowIndex == state.windowIndex()) return state.window();
-    Window window = openWindows.getValue(windowIndex);
+    Window window = hasEnded(windowIndex, context) ? null : openWindows.getValue(windowIndex);
     if (window == null) window = closedWindows.getValue(Intervals.computeWindowEnd(windowIndex));
     return window == null ? Window.EMPTY : window;
+  }
+
+  private void removeObsoleteWindow(int windowIndex, KeyedContext<Long, ?> context) {
+    if (hasEnded(windowIndex, context)) openWindows.removeValue(windowIndex);
+  }
+
+  private static boolean hasEnded(int windowIndex, KeyedContext<Long, ?> context) {
+    return Intervals.computeWindowEnd(windowIndex) <= context.getJobWatermark();
   }
 
   private void storeWindow(int windowIndex, Window window) {

@@ -148,6 +148,45 @@ class MeterFunctionTest {
   }
 
   @Test
+  void closeLeavesMeterRowUnchangedUntilNextReading() {
+    task.processReading(START, START);
+    task.processReading(END, START);
+    Map<Object, Object> openWindows = Map.copyOf(task.mapEntries);
+    byte[] latest = task.encodedValues.get("latest0");
+
+    task.fireTimers(END);
+    assertThat(task.selectRows(UsageRow.class)).containsExactly(new UsageRow(1, START, 0, 1, 0, 1));
+    assertThat(task.mapEntries).hasSize(1).isEqualTo(openWindows);
+    assertThat(task.encodedValues.get("latest0")).isSameAs(latest);
+
+    task.processReading(END + 15_000, END);
+    assertThat(task.mapEntries).isEmpty();
+  }
+
+  @Property(tries = 300, seed = "3")
+  void jobWatermarkTimingChangesNoRowAndLeavesOneObsoleteWindowAtMost(@ForAll long seed) {
+    Random random = new Random(seed);
+    OneMeterTask timely = new OneMeterTask();
+    OneMeterTask delayed = new OneMeterTask();
+    long watermark = START;
+    for (int count = 0; count < 200; count++) {
+      watermark += random.nextInt(random.nextInt(20) == 0 ? 150 : 8) * 15_000L;
+      long timestamp = watermark + random.nextInt(random.nextInt(5) == 0 ? -130 : -2, 6) * 15_000L;
+      timely.processReading(timestamp, watermark);
+      delayed.processReading(timestamp, watermark);
+      if (random.nextInt(3) == 0) timely.fireTimers(watermark);
+    }
+    timely.fireTimers();
+    delayed.fireTimers();
+
+    assertThat(timely.selectRows(UsageRow.class))
+        .containsExactlyInAnyOrderElementsOf(delayed.selectRows(UsageRow.class));
+    assertThat(timely.selectRows(RejectedRow.class))
+        .isEqualTo(delayed.selectRows(RejectedRow.class));
+    assertThat(timely.mapEntries).hasSizeLessThanOrEqualTo(1);
+  }
+
+  @Test
   void storesFullClosedWindowInFifteenBytes() {
     for (long timestamp = START; timestamp <= END; timestamp += 15_000)
       task.processReading(timestamp, START, 10_000);
@@ -235,7 +274,9 @@ class MeterFunctionTest {
     private final List<Object> rows = new ArrayList<>();
     private final List<Runnable> migrations = new ArrayList<>();
     private final MeterFunction function;
+    private final Map<Object, Object> mapEntries = new HashMap<>();
     private long watermark;
+    private long jobWatermark = Long.MIN_VALUE;
     private int maxValueLength;
     private boolean isMarked;
 
@@ -255,7 +296,7 @@ class MeterFunctionTest {
     }
 
     void processReading(long timestamp, long recordWatermark, int energyMilliwh) {
-      watermark = recordWatermark;
+      watermark = Math.max(recordWatermark, jobWatermark);
       migrations.forEach(Runnable::run);
       function.processRecord(new Reading(1, 1, timestamp, timestamp, energyMilliwh), this);
     }
@@ -265,9 +306,16 @@ class MeterFunctionTest {
       isMarked = false;
     }
 
+    /** Advances the job watermark to the last timer. */
     void fireTimers() {
+      if (!timers.isEmpty()) fireTimers(timers.last());
+    }
+
+    void fireTimers(long newJobWatermark) {
       migrations.forEach(Runnable::run);
-      while (!timers.isEmpty()) function.processTimer(timers.pollFirst(), this);
+      while (!timers.isEmpty() && timers.first() <= newJobWatermark)
+        function.processTimer(timers.pollFirst(), this);
+      jobWatermark = newJobWatermark;
     }
 
     <T> List<T> selectRows(Class<T> type) {
@@ -296,9 +344,10 @@ class MeterFunctionTest {
     }
 
     @Override
+    @SuppressWarnings("unchecked") // The function declares one map.
     public <K, V> MapState<K, V> declareMapState(
         String name, Codec<K> keyCodec, Codec<V> valueCodec) {
-      Map<K, V> entries = new HashMap<>();
+      Map<K, V> entries = (Map<K, V>) mapEntries;
       return new MapState<>() {
         @Override
         public V getValue(K key) {
@@ -398,6 +447,11 @@ class MeterFunctionTest {
     @Override
     public long getRecordWatermark() {
       return watermark;
+    }
+
+    @Override
+    public long getJobWatermark() {
+      return jobWatermark;
     }
 
     @Override

@@ -38,6 +38,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements Keye
   private boolean hasDueCallbacks;
   private int dueCallsPerStep;
   private long barrierWatermark;
+  private long jobWatermark;
 
   KeyedOperator(
       OperatorChain chain,
@@ -114,10 +115,10 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements Keye
 
   /**
    * Fires some timers up to {@code watermark}, and returns whether all have fired. Downstream tasks
-   * know {@code previousWatermark}, so an emitted record carries at least that: with a lower one it
+   * know {@link #jobWatermark}, so an emitted record carries at least that: with a lower one it
    * could reopen a window that has fired.
    */
-  boolean fireTimers(long previousWatermark, long watermark) {
+  boolean fireTimers(long watermark) {
     for (int count = 0; count < MAX_CALLS_PER_STEP; count++) {
       CompletableFuture<?> load = store.prefetchDueTimer(watermark);
       if (load != null) {
@@ -129,7 +130,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements Keye
       long timestamp = store.getSelectedTimer();
       timerWatermark = timestamp == Long.MIN_VALUE ? timestamp : timestamp - 1;
       position.moveTo(
-          RecordPosition.NONE, RecordPosition.NONE, Math.max(timerWatermark, previousWatermark));
+          RecordPosition.NONE, RecordPosition.NONE, Math.max(timerWatermark, jobWatermark));
       if (watermark == Long.MAX_VALUE) chainGuard.beginTimer(timestamp);
       store.migrateSelectedKey();
       isInTimer = true;
@@ -143,8 +144,8 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements Keye
    * Runs some of the callbacks that must precede the barrier, and returns whether all have run.
    * Read-only ones are left to {@link #continueSnapshot}.
    */
-  boolean runCheckpointCallbacks(long watermark) {
-    barrierWatermark = watermark;
+  boolean runCheckpointCallbacks() {
+    barrierWatermark = jobWatermark;
     return hasReadOnlyCallback || runMarkedCallbacks(MAX_CALLS_PER_STEP);
   }
 
@@ -195,6 +196,15 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements Keye
   @Override
   public long getRecordWatermark() {
     return isInTimer ? timerWatermark : position.watermark;
+  }
+
+  void setJobWatermark(long watermark) {
+    jobWatermark = watermark;
+  }
+
+  @Override
+  public long getJobWatermark() {
+    return jobWatermark;
   }
 
   @Override

@@ -47,7 +47,6 @@ public final class KeyedTask<K, T, R> extends Task {
   private @Nullable Batch batch;
   private @Nullable Progress progress;
   private @Nullable FrozenSnapshot frozen;
-  private long watermark;
   private long alignedNanos;
 
   public KeyedTask(
@@ -62,7 +61,7 @@ public final class KeyedTask<K, T, R> extends Task {
     operator =
         KeyedOperator.createOperator(
             chain, environment.plan().getNodeIndex(stage), node, store, deferred);
-    watermark = restoredWatermark;
+    operator.setJobWatermark(restoredWatermark);
     spiller = new StateSpiller(environment, stage, store, this::wakeUp);
   }
 
@@ -120,9 +119,9 @@ public final class KeyedTask<K, T, R> extends Task {
   }
 
   private boolean fireTimers(Progress current) {
-    long targetWatermark = Math.max(watermark, current.watermark());
-    if (!operator.fireTimers(watermark, targetWatermark)) return true;
-    watermark = targetWatermark;
+    long watermark = Math.max(operator.getJobWatermark(), current.watermark());
+    if (!operator.fireTimers(watermark)) return true;
+    operator.setJobWatermark(watermark);
     store.advanceWatermark(watermark);
     phase = Phase.POLLING;
     if (!current.isBarrier()) return true;
@@ -137,7 +136,8 @@ public final class KeyedTask<K, T, R> extends Task {
       throw new IllegalStateException(
           "Barrier %d arrived, expected %d".formatted(barrier.barrier(), checkpoint));
     }
-    if (!operator.runCheckpointCallbacks(watermark)) return true;
+    if (!operator.runCheckpointCallbacks()) return true;
+    long watermark = operator.getJobWatermark();
     chain.sendProgress(checkpoint, watermark, Long.MAX_VALUE);
     operator.beginSnapshot(checkpoint);
     environment.platform().observer().observeStep(ProtocolStep.SNAPSHOT_FROZEN);
@@ -178,7 +178,7 @@ public final class KeyedTask<K, T, R> extends Task {
 
   @Override
   protected void flushProgress() {
-    chain.sendProgress(Progress.NO_BARRIER, watermark, Long.MAX_VALUE);
+    chain.sendProgress(Progress.NO_BARRIER, operator.getJobWatermark(), Long.MAX_VALUE);
   }
 
   @Override
