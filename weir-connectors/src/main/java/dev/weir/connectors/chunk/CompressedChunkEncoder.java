@@ -17,7 +17,8 @@ public final class CompressedChunkEncoder<T> implements ChunkEncoder<T> {
   /** How the rows of a chunk are encoded. The tag stops a sink from publishing another's chunks. */
   public enum Content {
     JSON_LINES('J'),
-    POSTGRES_COPY('P');
+    POSTGRES_COPY('P'),
+    KAFKA_ROWS('K');
 
     private final byte tag;
 

@@ -1,6 +1,7 @@
 package dev.weir.runtime.staging;
 
 import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.publish.Chunk;
@@ -164,8 +165,8 @@ abstract sealed class StagedRows<T> {
     TaskOutput finishRows() {
       beginBarrier();
       if (pendingRows.getLength() > 0) addPendingRows();
-      ChunkBuilder<UpsertCodec.DecodedRow> builder = createBuilder(codec.getDecodedSchema());
-      UpsertCodec.DecodedRow row = codec.createDecodedRow();
+      ChunkBuilder<ColumnValues> builder = createBuilder(codec.getDecodedSchema());
+      ColumnValues row = codec.createDecodedRow();
       ObjIntConsumer<byte[]> rowWriter =
           (bytes, offset) -> {
             builder.appendRow(codec.decodeRow(bytes, offset, row));

@@ -3,17 +3,13 @@ package dev.weir.runtime.staging;
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.LittleEndian;
+import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.state.KeyGroups;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
-import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -25,49 +21,9 @@ final class UpsertCodec<T> {
   private static final int KEY_LENGTH_OFFSET = Integer.BYTES;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-  /** The reusable column values of one row, in their encoded order. */
-  static final class DecodedRow {
-    private final long[] numbers;
-    private final String[] strings;
-    private final ByteArrayInput input = new ByteArrayInput(new byte[0]);
-
-    private DecodedRow(int columnCount) {
-      numbers = new long[columnCount];
-      strings = new String[columnCount];
-      Arrays.fill(strings, "");
-    }
-  }
-
-  /** A record, so that the schemas of all tasks are equal and a sink can cache their encoder. */
-  private record Getter(int index)
-      implements ToLongFunction<DecodedRow>,
-          ToDoubleFunction<DecodedRow>,
-          Predicate<DecodedRow>,
-          Function<DecodedRow, String> {
-    @Override
-    public long applyAsLong(DecodedRow row) {
-      return row.numbers[index];
-    }
-
-    @Override
-    public double applyAsDouble(DecodedRow row) {
-      return Double.longBitsToDouble(row.numbers[index]);
-    }
-
-    @Override
-    public boolean test(DecodedRow row) {
-      return row.numbers[index] != 0;
-    }
-
-    @Override
-    public String apply(DecodedRow row) {
-      return row.strings[index];
-    }
-  }
-
   private final Column<T>[] columns;
   private final int keyColumnCount;
-  private final OutputSchema<DecodedRow> decodedSchema;
+  private final OutputSchema<ColumnValues> decodedSchema;
 
   @SuppressWarnings("unchecked")
   UpsertCodec(OutputSchema<T> schema) {
@@ -85,29 +41,18 @@ final class UpsertCodec<T> {
             true);
   }
 
-  private Column<DecodedRow> convertColumn(Column<T> column) {
-    Getter getter =
-        new Getter(
-            IntStream.range(0, columns.length)
-                .filter(index -> columns[index].equals(column))
-                .findFirst()
-                .orElseThrow());
-    return switch (column) {
-      case Column.OfLong<T> _ -> new Column.OfLong<>(column.name(), getter);
-      case Column.OfDouble<T> _ -> new Column.OfDouble<>(column.name(), getter);
-      case Column.OfBoolean<T> _ -> new Column.OfBoolean<>(column.name(), getter);
-      case Column.OfString<T> text ->
-          new Column.OfString<>(column.name(), getter, text.isInstant());
-    };
+  private Column<ColumnValues> convertColumn(Column<T> column) {
+    return ColumnValues.Type.fromColumn(column)
+        .createColumn(column.name(), Arrays.asList(columns).indexOf(column));
   }
 
   /** Returns the stream's schema for the results of {@link #decodeRow}. */
-  OutputSchema<DecodedRow> getDecodedSchema() {
+  OutputSchema<ColumnValues> getDecodedSchema() {
     return decodedSchema;
   }
 
-  DecodedRow createDecodedRow() {
-    return new DecodedRow(columns.length);
+  ColumnValues createDecodedRow() {
+    return new ColumnValues(columns.length);
   }
 
   /** Appends {@code row} to {@code output}, which is unchanged if a column's getter throws. */
@@ -128,28 +73,24 @@ final class UpsertCodec<T> {
         output.getArray(), offset + KEY_LENGTH_OFFSET, keyEnd - offset - HEADER_BYTES);
   }
 
-  /** As in state, 0.0 and -0.0 are two keys, and all NaNs are one. */
   private void writeValue(Column<T> column, T row, ByteArrayOutput output) {
-    if (column instanceof Column.OfLong<T> longs) {
-      output.writeLong(longs.getter().applyAsLong(row));
-    } else if (column instanceof Column.OfString<T> strings) {
+    if (column instanceof Column.OfString<T> strings) {
       output.writeString(strings.getter().apply(row));
-    } else if (column instanceof Column.OfDouble<T> doubles) {
-      output.writeLong(Double.doubleToLongBits(doubles.getter().applyAsDouble(row)));
     } else {
-      output.writeLong(((Column.OfBoolean<T>) column).getter().test(row) ? 1 : 0);
+      output.writeLong(ColumnValues.getNumber(column, row));
     }
   }
 
   /** Overwrites {@code target} with the row at {@code offset}, and returns it. */
-  DecodedRow decodeRow(byte[] bytes, int offset, DecodedRow target) {
-    target.input.resetTo(bytes, offset + HEADER_BYTES);
+  ColumnValues decodeRow(byte[] bytes, int offset, ColumnValues target) {
+    ByteArrayInput input = new ByteArrayInput(bytes);
+    input.setPosition(offset + HEADER_BYTES);
     for (int index = 0; index < columns.length; index++) {
       if (columns[index] instanceof Column.OfString<T>) {
-        if (!trySkipString(bytes, target.input, target.strings[index]))
-          target.strings[index] = target.input.readString();
+        if (!trySkipString(bytes, input, target.strings[index]))
+          target.strings[index] = input.readString();
       } else {
-        target.numbers[index] = target.input.readLong();
+        target.numbers[index] = input.readLong();
       }
     }
     return target;

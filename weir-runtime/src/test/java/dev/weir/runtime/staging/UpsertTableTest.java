@@ -3,6 +3,7 @@ package dev.weir.runtime.staging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
@@ -167,7 +168,7 @@ class UpsertTableTest {
   private static List<Row> decodeRows(
       UpsertCodec<Row> codec, Consumer<ObjIntConsumer<byte[]>> rowSource) {
     List<Row> rows = new ArrayList<>();
-    UpsertCodec.DecodedRow decoded = codec.createDecodedRow();
+    ColumnValues decoded = codec.createDecodedRow();
     rowSource.accept(
         (bytes, offset) ->
             rows.add(

@@ -6,15 +6,13 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.OutputSchema;
-import dev.weir.api.sink.RowFormat;
 import dev.weir.api.sink.SessionContext;
 import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
-import dev.weir.connectors.json.JsonRowEncoder;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
-import dev.weir.connectors.kafka.sink.chunk.RowBatchEncoder;
+import dev.weir.connectors.kafka.sink.chunk.StagedRowWriter;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.OutputTopics;
@@ -35,7 +33,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -50,7 +47,6 @@ public final class KafkaSink implements Sink {
   private static final AtomicBoolean IS_WARMED_UP = new AtomicBoolean();
 
   private final SinkSettings settings;
-  private final Map<RowFormat<?>, JsonRowEncoder<?>> valueEncoders = new ConcurrentHashMap<>();
 
   /** Reads the sink's flags from {@code arguments}. It opens no connection. */
   public KafkaSink(KafkaLocation location, KafkaClientConfig config, JobArguments arguments) {
@@ -146,11 +142,8 @@ public final class KafkaSink implements Sink {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // Each encoder is stored under its own format.
   public <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint) {
-    JsonRowEncoder<?> valueEncoder =
-        valueEncoders.computeIfAbsent(stream.format(), JsonRowEncoder::new);
-    return new RowBatchEncoder<>(stream, (JsonRowEncoder<T>) valueEncoder, checkpoint);
+    return StagedRowWriter.createEncoder(stream, checkpoint);
   }
 
   @Override
@@ -175,8 +168,7 @@ public final class KafkaSink implements Sink {
   @Override
   public ShardWriter openWriter(byte[] sharedHandle) throws IOException {
     return new SharedTransactionWriter(
-        new BatchSender(settings.location(), settings.clientConfig()),
-        TransactionHandle.decodeHandle(sharedHandle));
+        new BatchSender(settings), TransactionHandle.decodeHandle(sharedHandle));
   }
 
   /**

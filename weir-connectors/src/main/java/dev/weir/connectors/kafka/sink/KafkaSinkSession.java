@@ -9,7 +9,7 @@ import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.json.CommitRecordJson;
-import dev.weir.connectors.kafka.sink.chunk.ChunkBuilder;
+import dev.weir.connectors.kafka.sink.chunk.BatchBuilder;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.OutputTopics;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
@@ -210,7 +210,7 @@ final class KafkaSinkSession implements SinkSession {
       throws IOException {
     ArrayDeque<byte[]> chunks = new ArrayDeque<>();
     chunks.add(
-        ChunkBuilder.encodeValue(
+        BatchBuilder.encodeValue(
             CommitRecordJson.encodeCommit(
                 commit, generator -> RowPosition.writePositions(positions, generator))));
     long recordOffset =

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Column;
@@ -11,12 +12,13 @@ import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.connectors.json.JsonRowEncoder;
 import dev.weir.connectors.kafka.sink.TestOutput.Row;
-import dev.weir.connectors.kafka.sink.chunk.ChunkFormat;
-import dev.weir.connectors.kafka.sink.chunk.ChunkResizer;
-import dev.weir.connectors.kafka.sink.chunk.RowBatchEncoder;
+import dev.weir.connectors.kafka.sink.chunk.BatchFormat;
+import dev.weir.connectors.kafka.sink.chunk.BatchIterator;
+import dev.weir.connectors.kafka.sink.chunk.StagedRowWriter;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +27,7 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -35,10 +38,12 @@ class ChunkFormatTest {
   private static final ProducerIdentity PRODUCER = new ProducerIdentity(77, (short) 5);
 
   @Property(seed = "1", tries = 100)
-  void resizesChunksIntoValidBatchesOfTheSameRecords(
+  void encodesChunksAsValidBatchesOfTheSameRecords(
       @ForAll long seed,
       @ForAll @IntRange(min = 1, max = 12) int chunkCount,
-      @ForAll @IntRange(min = 110_000, max = 400_000) int maxMessageBytes)
+      @ForAll @IntRange(min = 110_000, max = 400_000) int maxMessageBytes,
+      @ForAll boolean isZstd,
+      @ForAll boolean isRecompressed)
       throws IOException {
     Random random = new Random(seed);
     RowFormat<Row> format = TestOutput.FORMAT;
@@ -62,18 +67,21 @@ class ChunkFormatTest {
       chunks.add(encoder.finishChunk());
       assertThat(encoder.getBufferedByteCount()).isZero();
     }
-    ChunkIterator resized =
-        new ChunkResizer(chunks::poll, new OutputTopic("topic", 1, maxMessageBytes, false));
+    BatchIterator batches =
+        new BatchIterator(
+            chunks::poll,
+            new OutputTopic("topic", 1, maxMessageBytes, isRecompressed),
+            (isZstd ? Compression.zstd() : Compression.lz4()).build());
     List<String> records = new ArrayList<>();
-    for (byte[] chunk = resized.readChunk(); chunk != null; chunk = resized.readChunk()) {
-      assertThat(ChunkFormat.getBatchSize(chunk)).isLessThanOrEqualTo(maxMessageBytes);
-      records.addAll(sealAndDescribeRecords(chunk));
+    for (ByteBuffer batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
+      assertThat(batch.limit()).isLessThanOrEqualTo(maxMessageBytes);
+      records.addAll(sealAndDescribeRecords(batch));
     }
     assertThat(records).isEqualTo(expectedRecords);
   }
 
   @Example
-  void usesTextOfFirstKeyColumnOrNoKey() {
+  void usesTextOfFirstKeyColumnOrNoKey() throws IOException {
     assertThat(describeKey(TestOutput.FORMAT.findColumns(List.of("text")))).isEqualTo("é\"");
     assertThat(describeKey(List.of(new Column.OfDouble<>("half", row -> row.id() / 2.0))))
         .isEqualTo("-1.5");
@@ -82,32 +90,68 @@ class ChunkFormatTest {
     assertThat(describeKey(List.of())).isEqualTo("null");
   }
 
-  @Example
-  void haltsOnChunkOfAnotherVersion() {
-    ChunkIterator resized =
-        new ChunkResizer(() -> new byte[] {2}, new OutputTopic("topic", 1, 1000, false));
-    assertThatThrownBy(resized::readChunk)
-        .isInstanceOf(JobHaltedException.class)
-        .hasMessageContaining("format version 2");
+  /** The values repeat often, and the columns need more than one byte of the mask. */
+  @Property(seed = "2", tries = 100)
+  void stagesAllColumnTypesWithoutLoss(
+      @ForAll long seed, @ForAll @IntRange(max = 20) int columnCount) throws IOException {
+    long[] values = {0, 1, -1, Long.MIN_VALUE, Long.MAX_VALUE, 0x7ff0L << 48, seed};
+    List<String> texts = List.of("", "a", "\ud83d", "é\"\0");
+    RowFormat<int[]> format = new RowFormat<>();
+    for (int column = 0; column < columnCount; column++) {
+      int index = column;
+      String name = "é" + column;
+      format =
+          switch (column % 4) {
+            case 0 -> format.withLong(name, row -> values[row[index]]);
+            case 1 -> format.withDouble(name, row -> Double.longBitsToDouble(values[row[index]]));
+            case 2 -> format.withBoolean(name, row -> row[index] > 3);
+            default -> format.withString(name, row -> texts.get(row[index] % texts.size()));
+          };
+    }
+    ChunkEncoder<int[]> encoder =
+        StagedRowWriter.createEncoder(new OutputSchema<>("rows", format, List.of(), false), 42);
+    Random random = new Random(seed);
+    List<String> expectedRecords = new ArrayList<>();
+    ArrayDeque<byte[]> chunks = new ArrayDeque<>();
+    for (int count = 1; count <= 30; count++) {
+      int[] row = random.ints(columnCount, 0, values.length).toArray();
+      encoder.appendRow(row);
+      if (count % 10 == 0) chunks.add(encoder.finishChunk());
+      ByteArrayOutput json = new ByteArrayOutput(0);
+      new JsonRowEncoder<>(format).writeRow(row, json);
+      expectedRecords.add("null %s checkpoint=42".formatted(Utils.utf8(json.toByteArray())));
+    }
+    assertThat(sealAndDescribeRecords(readFirstBatch(chunks::poll))).isEqualTo(expectedRecords);
   }
 
-  private static String describeKey(List<Column<Row>> keyColumns) {
+  @Example
+  void haltsOnChunkOfAnotherVersion() {
+    assertThatThrownBy(() -> readFirstBatch(() -> new byte[] {'K', 2, 0, 0, 0, 0}))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("is not KAFKA_ROWS version 1");
+  }
+
+  private static ByteBuffer readFirstBatch(ChunkIterator chunks) throws IOException {
+    return new BatchIterator(chunks, new OutputTopic("topic", 1, 100_000, false), Compression.NONE)
+        .readBatch();
+  }
+
+  private static String describeKey(List<Column<Row>> keyColumns) throws IOException {
     ChunkEncoder<Row> encoder = createEncoder(keyColumns);
     encoder.appendRow(new Row(-3, "é\""));
-    String record = sealAndDescribeRecords(encoder.finishChunk()).getFirst();
+    ArrayDeque<byte[]> chunks = new ArrayDeque<>(List.of(encoder.finishChunk()));
+    String record = sealAndDescribeRecords(readFirstBatch(chunks::poll)).getFirst();
     return record.substring(0, record.indexOf(' '));
   }
 
   private static ChunkEncoder<Row> createEncoder(List<Column<Row>> keyColumns) {
-    return new RowBatchEncoder<>(
-        new OutputSchema<>("rows", TestOutput.FORMAT, keyColumns, false),
-        new JsonRowEncoder<>(TestOutput.FORMAT),
-        42);
+    return StagedRowWriter.createEncoder(
+        new OutputSchema<>("rows", TestOutput.FORMAT, keyColumns, false), 42);
   }
 
-  private static List<String> sealAndDescribeRecords(byte[] chunk) {
-    ChunkFormat.sealBatch(chunk, PRODUCER, 1000, 1234);
-    RecordBatch batch = ChunkFormat.getBatch(chunk).batches().iterator().next();
+  private static List<String> sealAndDescribeRecords(ByteBuffer bytes) {
+    BatchFormat.sealBatch(bytes, PRODUCER, 1000, 1234);
+    RecordBatch batch = BatchFormat.viewRecords(bytes).batches().iterator().next();
     batch.ensureValid();
     assertThat(new ProducerIdentity(batch.producerId(), batch.producerEpoch())).isEqualTo(PRODUCER);
     assertThat(batch.isTransactional()).isTrue();

@@ -10,8 +10,8 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * What a writer must know of one topic.
  *
- * @param isRecompressed whether brokers convert batches to another {@code compression.type}, after
- *     which they apply {@code maxMessageBytes} again
+ * @param isRecompressed whether brokers may convert batches to another {@code compression.type},
+ *     after which they apply {@code maxMessageBytes} again
  */
 public record OutputTopic(
     String name, int partitionCount, int maxMessageBytes, boolean isRecompressed) {

@@ -51,9 +51,6 @@ public final class OutputTopics {
   private static final Map<String, String> COMMITS_CONFIG =
       Map.of(TopicConfig.RETENTION_MS_CONFIG, "-1", TopicConfig.RETENTION_BYTES_CONFIG, "-1");
 
-  /** The values of {@code compression.type} with which a broker stores an LZ4 batch as it is. */
-  private static final Set<String> UNCHANGED_COMPRESSION_TYPES = Set.of("producer", "lz4");
-
   private final KafkaLocation location;
   private final RetryingClient client;
 
@@ -190,8 +187,9 @@ public final class OutputTopics {
               partitionCount,
               Integer.parseInt(
                   Objects.requireNonNull(config.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG))),
-              !UNCHANGED_COMPRESSION_TYPES.contains(
-                  config.getOrDefault(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer"))));
+              !config
+                  .getOrDefault(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer")
+                  .equals("producer")));
     }
     return topics;
   }

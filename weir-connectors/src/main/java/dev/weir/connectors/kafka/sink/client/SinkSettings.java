@@ -6,12 +6,14 @@ import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import java.time.Duration;
 import java.util.Optional;
+import org.apache.kafka.common.compress.Compression;
 
 /** The location and flags of a Kafka output. */
 public record SinkSettings(
     KafkaLocation location,
     KafkaClientConfig clientConfig,
     WriterType writerType,
+    Compression compression,
     Optional<Integer> partitionCount,
     Duration transactionTimeout,
     long acceptedLossCheckpoint,
@@ -41,6 +43,7 @@ public record SinkSettings(
         location,
         clientConfig,
         arguments.getSetting("kafka-writer", "direct", SinkSettings::parseWriterType),
+        arguments.getSetting("kafka-compression", "lz4", SinkSettings::parseCompression),
         arguments.getSetting("output-partitions", "auto", SinkSettings::parsePartitionCount),
         // The default is the brokers' default maximum. A long timeout delays no reader, because the
         // next session aborts an abandoned transaction.
@@ -82,6 +85,18 @@ public record SinkSettings(
       case "direct" -> WriterType.DIRECT;
       case "producer" -> WriterType.PRODUCER;
       default -> throw new IllegalArgumentException("expected direct or producer");
+    };
+  }
+
+  /**
+   * With zstd, rows take half the bytes on the network and in the brokers. It is off because it
+   * takes more CPU time; turn it on if those limit the publication. See journal/window-close.md.
+   */
+  private static Compression parseCompression(String text) {
+    return switch (text) {
+      case "lz4" -> Compression.lz4().build();
+      case "zstd" -> Compression.zstd().level(1).build();
+      default -> throw new IllegalArgumentException("expected lz4 or zstd");
     };
   }
 

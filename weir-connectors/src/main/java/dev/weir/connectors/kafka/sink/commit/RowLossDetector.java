@@ -2,7 +2,7 @@ package dev.weir.connectors.kafka.sink.commit;
 
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.FencedException;
-import dev.weir.connectors.kafka.sink.chunk.RowBatchEncoder;
+import dev.weir.connectors.kafka.sink.chunk.RecordEncoder;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
 import dev.weir.connectors.kafka.sink.client.KafkaErrors;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
@@ -138,7 +138,7 @@ public final class RowLossDetector {
             endOffset,
             IsolationLevel.READ_UNCOMMITTED,
             (batch, _) -> {
-              if (RowBatchEncoder.readCheckpoint(batch).isPresent()) {
+              if (RecordEncoder.readCheckpoint(batch).isPresent()) {
                 writerIds.add(batch.producerId());
               }
               return batch.isControlBatch() && writerIds.contains(batch.producerId());

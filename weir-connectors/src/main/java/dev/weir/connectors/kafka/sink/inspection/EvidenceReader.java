@@ -1,6 +1,6 @@
 package dev.weir.connectors.kafka.sink.inspection;
 
-import dev.weir.connectors.kafka.sink.chunk.RowBatchEncoder;
+import dev.weir.connectors.kafka.sink.chunk.RecordEncoder;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader.OffsetRange;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
@@ -152,7 +152,7 @@ final class EvidenceReader {
         .findLastCommittedBatch(
             partition,
             endOffset,
-            batch -> RowBatchEncoder.readCheckpoint(batch).orElse(Long.MAX_VALUE) <= checkpoint)
+            batch -> RecordEncoder.readCheckpoint(batch).orElse(Long.MAX_VALUE) <= checkpoint)
         .map(RecordBatch::nextOffset)
         .orElse(0L);
   }

@@ -1,6 +1,6 @@
 package dev.weir.connectors.kafka.sink.inspection;
 
-import dev.weir.connectors.kafka.sink.chunk.RowBatchEncoder;
+import dev.weir.connectors.kafka.sink.chunk.RecordEncoder;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.commit.CommitEntry;
@@ -108,7 +108,7 @@ public final class OutputInspector {
                   firstOffset,
                   IsolationLevel.READ_COMMITTED,
                   (batch, isVisible) ->
-                      isVisible && RowBatchEncoder.readCheckpoint(batch).isPresent())
+                      isVisible && RecordEncoder.readCheckpoint(batch).isPresent())
               .isPresent()) {
         throw new IOException(
             "Kafka partition %s was truncated, or has rows of another writer, between offsets %d and %d"

@@ -1,6 +1,6 @@
 package dev.weir.connectors.kafka.sink.inspection;
 
-import dev.weir.connectors.kafka.sink.chunk.RowBatchEncoder;
+import dev.weir.connectors.kafka.sink.chunk.RecordEncoder;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader.OffsetRange;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
@@ -176,7 +176,7 @@ final class PartitionLogReader {
     if (Integer.valueOf(0).equals(batch.countOrNull())) return Optional.empty();
     OptionalLong checkpoint =
         isVisible && batch.isTransactional()
-            ? RowBatchEncoder.readCheckpoint(batch)
+            ? RecordEncoder.readCheckpoint(batch)
             : OptionalLong.empty();
     Kind kind;
     if (batch.isControlBatch()) {

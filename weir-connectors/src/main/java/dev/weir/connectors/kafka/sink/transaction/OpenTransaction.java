@@ -1,7 +1,7 @@
 package dev.weir.connectors.kafka.sink.transaction;
 
 import dev.weir.api.JobHaltedException;
-import dev.weir.connectors.kafka.sink.chunk.RowBatchEncoder;
+import dev.weir.connectors.kafka.sink.chunk.RecordEncoder;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
@@ -70,7 +70,7 @@ final class OpenTransaction {
       long offset = entry.state().currentTxnStartOffset();
       if (offset >= reader.readStartOffset(entry.partition())) {
         RecordBatch batch = reader.readUncommittedBatch(entry.partition(), offset);
-        return RowBatchEncoder.readCheckpoint(batch).isPresent()
+        return RecordEncoder.readCheckpoint(batch).isPresent()
             || CommitEntry.tryDecodeBatch(batch).isPresent();
       }
     }

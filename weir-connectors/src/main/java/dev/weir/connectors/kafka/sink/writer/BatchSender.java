@@ -2,9 +2,8 @@ package dev.weir.connectors.kafka.sink.writer;
 
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
-import dev.weir.connectors.kafka.KafkaClientConfig;
-import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
+import dev.weir.connectors.kafka.sink.client.SinkSettings;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -12,24 +11,22 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Writes shards as ready-made batches. Thread-safe: each concurrent call has its own client,
- * because a broker handles the requests of one connection one at a time.
+ * Writes shards as whole batches. Thread-safe: each concurrent call has its own client, because a
+ * broker handles the requests of one connection one at a time.
  */
 public final class BatchSender implements AutoCloseable {
   static final int MAX_CONCURRENCY = 8;
 
-  /** A larger shard needs several requests, so it gets a connection of its own. */
-  static final int MAX_GROUP_BYTES = 1 << 20;
+  /** A shard with more staged bytes needs several requests, so it gets a connection of its own. */
+  static final int MAX_GROUP_BYTES = 256 << 10;
 
-  private final KafkaLocation location;
-  private final KafkaClientConfig config;
+  private final SinkSettings settings;
   private final ArrayDeque<RetryingClient> idleClients = new ArrayDeque<>();
   private final Set<RetryingClient> activeClients = new HashSet<>();
   private boolean isClosed;
 
-  public BatchSender(KafkaLocation location, KafkaClientConfig config) {
-    this.location = location;
-    this.config = config;
+  public BatchSender(SinkSettings settings) {
+    this.settings = settings;
   }
 
   /** Implements {@link TransactionalWriter#writeChunks} for {@code transaction}. */
@@ -37,7 +34,8 @@ public final class BatchSender implements AutoCloseable {
       TransactionHandle transaction, Map<Shard, ChunkIterator> chunksByShard) throws IOException {
     RetryingClient client = acquireClient();
     try {
-      return new ProducePipeline(client, transaction, chunksByShard).writeChunks();
+      return new ProducePipeline(client, transaction, chunksByShard, settings.compression())
+          .writeChunks();
     } finally {
       releaseClient(client);
     }
@@ -53,9 +51,11 @@ public final class BatchSender implements AutoCloseable {
   }
 
   private synchronized RetryingClient acquireClient() throws IOException {
-    if (isClosed) throw new IOException("The writer for " + location + " is closed");
+    if (isClosed) throw new IOException("The writer for " + settings.location() + " is closed");
     RetryingClient client =
-        idleClients.isEmpty() ? new RetryingClient(location, config) : idleClients.pop();
+        idleClients.isEmpty()
+            ? new RetryingClient(settings.location(), settings.clientConfig())
+            : idleClients.pop();
     activeClients.add(client);
     return client;
   }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Sends staged batches without decoding them. Other workers can write to its transactions. */
+/** Sends whole batches without the stock producer. Other workers can write to its transactions. */
 public final class DirectWriter implements TransactionalWriter {
   private final TransactionCoordinatorClient coordinator;
   private final Map<String, OutputTopic> topicsByStream;
@@ -23,7 +23,7 @@ public final class DirectWriter implements TransactionalWriter {
       Map<String, OutputTopic> topicsByStream) {
     this.coordinator = coordinator;
     this.topicsByStream = topicsByStream;
-    sender = new BatchSender(settings.location(), settings.clientConfig());
+    sender = new BatchSender(settings);
   }
 
   @Override

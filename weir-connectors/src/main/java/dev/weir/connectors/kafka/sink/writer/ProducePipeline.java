@@ -2,14 +2,14 @@ package dev.weir.connectors.kafka.sink.writer;
 
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
-import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.PendingResponse;
-import dev.weir.connectors.kafka.sink.chunk.ChunkFormat;
-import dev.weir.connectors.kafka.sink.chunk.ChunkResizer;
+import dev.weir.connectors.kafka.sink.chunk.BatchFormat;
+import dev.weir.connectors.kafka.sink.chunk.BatchIterator;
 import dev.weir.connectors.kafka.sink.client.KafkaErrors;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -41,6 +42,9 @@ import org.apache.kafka.common.requests.ProduceResponse;
 final class ProducePipeline {
   private static final short ACKS_ALL = -1;
 
+  /** A broker handles one request of a connection while the next batch is encoded and sent. */
+  private static final int MAX_UNACKNOWLEDGED_COUNT = 2;
+
   private final RetryingClient client;
   private final TransactionHandle transaction;
   private final Map<TopicPartition, PartitionQueue> queues = new LinkedHashMap<>();
@@ -49,39 +53,39 @@ final class ProducePipeline {
   /** The batches of one partition. */
   private final class PartitionQueue {
     final Shard shard;
-    final ChunkIterator chunks;
+    final BatchIterator batches;
 
-    /** Sealed chunks, oldest first. The first {@link #sentCount} are in flight. */
-    final List<byte[]> unacknowledgedChunks = new ArrayList<>();
+    /** Sealed batches, oldest first. The first {@link #sentCount} are in flight. */
+    final List<ByteBuffer> unacknowledgedBatches = new ArrayList<>();
 
     int sentCount;
     int sequence;
     long firstOffset = -1;
     boolean isAcknowledged;
 
-    PartitionQueue(Shard shard, ChunkIterator chunks) {
+    PartitionQueue(Shard shard, BatchIterator batches) {
       this.shard = shard;
-      this.chunks = chunks;
+      this.batches = batches;
     }
 
-    void readChunks() throws IOException {
+    void readBatches() throws IOException {
       // A broker that has no state for a producer accepts any sequence number, so it would accept
       // the second batch after refusing the first. The first batch therefore travels alone.
-      int maxCount = isAcknowledged ? BrokerClient.MAX_IN_FLIGHT_REQUEST_COUNT : 1;
-      while (unacknowledgedChunks.size() < maxCount) {
-        byte[] chunk = chunks.readChunk();
-        if (chunk == null) return;
-        ChunkFormat.sealBatch(chunk, transaction.producer(), sequence, System.currentTimeMillis());
+      int maxCount = isAcknowledged ? MAX_UNACKNOWLEDGED_COUNT : 1;
+      while (unacknowledgedBatches.size() < maxCount) {
+        ByteBuffer batch = batches.readBatch();
+        if (batch == null) return;
+        BatchFormat.sealBatch(batch, transaction.producer(), sequence, System.currentTimeMillis());
         sequence =
-            DefaultRecordBatch.incrementSequence(sequence, ChunkFormat.getRecordCount(chunk));
-        unacknowledgedChunks.add(chunk);
+            DefaultRecordBatch.incrementSequence(sequence, BatchFormat.getRecordCount(batch));
+        unacknowledgedBatches.add(batch);
       }
     }
 
     void recordAcknowledgement(long baseOffset) {
       if (!isAcknowledged) firstOffset = baseOffset;
       isAcknowledged = true;
-      unacknowledgedChunks.removeFirst();
+      unacknowledgedBatches.removeFirst();
       sentCount--;
     }
   }
@@ -89,7 +93,8 @@ final class ProducePipeline {
   ProducePipeline(
       RetryingClient client,
       TransactionHandle transaction,
-      Map<Shard, ChunkIterator> chunksByShard) {
+      Map<Shard, ChunkIterator> chunksByShard,
+      Compression compression) {
     this.client = client;
     this.transaction = transaction;
     chunksByShard.forEach(
@@ -97,7 +102,7 @@ final class ProducePipeline {
           OutputTopic topic = transaction.getTopic(shard);
           queues.put(
               topic.getPartition(shard.index()),
-              new PartitionQueue(shard, new ChunkResizer(chunks, topic)));
+              new PartitionQueue(shard, new BatchIterator(chunks, topic, compression)));
         });
   }
 
@@ -107,9 +112,9 @@ final class ProducePipeline {
    */
   Map<Shard, Long> writeChunks() throws IOException {
     while (true) {
-      for (PartitionQueue queue : queues.values()) queue.readChunks();
+      for (PartitionQueue queue : queues.values()) queue.readBatches();
       List<TopicPartition> partitions =
-          listPartitions(queue -> !queue.unacknowledgedChunks.isEmpty());
+          listPartitions(queue -> !queue.unacknowledgedBatches.isEmpty());
       if (partitions.isEmpty()) break;
       client.executeWithRetries("write to " + partitions, this::awaitOldestRequest);
     }
@@ -147,7 +152,7 @@ final class ProducePipeline {
   private void sendBatches() throws IOException {
     while (true) {
       List<TopicPartition> partitions =
-          listPartitions(queue -> queue.sentCount < queue.unacknowledgedChunks.size());
+          listPartitions(queue -> queue.sentCount < queue.unacknowledgedBatches.size());
       if (partitions.isEmpty()) return;
       client.groupByLeader(partitions).forEach(this::sendRequest);
     }
@@ -163,7 +168,7 @@ final class ProducePipeline {
               new PartitionProduceData()
                   .setIndex(partition.partition())
                   .setRecords(
-                      ChunkFormat.getBatch(queue.unacknowledgedChunks.get(queue.sentCount++))));
+                      BatchFormat.viewRecords(queue.unacknowledgedBatches.get(queue.sentCount++))));
     }
     ProduceRequestData request =
         new ProduceRequestData()

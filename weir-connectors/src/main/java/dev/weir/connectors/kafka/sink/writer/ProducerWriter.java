@@ -4,14 +4,15 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.SessionContext;
 import dev.weir.api.sink.Shard;
-import dev.weir.connectors.kafka.sink.chunk.ChunkFormat;
-import dev.weir.connectors.kafka.sink.chunk.ChunkResizer;
+import dev.weir.connectors.kafka.sink.chunk.BatchFormat;
+import dev.weir.connectors.kafka.sink.chunk.BatchIterator;
 import dev.weir.connectors.kafka.sink.client.KafkaErrors;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.client.SinkSettings;
 import dev.weir.connectors.kafka.sink.transaction.TransactionCoordinatorClient;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,7 +42,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes staged batches and sends their records through the stock transactional producer.
+ * Sends the records of staged rows through the stock transactional producer.
  *
  * <p>Before {@code transaction.version} 2, the producer keeps its epoch across transactions, so a
  * delayed commit request could end a later one. Each transaction therefore has a new producer.
@@ -100,18 +101,16 @@ public final class ProducerWriter implements TransactionalWriter {
 
   private long writeShard(Shard shard, ChunkIterator chunks) throws IOException {
     OutputTopic topic = Objects.requireNonNull(topicsByStream.get(shard.stream()), shard.stream());
-    // The resizer detects a row above the topic's limit, with the same message for both writers.
-    ChunkIterator checkedChunks = new ChunkResizer(chunks, topic);
+    // It detects a row above the topic's limit, with the same message for both writers.
+    BatchIterator batches = new BatchIterator(chunks, topic, settings.compression());
     AtomicReference<@Nullable Exception> firstFailure = new AtomicReference<>();
     AtomicLong firstOffset = new AtomicLong(-1);
     KafkaProducer<byte[], byte[]> current = producer;
     TopicPartition partition = topic.getPartition(shard.index());
     try {
       Future<RecordMetadata> lastResult = null;
-      for (byte[] chunk = checkedChunks.readChunk();
-          chunk != null;
-          chunk = checkedChunks.readChunk()) {
-        Iterable<Record> records = ChunkFormat.getBatch(chunk).records();
+      for (ByteBuffer batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
+        Iterable<Record> records = BatchFormat.viewRecords(batch).records();
         lastResult =
             callWithTimeout(
                 () -> sendRecords(current, partition, records, firstOffset, firstFailure));
@@ -233,7 +232,8 @@ public final class ProducerWriter implements TransactionalWriter {
                   properties.put(
                       ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG,
                       (int) RetryingClient.REQUEST_TIMEOUT.toMillis());
-                  properties.putIfAbsent(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
+                  properties.putIfAbsent(
+                      ProducerConfig.COMPRESSION_TYPE_CONFIG, settings.compression().type().name);
                   properties.putIfAbsent(
                       ProducerConfig.BATCH_SIZE_CONFIG,
                       Math.min(MAX_BATCH_BYTES, maxMessageBytes / 2));

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Utf8;
-import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.Column;
-import dev.weir.api.sink.OutputSchema;
 import dev.weir.connectors.json.JsonRowEncoder;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -18,23 +18,20 @@ import org.jspecify.annotations.Nullable;
  * Encodes each row as a Kafka record: the key is the text of the first key column, the value is
  * JSON, and the header {@code checkpoint} is the checkpoint number in decimal.
  */
-public final class RowBatchEncoder<T> implements ChunkEncoder<T> {
+public final class RecordEncoder<T> {
   private static final String CHECKPOINT_HEADER = "checkpoint";
-
   private static final int USUAL_KEY_LENGTH_SIZE = 1;
 
-  private final ChunkBuilder builder = new ChunkBuilder();
   private final JsonRowEncoder<T> valueEncoder;
   private final @Nullable Column<T> keyColumn;
   private final byte[] headers;
 
-  public RowBatchEncoder(OutputSchema<T> stream, JsonRowEncoder<T> valueEncoder, long checkpoint) {
+  RecordEncoder(@Nullable Column<T> keyColumn, JsonRowEncoder<T> valueEncoder, long checkpoint) {
+    this.keyColumn = keyColumn;
     this.valueEncoder = valueEncoder;
-    keyColumn = stream.keyColumns().isEmpty() ? null : stream.keyColumns().getFirst();
     ByteArrayOutput output = new ByteArrayOutput(32);
-    Varints.writeVarint(/* headerCount */ 1, output);
-    writeText(CHECKPOINT_HEADER, output);
-    writeText(Long.toString(checkpoint), output);
+    Header header = new RecordHeader(CHECKPOINT_HEADER, Long.toString(checkpoint).getBytes(UTF_8));
+    BatchBuilder.writeHeaders(new Header[] {header}, output);
     headers = output.toByteArray();
   }
 
@@ -50,25 +47,14 @@ public final class RowBatchEncoder<T> implements ChunkEncoder<T> {
         .findFirst();
   }
 
-  @Override
-  public void appendRow(T row) {
+  void appendRecord(T row, BatchBuilder builder) {
     ByteArrayOutput output = builder.beginRecord();
     writeKey(row, output);
-    int lengthOffset = output.reserveBytes(ChunkBuilder.USUAL_LENGTH_SIZE);
+    int lengthOffset = output.reserveBytes(BatchBuilder.USUAL_LENGTH_SIZE);
     valueEncoder.writeRow(row, output);
-    Varints.fillLengthPrefix(output, lengthOffset, ChunkBuilder.USUAL_LENGTH_SIZE);
+    Varints.fillLengthPrefix(output, lengthOffset, BatchBuilder.USUAL_LENGTH_SIZE);
     output.writeBytes(headers, 0, headers.length);
     builder.endRecord();
-  }
-
-  @Override
-  public int getBufferedByteCount() {
-    return builder.getByteCount();
-  }
-
-  @Override
-  public byte[] finishChunk() {
-    return builder.finishChunk();
   }
 
   private void writeKey(T row, ByteArrayOutput output) {
@@ -83,13 +69,11 @@ public final class RowBatchEncoder<T> implements ChunkEncoder<T> {
           writeText(Double.toString(column.getter().applyAsDouble(row)), output);
       case Column.OfBoolean<T> column ->
           writeText(Boolean.toString(column.getter().test(row)), output);
-      case null -> ChunkBuilder.writeNullKey(output);
+      case null -> BatchBuilder.writeField(null, output);
     }
   }
 
   private static void writeText(String text, ByteArrayOutput output) {
-    byte[] bytes = Utf8.encodeString(text);
-    Varints.writeVarint(bytes.length, output);
-    output.writeBytes(bytes, 0, bytes.length);
+    BatchBuilder.writeField(Utf8.encodeString(text), output);
   }
 }

@@ -1,0 +1,103 @@
+package dev.weir.connectors.kafka.sink.chunk;
+
+import dev.weir.api.sink.ChunkIterator;
+import dev.weir.connectors.kafka.sink.client.OutputTopic;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.Record;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes a shard's staged rows, in their order, as batches within the topic's limit. The batches
+ * are large, because a request carries one for a partition and waits for its replication.
+ */
+public final class BatchIterator {
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private static final int MAX_UNCOMPRESSED_BYTES = 4 << 20;
+
+  /** A bound on the headers of a batch and of its compressed stream. */
+  private static final int MAX_HEADER_BYTES = 150;
+
+  private final ChunkIterator chunks;
+  private final OutputTopic topic;
+  private final Compression compression;
+  private final ArrayDeque<ByteBuffer> readyBatches = new ArrayDeque<>();
+  private byte @Nullable [] nextChunk;
+  private @Nullable StagedRowReader rows;
+  private boolean isInputFinished;
+
+  public BatchIterator(ChunkIterator chunks, OutputTopic topic, Compression compression) {
+    this.chunks = chunks;
+    this.topic = topic;
+    this.compression = compression;
+  }
+
+  /** Returns the next batch, which is not sealed yet, or null after the last one. */
+  public @Nullable ByteBuffer readBatch() throws IOException {
+    if (readyBatches.isEmpty() && hasInput()) {
+      try (BatchBuilder builder = createBuilder()) {
+        while (!builder.isFull() && hasInput()) appendInput(builder);
+        enqueueWithinLimit(builder);
+      }
+    }
+    return readyBatches.poll();
+  }
+
+  private boolean hasInput() throws IOException {
+    if (nextChunk == null && (rows == null || !rows.hasRows()) && !isInputFinished) {
+      rows = null;
+      nextChunk = chunks.readChunk();
+      isInputFinished = nextChunk == null;
+    }
+    return !isInputFinished;
+  }
+
+  private void appendInput(BatchBuilder builder) {
+    byte[] chunk = nextChunk;
+    nextChunk = null;
+    if (chunk != null && BatchFormat.isBatchChunk(chunk)) {
+      BatchFormat.readChunkRecords(chunk).forEach(builder::copyRecord);
+    } else if (chunk != null) {
+      rows = new StagedRowReader(chunk);
+    }
+    if (rows != null) rows.appendRecords(builder);
+  }
+
+  /** The margin holds the row that fills the builder, so that few batches need a split. */
+  private BatchBuilder createBuilder() {
+    int targetBytes = Math.max(1, Math.min(topic.maxMessageBytes(), MAX_BATCH_BYTES) / 4 * 3);
+    return new BatchBuilder(
+        compression, targetBytes, topic.isRecompressed() ? targetBytes : MAX_UNCOMPRESSED_BYTES);
+  }
+
+  private void enqueueWithinLimit(BatchBuilder builder) {
+    int recordCount = builder.getRecordCount();
+    ByteBuffer batch = builder.finishBatch();
+    // Any compression may expand a batch. For one row the bound could refuse too much.
+    long storedBytes =
+        topic.isRecompressed() && recordCount > 1
+            ? MAX_HEADER_BYTES + builder.getUncompressedByteCount() * 6L / 5
+            : batch.limit();
+    if (storedBytes <= topic.maxMessageBytes()) {
+      readyBatches.add(batch);
+    } else if (recordCount == 1) {
+      throw topic.createRowTooLargeError(
+          "takes %d bytes after compression".formatted(batch.limit()));
+    } else {
+      Iterator<Record> records = BatchFormat.viewRecords(batch).records().iterator();
+      enqueueRecords(records, recordCount / 2);
+      enqueueRecords(records, recordCount - recordCount / 2);
+    }
+  }
+
+  private void enqueueRecords(Iterator<Record> records, int count) {
+    try (BatchBuilder builder = createBuilder()) {
+      for (int index = 0; index < count; index++) builder.copyRecord(records.next());
+      enqueueWithinLimit(builder);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.weir.connectors.kafka.sink.chunk;
+
+import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.internal.ColumnValues;
+import dev.weir.api.sink.ChunkEncoder;
+import dev.weir.api.sink.Column;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.connectors.chunk.CompressedChunkEncoder;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Stages rows as typed values, which take a fraction of the bytes of compressed JSON. The shard's
+ * writer makes Kafka records of them (journal/window-close.md). Numbers below are varints.
+ *
+ * <pre>
+ * chunk:  checkpoint, length of the schema, schema, rows
+ * schema: count of value columns, 1 + index of the key column or 0, count of all columns,
+ *         and for each column its type and name. Only the key may follow the value columns.
+ * row:    one bit for each column that differs from the previous row, in at least one byte; then
+ *         for each of those its string, or the signed difference of its number
+ * </pre>
+ */
+public final class StagedRowWriter<T> {
+  private final long checkpoint;
+  private final Column<T>[] columns;
+  private final ByteArrayOutput schema = new ByteArrayOutput(128);
+  private ColumnValues previous = new ColumnValues(0);
+
+  @SuppressWarnings("unchecked")
+  private StagedRowWriter(OutputSchema<T> stream, long checkpoint) {
+    this.checkpoint = checkpoint;
+    List<Column<T>> allColumns = new ArrayList<>(stream.format().columns());
+    schema.writeVarLong(allColumns.size());
+    if (stream.keyColumns().isEmpty()) {
+      schema.writeVarLong(0);
+    } else {
+      Column<T> keyColumn = stream.keyColumns().getFirst();
+      if (!allColumns.contains(keyColumn)) allColumns.add(keyColumn);
+      schema.writeVarLong(1L + allColumns.indexOf(keyColumn));
+    }
+    schema.writeVarLong(allColumns.size());
+    for (Column<T> column : allColumns) {
+      schema.writeString(ColumnValues.Type.fromColumn(column).name());
+      schema.writeString(column.name());
+    }
+    columns = allColumns.toArray(Column[]::new);
+  }
+
+  public static <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint) {
+    return new CompressedChunkEncoder<>(
+        CompressedChunkEncoder.Content.KAFKA_ROWS,
+        new StagedRowWriter<>(stream, checkpoint)::writeRow);
+  }
+
+  static int countMaskBytes(int columnCount) {
+    return Math.max(1, Math.ceilDiv(columnCount, Byte.SIZE));
+  }
+
+  private void writeRow(T row, ByteArrayOutput output) {
+    if (output.getLength() == 0) beginChunk(output);
+    int maskOffset = output.getLength();
+    for (int count = countMaskBytes(columns.length); count > 0; count--) output.writeByte(0);
+    long[] numbers = previous.numbers;
+    for (int index = 0; index < columns.length; index++) {
+      if (columns[index] instanceof Column.OfString<T> strings) {
+        String value = strings.getter().apply(row);
+        if (value.equals(previous.strings[index])) continue;
+        output.writeString(value);
+        previous.strings[index] = value;
+      } else {
+        long value = ColumnValues.getNumber(columns[index], row);
+        if (value == numbers[index]) continue;
+        output.writeSignedVarLong(value - numbers[index]);
+        numbers[index] = value;
+      }
+      output.getArray()[maskOffset + index / Byte.SIZE] |= (byte) (1 << (index % Byte.SIZE));
+    }
+  }
+
+  private void beginChunk(ByteArrayOutput output) {
+    output.writeVarLong(checkpoint);
+    output.writeByteArray(schema.toByteArray());
+    previous = new ColumnValues(columns.length);
+  }
+}
