@@ -101,6 +101,12 @@ public final class GenerateCommand implements Callable<Integer> {
   double skew;
 
   @Option(
+      names = "--default-partitioner",
+      description =
+          "Partition meters as Kafka's producer does by their key; --skew still moves some.")
+  boolean usesDefaultPartitioner;
+
+  @Option(
       names = "--dirty",
       paramLabel = "FRACTION",
       description = "The fraction of delayed, duplicate and bad records.")
@@ -156,7 +162,7 @@ public final class GenerateCommand implements Callable<Integer> {
   private Workload createWorkload() {
     if (historyUri == null) {
       return new Workload(
-          new Fleet(meterCount, partitionCount, seed, skew),
+          new Fleet(meterCount, partitionCount, seed, skew, usesDefaultPartitioner),
           new Schedule(start, step),
           dirtyFraction,
           lateFraction,
@@ -164,7 +170,14 @@ public final class GenerateCommand implements Callable<Integer> {
     }
     for (String name :
         List.of(
-            "--meters", "--partitions", "--seed", "--skew", "--start", "--step", "--late-span")) {
+            "--meters",
+            "--partitions",
+            "--seed",
+            "--skew",
+            "--default-partitioner",
+            "--start",
+            "--step",
+            "--late-span")) {
       if (spec.commandLine().getParseResult().hasMatchedOption(name)) {
         throw new ConfigurationException(name + " cannot be given with --history, which sets it");
       }

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.tools.io.InputReader;
 import dev.weir.tools.io.Reading;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +51,24 @@ class GenerateCommandTest {
     assertThat(readRecords("load"))
         .filteredOn(reading -> reading.isValid() && reading.isHeartbeat())
         .hasSize(4 * 3);
+  }
+
+  @Test
+  void defaultPartitionerPlacesMetersAsKafkaProducerDoes() throws IOException {
+    generateLoad("load", "--rounds", 1, "--default-partitioner");
+
+    InputReader input = InputReader.openInput(directory.resolve("load").toString(), false, null);
+    for (int partition = 0; partition < input.countPartitions(); partition++) {
+      List<Integer> chosenPartitions = new ArrayList<>();
+      input.scanPartition(
+          partition,
+          (reading, _) -> {
+            byte[] key = Long.toString(reading.meterId()).getBytes(StandardCharsets.UTF_8);
+            if (reading.isValid() && !reading.isHeartbeat())
+              chosenPartitions.add(BuiltInPartitioner.partitionForKey(key, 5));
+          });
+      assertThat(chosenPartitions).isNotEmpty().containsOnly(partition);
+    }
   }
 
   @ParameterizedTest

@@ -42,6 +42,9 @@ final class DrainBenchmark extends Scenario {
       description = "Run a cluster with this many workers. Default: one weir run process.")
   int workerCount;
 
+  @Option(names = "--default-partitioner", description = "As for weir generate.")
+  boolean usesDefaultPartitioner;
+
   @Override
   int getEngineCoreCount() {
     return coreCount;
@@ -53,8 +56,15 @@ final class DrainBenchmark extends Scenario {
     KafkaLocation input =
         resolveTopic(
             kafka,
-            "backlog-%d-%d-%d-%d-%s-%s"
-                .formatted(meterCount, roundCount, partitionCount, seed, skew, dirtyFraction));
+            "backlog-%d-%d-%d-%d-%s-%s%s"
+                .formatted(
+                    meterCount,
+                    roundCount,
+                    partitionCount,
+                    seed,
+                    skew,
+                    dirtyFraction,
+                    usesDefaultPartitioner ? "-keyed" : ""));
     if (input.countPartitions() == 0) generateBacklog(testbed, input);
     KafkaLocation output = resolveTopic(kafka, testbed.getRunName());
     List<String> flags = addEngineFlags("--input=" + input, "--output=" + output, "--bounded");
@@ -62,6 +72,7 @@ final class DrainBenchmark extends Scenario {
         .addValue("scenario", "drain")
         .addValue("meters", meterCount)
         .addValue("rounds", roundCount)
+        .addValue("default_partitioner", usesDefaultPartitioner)
         .addValue("workers", workerCount);
 
     Usage usage =
@@ -83,7 +94,7 @@ final class DrainBenchmark extends Scenario {
     Schedule schedule = new Schedule(Instant.parse(Schedule.DEFAULT_START), Duration.ofSeconds(15));
     Workload workload =
         new Workload(
-            new Fleet(meterCount, partitionCount, seed, skew),
+            new Fleet(meterCount, partitionCount, seed, skew, usesDefaultPartitioner),
             schedule,
             dirtyFraction,
             0,

@@ -3,19 +3,24 @@ package dev.weir.tools.load;
 import dev.weir.api.ConfigurationException;
 import dev.weir.tools.io.Hashes;
 import dev.weir.tools.io.Reading;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The simulated meters, numbered from 0. Every property of a meter is a function of the seed.
  *
  * @param skew the extra fraction of meters that are in partition 0 and on feeder 1
+ * @param usesDefaultPartitioner whether the other meters are in the partition that Kafka's producer
+ *     chooses for their key, instead of a random one
  */
-public record Fleet(int meterCount, int partitionCount, long seed, double skew) {
+public record Fleet(
+    int meterCount, int partitionCount, long seed, double skew, boolean usesDefaultPartitioner) {
   private static final long FIRST_METER_ID = 1L << 40;
   private static final int RANDOM_ID_BITS = 14;
   private static final int MEAN_FEEDER_SIZE = 1200;
@@ -43,6 +48,15 @@ public record Fleet(int meterCount, int partitionCount, long seed, double skew) 
           "partitions=%d must be from 1 to 10000".formatted(partitionCount));
     }
     checkFraction("skew", skew);
+  }
+
+  public Fleet(int meterCount, int partitionCount, long seed, double skew) {
+    this(meterCount, partitionCount, seed, skew, false);
+  }
+
+  /** Returns the key of a meter's Kafka records. */
+  static byte[] encodeKey(long meterId) {
+    return Long.toString(meterId).getBytes(StandardCharsets.UTF_8);
   }
 
   static void checkFraction(String name, double value) {
@@ -118,8 +132,9 @@ public record Fleet(int meterCount, int partitionCount, long seed, double skew) 
   }
 
   private int computePartition(int meter) {
-    return isSkewed(meter)
-        ? 0
+    if (isSkewed(meter)) return 0;
+    return usesDefaultPartitioner
+        ? Utils.toPositive(Utils.murmur2(encodeKey(computeMeterId(meter)))) % partitionCount
         : (int) (Hashes.toFraction(computeHash(Choice.PARTITION, meter)) * partitionCount);
   }
 

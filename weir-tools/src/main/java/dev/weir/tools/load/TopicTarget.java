@@ -6,7 +6,6 @@ import dev.weir.tools.io.Reading;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,9 +75,7 @@ record TopicTarget(KafkaLocation topic, RecordEncoding encoding) implements Load
       public void writeRecord(int partition, Reading reading) {
         checkFailure();
         byte[] key =
-            reading.meterId() == Reading.ABSENT
-                ? null
-                : Long.toString(reading.meterId()).getBytes(StandardCharsets.UTF_8);
+            reading.meterId() == Reading.ABSENT ? null : Fleet.encodeKey(reading.meterId());
         Future<?> _ =
             producer.send(
                 new ProducerRecord<>(
