@@ -150,9 +150,13 @@ record DerivedEncoding(String schema, MethodHandle writer, MethodHandle reader) 
           foldArguments(
               reader, index, guardWithTest(isStored, fieldReader, empty(fieldReader.type())));
     }
+    writer =
+        foldArguments(writer, 1, insertArguments(findHandle("writeCount"), 0, components.size()));
     return new DerivedEncoding(
         "record(" + String.join(",", fieldSchemas) + ")",
-        foldArguments(writer, 1, insertArguments(findHandle("writeCount"), 0, components.size())),
+        width == IntegerWidth.FIXED
+            ? PrimitiveRecordWriter.specializeWriter(writer, components)
+            : writer,
         foldArguments(reader, findHandle("readCount")));
   }
 

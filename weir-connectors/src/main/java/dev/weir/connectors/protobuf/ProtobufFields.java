@@ -23,34 +23,21 @@ final class ProtobufFields implements FieldValues {
   private static final byte[] NO_BYTES = {};
 
   private final Field[] fields;
-  private final UsualMessage.Decoder usualDecoder;
 
   /** A number's bits, or a string's offset in the high half and its length in the low half. */
   private final long[] wireValues;
 
   private final boolean[] isOnWire;
 
-  /** The converted values of all fields, if {@link #isUsual}. */
-  private final long[] integers;
-
-  private boolean isUsual;
   private byte[] message = NO_BYTES;
 
   ProtobufFields(List<Field> fields) {
     this.fields = fields.toArray(Field[]::new);
-    usualDecoder = UsualMessage.getDecoder(fields);
     wireValues = new long[fields.size()];
     isOnWire = new boolean[fields.size()];
-    integers = new long[fields.size()];
   }
 
-  /** Sets all fields and returns true, or leaves them all to the setters. */
-  boolean tryReadUsualMessage(byte[] bytes, int offset, int length) {
-    isUsual = usualDecoder.decodeIntegers(bytes, offset, length, integers);
-    return isUsual;
-  }
-
-  /** Must follow a message whose fields were set one by one. */
+  /** Must follow each message. */
   void clearFields() {
     Arrays.fill(isOnWire, false);
     message = NO_BYTES;
@@ -74,10 +61,6 @@ final class ProtobufFields implements FieldValues {
 
   @Override
   public boolean isPresent(int index) {
-    return isUsual ? integers[index] != 0 || fields[index].isOptional() : hasWireValue(index);
-  }
-
-  private boolean hasWireValue(int index) {
     if (!isOnWire[index]) return false;
     return fields[index].isOptional()
         || switch (fields[index].type()) {
@@ -94,10 +77,6 @@ final class ProtobufFields implements FieldValues {
 
   @Override
   public long getLong(int index) throws InvalidRecordException {
-    return isUsual ? integers[index] : convertInteger(index);
-  }
-
-  private long convertInteger(int index) throws InvalidRecordException {
     long value = getWireValue(index);
     return switch (fields[index].type()) {
       case INT64, SFIXED64 -> value;

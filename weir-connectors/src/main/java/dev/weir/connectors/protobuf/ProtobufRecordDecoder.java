@@ -14,6 +14,7 @@ import java.util.List;
 public final class ProtobufRecordDecoder<T> implements RecordDecoder<T> {
   private final InputFormat<T> format;
   private final ProtobufFields fields;
+  private final UsualFields usualFields;
 
   /** The tag of each of the format's fields. */
   private final int[] tags;
@@ -23,6 +24,7 @@ public final class ProtobufRecordDecoder<T> implements RecordDecoder<T> {
     List<ProtobufSchema.Field> declared =
         format.getFieldNames().stream().map(schema::findField).toList();
     fields = new ProtobufFields(declared);
+    usualFields = new UsualFields(declared, fields);
     tags =
         declared.stream()
             .mapToInt(field -> field.number() << 3 | getWireType(field.type()))
@@ -40,8 +42,8 @@ public final class ProtobufRecordDecoder<T> implements RecordDecoder<T> {
 
   @Override
   public T decodeRecord(byte[] bytes, int offset, int length) throws InvalidRecordException {
-    return fields.tryReadUsualMessage(bytes, offset, length)
-        ? format.decodeFields(fields)
+    return usualFields.tryReadMessage(bytes, offset, length)
+        ? format.decodeFields(usualFields)
         : decodeAnyMessage(bytes, offset, offset + length);
   }
 

@@ -1,19 +1,31 @@
 package dev.weir.runtime.exchange;
 
 import dev.weir.api.codec.ByteArrayOutput;
-import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.LittleEndian;
 import dev.weir.state.KeyedStore;
 
 /** Builds one batch in the layout of {@link BatchFormat}. */
 final class BatchWriter {
+  private final int receiverTask;
   private final ByteArrayOutput output;
   private int partition = Integer.MIN_VALUE;
   private long offset;
   private long watermark;
+  private int headerOffset;
+  private long positionBits;
+  private int endedLength;
 
-  BatchWriter(byte[] initialArray) {
+  BatchWriter(int receiverTask, byte[] initialArray) {
+    this.receiverTask = receiverTask;
     output = new ByteArrayOutput(initialArray);
+  }
+
+  int getReceiverTask() {
+    return receiverTask;
+  }
+
+  ByteArrayOutput getOutput() {
+    return output;
   }
 
   byte[] getArray() {
@@ -21,23 +33,13 @@ final class BatchWriter {
   }
 
   int getLength() {
-    return output.getLength();
+    return endedLength;
   }
 
-  <T> void appendRecord(RecordPosition position, ByteArrayOutput key, T value, Codec<T> codec) {
-    long positionBits = encodePosition(position);
-    int headerOffset = output.reserveBytes(Long.BYTES);
-    output.writeBytes(key.getArray(), 0, key.getLength());
-    codec.writeValue(value, output);
-    writeHeader(headerOffset, positionBits, key.getLength());
-  }
-
-  <T> void appendRecord(RecordPosition position, long key, T value, Codec<T> codec) {
-    long positionBits = encodePosition(position);
-    int headerOffset = output.reserveBytes(2 * Long.BYTES);
-    LittleEndian.putLong(output.getArray(), headerOffset + Long.BYTES, key);
-    codec.writeValue(value, output);
-    writeHeader(headerOffset, positionBits, Long.BYTES);
+  /** Must be followed by the key and the value in {@link #getOutput}, and {@link #endRecord}. */
+  void beginRecord(RecordPosition position) {
+    positionBits = encodePosition(position);
+    headerOffset = output.reserveBytes(Long.BYTES);
   }
 
   /** Returns the header's differences from the previous record, after a new base if needed. */
@@ -65,8 +67,11 @@ final class BatchWriter {
     output.writeLong(position.watermark);
   }
 
-  private void writeHeader(int headerOffset, long positionBits, int keyLength) {
-    int valueLength = output.getLength() - headerOffset - Long.BYTES - keyLength;
+  /** Returns the number of bytes that the record added. */
+  int endRecord(int keyLength) {
+    int previousLength = endedLength;
+    endedLength = output.getLength();
+    int valueLength = endedLength - headerOffset - Long.BYTES - keyLength;
     if (keyLength > KeyedStore.MAX_KEY_BYTES
         || (valueLength >>> BatchFormat.VALUE_LENGTH_BITS) != 0) {
       throw createSizeException(keyLength, valueLength);
@@ -75,6 +80,7 @@ final class BatchWriter {
         output.getArray(),
         headerOffset,
         valueLength | ((long) keyLength << BatchFormat.KEY_LENGTH_SHIFT) | positionBits);
+    return endedLength - previousLength;
   }
 
   private static IllegalArgumentException createSizeException(int keyLength, int valueLength) {

@@ -1,18 +1,17 @@
 package dev.weir.runtime.exchange;
 
-import dev.weir.api.codec.ByteArrayOutput;
-import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.Partitioning;
+import dev.weir.api.internal.ClassCopies;
 import dev.weir.runtime.exchange.ExchangeMessage.Batch;
 import dev.weir.runtime.exchange.ExchangeMessage.Progress;
 import dev.weir.runtime.spill.SpillStore;
 import dev.weir.state.KeyGroups;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: while there is a backlog, all messages join it.
  */
-public final class ShuffleWriter<K, T> {
+public abstract class ShuffleWriter<T> {
+  private static final ClassValue<MethodHandle> COPIES =
+      ClassCopies.createCopyCache(MethodHandles.lookup(), ShuffleRecordWriter.class);
+
+  /** The ends of a shuffle, and the services of its sending task. */
+  public record Sender(
+      Exchange exchange,
+      SpillStore spills,
+      RecordPosition position,
+      int stage,
+      int task,
+      int receiverStage) {}
+
   private final Exchange exchange;
   private final Shuffle shuffle;
   private final SendAccount account;
@@ -30,12 +41,7 @@ public final class ShuffleWriter<K, T> {
   private final int senderTask;
   private final int receiverStage;
   private final int input;
-  private final Function<? super T, ? extends K> keySelector;
-  private final @Nullable ToLongFunction<? super T> longKeySelector;
-  private final Codec<K> keyCodec;
-  private final Codec<T> recordCodec;
   private final RecordPosition position;
-  private final ByteArrayOutput key = new ByteArrayOutput(16);
   private final @Nullable BatchWriter[] openBatches;
   private final BitSet openTasks = new BitSet();
   private final int[] previousLengths;
@@ -45,60 +51,55 @@ public final class ShuffleWriter<K, T> {
   private int openByteCount;
   private int maxOpenByteCount;
 
-  public ShuffleWriter(
-      Exchange exchange,
-      SpillStore spills,
-      int senderStage,
-      int senderTask,
-      int receiverStage,
-      Partitioning<K, T> partitioning,
-      RecordPosition position) {
-    this.exchange = exchange;
-    this.spills = spills;
+  ShuffleWriter(Sender sender) {
+    exchange = sender.exchange();
+    spills = sender.spills();
     spills.getBudget().registerBuffer();
-    this.senderStage = senderStage;
-    this.senderTask = senderTask;
-    this.receiverStage = receiverStage;
-    this.position = position;
+    senderStage = sender.stage();
+    senderTask = sender.task();
+    receiverStage = sender.receiverStage();
+    position = sender.position();
     shuffle = exchange.getShuffle(receiverStage);
     account = shuffle.getAccount();
     input = shuffle.findInput(senderStage, senderTask);
-    keySelector = partitioning.keySelector();
-    longKeySelector = partitioning.findLongKeySelector().orElse(null);
-    keyCodec = partitioning.keyCodec();
-    recordCodec = partitioning.recordCodec();
     openBatches = new BatchWriter[exchange.getLayout().placement().getParallelism()];
     previousLengths = new int[openBatches.length];
     checkpoint = exchange.getLayout().firstCheckpoint();
   }
 
-  public void writeRecord(T record) {
+  public static <K, T> ShuffleWriter<T> createWriter(
+      Sender sender, Partitioning<K, T> partitioning) {
+    Object selector =
+        partitioning
+            .findLongKeySelector()
+            .map(Object.class::cast)
+            .orElse(partitioning.keySelector());
+    return ClassCopies.createInstance(COPIES.get(selector.getClass()), sender, partitioning);
+  }
+
+  public abstract void writeRecord(T record);
+
+  /** Returns the batch for the owner of {@code keyHash}, with the next record begun. */
+  final BatchWriter beginRecord(long keyHash) {
     position.checkBeforeBarrier();
-    long longKey = 0;
-    long keyHash;
-    if (longKeySelector == null) {
-      key.truncateTo(0);
-      keyCodec.writeValue(keySelector.apply(record), key);
-      keyHash = KeyGroups.hashKey(key.getArray(), 0, key.getLength());
-    } else {
-      longKey = longKeySelector.applyAsLong(record);
-      keyHash = KeyGroups.hashLongKey(longKey);
-    }
     int receiverTask = KeyGroups.getOwnerIndex(keyHash, openBatches.length);
     BatchWriter batch = openBatches[receiverTask];
     if (batch == null) batch = openBatch(receiverTask);
-    int previousLength = batch.getLength();
-    if (longKeySelector == null) {
-      batch.appendRecord(position, key, record, recordCodec);
-    } else {
-      batch.appendRecord(position, longKey, record, recordCodec);
-    }
-    openByteCount += batch.getLength() - previousLength;
-    if (batch.getLength() >= BatchArrayPool.MAX_BATCH_BYTES) {
-      sendBatches(List.of(finishBatch(receiverTask)));
-    } else if (openByteCount >= maxOpenByteCount) {
-      sendBatches(finishBatches());
-    }
+    batch.beginRecord(position);
+    return batch;
+  }
+
+  final void endRecord(BatchWriter batch, int keyLength) {
+    openByteCount += batch.endRecord(keyLength);
+    if (batch.getLength() >= BatchArrayPool.MAX_BATCH_BYTES || openByteCount >= maxOpenByteCount)
+      sendFullBatch(batch);
+  }
+
+  private void sendFullBatch(BatchWriter batch) {
+    sendBatches(
+        batch.getLength() >= BatchArrayPool.MAX_BATCH_BYTES
+            ? List.of(finishBatch(batch.getReceiverTask()))
+            : finishBatches());
   }
 
   /**
@@ -163,6 +164,7 @@ public final class ShuffleWriter<K, T> {
     maxOpenByteCount = account.getTaskBufferBytes();
     BatchWriter batch =
         new BatchWriter(
+            receiverTask,
             exchange.acquireArray(
                 Math.min(BatchArrayPool.MAX_BATCH_BYTES, 2 * previousLengths[receiverTask])));
     openBatches[receiverTask] = batch;

@@ -45,7 +45,7 @@ public final class OperatorChain {
   private final TaskMeter meter = new TaskMeter();
   private final Map<Integer, Operator<Object>> operatorsByNode = new HashMap<>();
   private final SortedMap<Integer, GroupingOperator<?>> groupingsByNode = new TreeMap<>();
-  private final List<ShuffleWriter<?, ?>> writers = new ArrayList<>();
+  private final List<ShuffleWriter<?>> writers = new ArrayList<>();
   private final List<OutputStager<?>> stagers = new ArrayList<>();
 
   OperatorChain(TaskEnvironment environment, int stage, int task) {
@@ -89,7 +89,7 @@ public final class OperatorChain {
   }
 
   boolean isBlocked() {
-    for (ShuffleWriter<?, ?> writer : writers) {
+    for (ShuffleWriter<?> writer : writers) {
       if (writer.isBlocked()) return true;
     }
     return false;
@@ -97,7 +97,7 @@ public final class OperatorChain {
 
   /** Returns the slowest channel of a shuffle that is out of credit, or null. */
   @Nullable Channel findBlockedChannel() {
-    for (ShuffleWriter<?, ?> writer : writers) {
+    for (ShuffleWriter<?> writer : writers) {
       if (writer.isBlocked()) return writer.getSlowestChannel();
     }
     return null;
@@ -106,36 +106,34 @@ public final class OperatorChain {
   /** Returns the bytes of all records that were written to shuffles. */
   public long countShuffledBytes() {
     long byteCount = 0;
-    for (ShuffleWriter<?, ?> writer : writers) byteCount += writer.getWrittenByteCount();
+    for (ShuffleWriter<?> writer : writers) byteCount += writer.getWrittenByteCount();
     return byteCount;
   }
 
   /** Returns how many bytes one step of the task should write to shuffles at most. */
   public int getStepBytes() {
     int byteCount = Integer.MAX_VALUE;
-    for (ShuffleWriter<?, ?> writer : writers)
-      byteCount = Math.min(byteCount, writer.getStepBytes());
+    for (ShuffleWriter<?> writer : writers) byteCount = Math.min(byteCount, writer.getStepBytes());
     return byteCount;
   }
 
   /** Returns the lowest pace watermark of the stages that this task sends to. */
   public long getPaceWatermark() {
     long paceWatermark = Long.MAX_VALUE;
-    for (ShuffleWriter<?, ?> writer : writers) {
+    for (ShuffleWriter<?> writer : writers) {
       paceWatermark = Math.min(paceWatermark, writer.getPaceWatermark());
     }
     return paceWatermark;
   }
 
   void drainBacklogs() {
-    for (ShuffleWriter<?, ?> writer : writers) writer.drainBacklog();
+    for (ShuffleWriter<?> writer : writers) writer.drainBacklog();
   }
 
   /** Sends all that is buffered, and then the watermarks and an optional barrier. */
   public void sendProgress(long barrier, long watermark, long paceWatermark) {
     groupingsByNode.values().forEach(GroupingOperator::flushGroups);
-    for (ShuffleWriter<?, ?> writer : writers)
-      writer.sendProgress(barrier, watermark, paceWatermark);
+    for (ShuffleWriter<?> writer : writers) writer.sendProgress(barrier, watermark, paceWatermark);
     if (barrier != ExchangeMessage.Progress.NO_BARRIER) stagers.forEach(OutputStager::closeRows);
   }
 
@@ -205,15 +203,16 @@ public final class OperatorChain {
   }
 
   private <K, T> Operator<T> createShuffleOperator(KeyedNode<K, T, ?> node, int nodeIndex) {
-    ShuffleWriter<K, T> writer =
-        new ShuffleWriter<>(
-            environment.exchange(),
-            environment.spills(),
-            stage,
-            task,
-            environment.plan().getStage(nodeIndex),
-            node.partitioning(),
-            position);
+    ShuffleWriter<T> writer =
+        ShuffleWriter.createWriter(
+            new ShuffleWriter.Sender(
+                environment.exchange(),
+                environment.spills(),
+                position,
+                stage,
+                task,
+                environment.plan().getStage(nodeIndex)),
+            node.partitioning());
     writers.add(writer);
     return record -> {
       try {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codecs;
 import dev.weir.state.KeyedStore;
 import java.lang.reflect.Proxy;
@@ -74,13 +73,15 @@ class BatchFormatTest {
 
   /** Returns a batch in the middle of an array, as in a frame. */
   private static ExchangeMessage.Batch writeBatch(List<Entry> entries) {
-    BatchWriter writer = new BatchWriter(new byte[16]);
+    BatchWriter writer = new BatchWriter(0, new byte[16]);
     RecordPosition position = new RecordPosition();
     for (Entry entry : entries) {
       position.moveTo(entry.partition(), entry.offset(), entry.watermark());
-      ByteArrayOutput key = new ByteArrayOutput(16);
-      for (byte character : entry.key().getBytes(UTF_8)) key.writeByte(character);
-      writer.appendRecord(position, key, entry.value(), Codecs.STRING);
+      byte[] key = entry.key().getBytes(UTF_8);
+      writer.beginRecord(position);
+      writer.getOutput().writeBytes(key, 0, key.length);
+      Codecs.STRING.writeValue(entry.value(), writer.getOutput());
+      writer.endRecord(key.length);
     }
     int length = writer.getLength();
     byte[] frame = new byte[length + 10];

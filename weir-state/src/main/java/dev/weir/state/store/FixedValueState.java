@@ -53,7 +53,7 @@ final class FixedValueState<V> implements ValueState<V> {
       if (selection.hasSlot(stateId) || !isComplete(defaultValue))
         return general.getValueOrDefault(defaultValue);
       address = defaultBytes.address();
-      writeFields(defaultValue, address);
+      general.copyValue(defaultValue, address);
     }
     return readFields(address);
   }

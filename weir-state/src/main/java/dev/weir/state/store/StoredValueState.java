@@ -5,6 +5,7 @@ import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.state.EncodedValue;
 import dev.weir.api.state.ValueState;
+import dev.weir.state.memory.NativeMemory;
 import dev.weir.state.memory.NativeValue;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,13 @@ final class StoredValueState<V> implements ValueState<V> {
     encodedValue.truncateTo(0);
     codec.writeValue(value, encodedValue);
     selection.writeSlot(stateId, encodedValue.getArray(), encodedValue.getLength());
+  }
+
+  /** Writes the encoding of {@code value} to {@code address}, which must have room for it. */
+  void copyValue(V value, long address) {
+    encodedValue.truncateTo(0);
+    codec.writeValue(value, encodedValue);
+    NativeMemory.writeBytes(address, encodedValue.getArray(), 0, encodedValue.getLength());
   }
 
   @Override
