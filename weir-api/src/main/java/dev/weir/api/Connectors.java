@@ -2,6 +2,7 @@ package dev.weir.api;
 
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.KafkaOptions;
 import dev.weir.api.source.Source;
 import java.util.List;
 import java.util.Optional;
@@ -18,7 +19,13 @@ public final class Connectors {
   /** Returns the source at the location in the flag {@code flagName}, usually {@code input}. */
   public static <T> Source<T> createSource(
       JobArguments arguments, String flagName, InputFormat<T> format) {
-    String location = arguments.getRequiredSetting(flagName);
+    return createSource(arguments, flagName, format, new KafkaOptions());
+  }
+
+  /** Returns the source at the location in {@code flagName}, with defaults for its options. */
+  public static <T> Source<T> createSource(
+      JobArguments arguments, String flagName, InputFormat<T> format, KafkaOptions defaults) {
+    String location = defaults.applyToLocation(arguments.getRequiredSetting(flagName));
     return findFactory(flagName, location).createSource(location, format, arguments);
   }
 

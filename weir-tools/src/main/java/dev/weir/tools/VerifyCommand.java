@@ -2,6 +2,7 @@ package dev.weir.tools;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.tools.io.InputReader;
+import dev.weir.tools.io.ValueFormat;
 import dev.weir.tools.io.VerificationException;
 import dev.weir.tools.load.History;
 import dev.weir.tools.verify.Verifier;
@@ -33,7 +34,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--input-format",
       paramLabel = "FORMAT",
-      description = "For Kafka: protobuf (default) or json.")
+      description = "For Kafka: protobuf (default), json, confluent-protobuf or confluent-json.")
   String inputFormat = "protobuf";
 
   @Mixin RuleOptions rules;
@@ -85,16 +86,15 @@ public final class VerifyCommand implements Callable<Integer> {
       throw new ConfigurationException(
           "--shards needs --digest FILE; give the files of all shards to --merge");
     }
-    if (!List.of("protobuf", "json").contains(inputFormat)) {
-      throw new ConfigurationException(
-          "Invalid --input-format=%s: expected protobuf or json".formatted(inputFormat));
-    }
+    var _ = ValueFormat.selectFormat(locations.input, inputFormat);
   }
 
   private Verifier createVerifier() throws IOException {
     InputReader inputReader =
         InputReader.openInput(
-            locations.input, inputFormat.equals("json"), locations.kafkaConfigFile);
+            locations.input,
+            ValueFormat.selectFormat(locations.input, inputFormat),
+            locations.kafkaConfigFile);
     if (inputReader.countPartitions() == 0)
       throw new ConfigurationException(
           "--input=%s does not exist or has no partition".formatted(locations.input));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.tools.io.InputReader;
 import dev.weir.tools.io.Reading;
+import dev.weir.tools.io.ValueFormat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -107,7 +108,8 @@ class GenerateCommandTest {
   }
 
   private List<Reading> readRecords(String name) throws IOException {
-    InputReader input = InputReader.openInput(directory.resolve(name).toString(), false, null);
+    InputReader input =
+        InputReader.openInput(directory.resolve(name).toString(), ValueFormat.PROTOBUF, null);
     List<Reading> readings = new ArrayList<>();
     for (int partition = 0; partition < input.countPartitions(); partition++) {
       input.scanPartition(partition, (reading, _) -> readings.add(reading));

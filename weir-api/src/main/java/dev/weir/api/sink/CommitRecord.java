@@ -13,15 +13,28 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the attempt that published it
  * @param offsets each partition's next unread offset; the key is the partition number for the first
  *     source, and {@code SOURCE/PARTITION} for others
+ * @param startOffsets the offset at which the job started to read each partition, unless it is 0
  * @param finished the partitions of the first source that were read to their end
  */
 public record CommitRecord(
     long checkpoint,
     Map<String, Long> offsets,
+    Map<String, Long> startOffsets,
     List<Integer> finished,
     String jobId,
     @Nullable String checkpointId,
     long epoch) {
+
+  /** Creates the record of a job that has read each partition from offset 0. */
+  public CommitRecord(
+      long checkpoint,
+      Map<String, Long> offsets,
+      List<Integer> finished,
+      String jobId,
+      @Nullable String checkpointId,
+      long epoch) {
+    this(checkpoint, offsets, Map.of(), finished, jobId, checkpointId, epoch);
+  }
 
   /** Creates the record of a checkpoint that has no identifier. */
   public CommitRecord(

@@ -43,14 +43,12 @@ public final class CommitRecordJson {
     try (JsonGenerator generator = JSON_FACTORY.createGenerator(output)) {
       generator.writeStartObject();
       generator.writeNumberField("checkpoint", commit.checkpoint());
-      generator.writeObjectFieldStart("offsets");
-      for (Map.Entry<String, Long> offset : commit.offsets().entrySet()) {
-        generator.writeNumberField(offset.getKey(), offset.getValue());
-      }
-      generator.writeEndObject();
+      writeOffsets(generator, "offsets", commit.offsets());
       generator.writeArrayFieldStart("finished");
       for (int partition : commit.finished()) generator.writeNumber(partition);
       generator.writeEndArray();
+      if (!commit.startOffsets().isEmpty())
+        writeOffsets(generator, "start_offsets", commit.startOffsets());
       generator.writeStringField("job_id", commit.jobId());
       if (commit.checkpointId() != null)
         generator.writeStringField("checkpoint_id", commit.checkpointId());
@@ -80,9 +78,19 @@ public final class CommitRecordJson {
     }
   }
 
+  private static void writeOffsets(JsonGenerator generator, String name, Map<String, Long> offsets)
+      throws IOException {
+    generator.writeObjectFieldStart(name);
+    for (Map.Entry<String, Long> offset : offsets.entrySet()) {
+      generator.writeNumberField(offset.getKey(), offset.getValue());
+    }
+    generator.writeEndObject();
+  }
+
   private static CommitRecord parseCommit(JsonParser parser) throws IOException {
     Long checkpoint = null;
     Map<String, Long> offsets = null;
+    Map<String, Long> startOffsets = Map.of();
     List<Integer> finished = null;
     String jobId = null;
     String checkpointId = null;
@@ -93,6 +101,7 @@ public final class CommitRecordJson {
       switch (name) {
         case "checkpoint" -> checkpoint = parseLong(parser);
         case "offsets" -> offsets = parseOffsets(parser);
+        case "start_offsets" -> startOffsets = parseOffsets(parser);
         case "finished" -> finished = parseFinished(parser);
         case "epoch" -> epoch = parseLong(parser);
         case "format_version" -> formatVersion = parseLong(parser);
@@ -113,6 +122,7 @@ public final class CommitRecordJson {
     return new CommitRecord(
         requireField(parser, "checkpoint", checkpoint),
         requireField(parser, "offsets", offsets),
+        startOffsets,
         requireField(parser, "finished", finished),
         requireField(parser, "job_id", jobId),
         checkpointId,

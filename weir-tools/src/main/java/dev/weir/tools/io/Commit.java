@@ -6,15 +6,22 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
  * A commit record. {@code offsets} holds the next unread offset of each partition that the job
- * knew.
+ * knew, and {@code startOffsets} the first offset that it read of each, unless that is 0.
  */
-public record Commit(long checkpoint, List<Long> offsets, Set<Integer> finished) {
+public record Commit(
+    long checkpoint, List<Long> offsets, Set<Integer> finished, Map<Integer, Long> startOffsets) {
   private static final ObjectMapper JSON = new ObjectMapper();
+
+  public Commit(long checkpoint, List<Long> offsets, Set<Integer> finished) {
+    this(checkpoint, offsets, finished, Map.of());
+  }
 
   public static Commit parseJson(byte[] json) {
     try {
@@ -25,7 +32,10 @@ public record Commit(long checkpoint, List<Long> offsets, Set<Integer> finished)
       }
       Set<Integer> finished = new TreeSet<>();
       root.required("finished").forEach(partition -> finished.add((int) readInteger(partition)));
-      return new Commit(readInteger(root.path("checkpoint")), offsets, finished);
+      Map<Integer, Long> startOffsets = new TreeMap<>();
+      for (Map.Entry<String, JsonNode> start : root.path("start_offsets").properties())
+        startOffsets.put(Integer.valueOf(start.getKey()), readInteger(start.getValue()));
+      return new Commit(readInteger(root.path("checkpoint")), offsets, finished, startOffsets);
     } catch (IOException | IllegalArgumentException _) {
       throw new VerificationException(
           "malformed commit record " + new String(json, StandardCharsets.UTF_8));

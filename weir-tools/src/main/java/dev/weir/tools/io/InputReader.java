@@ -1,7 +1,6 @@
 package dev.weir.tools.io;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -16,17 +15,27 @@ public interface InputReader {
    */
   long scanPartition(int partition, ObjLongConsumer<Reading> action) throws IOException;
 
-  /** Opens a Kafka topic, whose values are JSON if {@code isJson}, or a directory or file. */
-  static InputReader openInput(String location, boolean isJson, @Nullable Path kafkaConfigFile)
+  /** Like {@link #scanPartition(int, ObjLongConsumer)}, from {@code startOffset} on. */
+  default long scanPartition(int partition, long startOffset, ObjLongConsumer<Reading> action)
       throws IOException {
+    return scanPartition(
+        partition,
+        (reading, offset) -> {
+          if (offset >= startOffset) action.accept(reading, offset);
+        });
+  }
+
+  /** Opens a Kafka topic, whose values have {@code valueFormat}, or a directory or file. */
+  static InputReader openInput(
+      String location, ValueFormat valueFormat, @Nullable Path kafkaConfigFile) throws IOException {
     if (KafkaLocation.isKafkaLocation(location)) {
-      return new TopicInput(KafkaLocation.parseLocation(location, kafkaConfigFile), isJson);
+      return new TopicInput(KafkaLocation.parseLocation(location, kafkaConfigFile), valueFormat);
     }
     return FileInput.openPath(Path.of(location));
   }
 
   /** A Kafka topic. */
-  record TopicInput(KafkaLocation topic, boolean isJson) implements InputReader {
+  record TopicInput(KafkaLocation topic, ValueFormat valueFormat) implements InputReader {
     @Override
     public int countPartitions() {
       return topic.countPartitions();
@@ -34,15 +43,16 @@ public interface InputReader {
 
     @Override
     public long scanPartition(int partition, ObjLongConsumer<Reading> action) throws IOException {
-      return topic.scanPartition(
-          partition, record -> action.accept(decodeValue(record.value()), record.offset()));
+      return scanPartition(partition, 0, action);
     }
 
-    private Reading decodeValue(byte @Nullable [] value) {
-      if (value == null) return Reading.MALFORMED;
-      return isJson
-          ? ReadingDecoder.decodeJson(new String(value, StandardCharsets.UTF_8))
-          : ReadingDecoder.decodeProtobuf(value);
+    @Override
+    public long scanPartition(int partition, long startOffset, ObjLongConsumer<Reading> action)
+        throws IOException {
+      return topic.scanPartition(
+          partition,
+          startOffset,
+          record -> action.accept(valueFormat.decodeValue(record.value()), record.offset()));
     }
   }
 }

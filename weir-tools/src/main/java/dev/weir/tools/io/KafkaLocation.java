@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A topic, or a prefix of topics, and the properties of the clients that reach it. */
 public record KafkaLocation(String servers, String topic, Map<String, String> clientProperties) {
-  private static final Pattern PATTERN = Pattern.compile("kafka://([^/@]+:\\d+)/([\\w.-]+)");
+  private static final Pattern PATTERN =
+      Pattern.compile("kafka://([^/@]+:\\d+)/([\\w.-]+)(?:\\?[^@]*)?");
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
 
@@ -32,7 +33,10 @@ public record KafkaLocation(String servers, String topic, Map<String, String> cl
     return location.startsWith("kafka://");
   }
 
-  /** Parses {@code kafka://HOST:PORT/TOPIC}; {@code configFile} has client properties. */
+  /**
+   * Parses {@code kafka://HOST:PORT/TOPIC} and ignores any options; {@code configFile} has client
+   * properties.
+   */
   public static KafkaLocation parseLocation(String location, @Nullable Path configFile)
       throws IOException {
     Matcher matcher = PATTERN.matcher(location);
@@ -103,12 +107,23 @@ public record KafkaLocation(String servers, String topic, Map<String, String> cl
    */
   public long scanPartition(int partition, Consumer<ConsumerRecord<byte[], byte[]>> action)
       throws IOException {
+    return scanPartition(partition, 0, action);
+  }
+
+  /** Starts at {@code startOffset}, or at the first offset if that is later. */
+  public long scanPartition(
+      int partition, long startOffset, Consumer<ConsumerRecord<byte[], byte[]>> action)
+      throws IOException {
     TopicPartition topicPartition = new TopicPartition(topic, partition);
     try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
       consumer.assign(List.of(topicPartition));
       long endOffset =
           Objects.requireNonNull(consumer.endOffsets(List.of(topicPartition)).get(topicPartition));
       long position = consumer.position(topicPartition);
+      if (position < startOffset) {
+        position = Math.min(startOffset, endOffset);
+        consumer.seek(topicPartition, position);
+      }
       long progressNanos = System.nanoTime();
       while (position < endOffset) {
         consumer.poll(POLL_TIMEOUT).forEach(action);

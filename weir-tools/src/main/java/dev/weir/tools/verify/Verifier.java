@@ -181,7 +181,8 @@ public final class Verifier {
               !output.keepsOnlyLatestBilling(),
               digest,
               collectors.apply(digest));
-      long endOffset = input.scanPartition(partition, model::processRecord);
+      long startOffset = commits.getLast().startOffsets().getOrDefault(partition, 0L);
+      long endOffset = input.scanPartition(partition, startOffset, model::processRecord);
       model.finishPartition();
       if (commits.getLast().getOffset(partition) > endOffset) {
         throw new VerificationException(

@@ -166,7 +166,7 @@ class FileInputTest {
   }
 
   private List<List<Long>> readMeterIds() throws IOException {
-    InputReader input = InputReader.openInput(directory.toString(), false, null);
+    InputReader input = InputReader.openInput(directory.toString(), ValueFormat.PROTOBUF, null);
     List<List<Long>> partitions = new ArrayList<>();
     for (int partition = 0; partition < input.countPartitions(); partition++) {
       List<Long> meterIds = new ArrayList<>();

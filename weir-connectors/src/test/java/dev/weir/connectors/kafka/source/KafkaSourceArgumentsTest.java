@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.Connectors;
 import dev.weir.api.JobArguments;
+import dev.weir.api.source.KafkaOptions;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
@@ -71,6 +73,28 @@ final class KafkaSourceArgumentsTest {
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining(expectedText)
         .hasMessageNotContaining("hunter2");
+  }
+
+  @Test
+  void optionOfTheLocationReplacesTheDefaultOfTheJob() {
+    KafkaOptions defaults =
+        new KafkaOptions()
+            .withStartOffsets(Map.of(1, 20L, 0, 10L))
+            .withConsumerGroup("a b&c+d")
+            .withKeyFormat("confluent-json")
+            .withFormat("confluent-json");
+    String location = "kafka://host:1/t?format=json";
+    InputOptions options = new InputOptions(defaults.applyToLocation(location));
+    assertThat(options.findOption("start", StartPosition::parsePosition))
+        .contains(new StartPosition.AtOffsets(Map.of(0, 10L, 1, 20L)));
+    assertThat(options.findOption("group", text -> text)).contains("a b&c+d");
+    assertThat(defaults.applyToLocation("readings.csv")).isEqualTo("readings.csv");
+
+    JobArguments arguments = new JobArguments(Map.of("input", location));
+    var _ = Connectors.createSource(arguments, "input", new TextFormat(), defaults);
+    assertThat(arguments.getParameters())
+        .isEqualTo(
+            Map.of("bounded", "false", "t.format", "json", "t.key-format", "confluent-json"));
   }
 
   @Test

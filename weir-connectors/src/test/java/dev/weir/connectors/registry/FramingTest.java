@@ -1,0 +1,105 @@
+package dev.weir.connectors.registry;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.InvalidRecordException;
+import dev.weir.connectors.text.RecordDecoder;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class FramingTest {
+  record Row(String unit) {}
+
+  private static final RecordDecoder<String> TEXT_DECODER =
+      (bytes, offset, length) -> new String(bytes, offset, length, UTF_8);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"00", "0202", "060002d804"})
+  void skipsMessageIndexes(String indexes) throws Exception {
+    assertThat(
+            decodeHex(Framing.createProtobufDecoder(TEXT_DECODER), "0000000007" + indexes + "61"))
+        .isEqualTo("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "00000007",
+        "010000000700",
+        "000000000000",
+        "00ffffffff00",
+        "0000000007",
+        "00000000070402",
+        "000000000701",
+        "0000000007ffffffffff01"
+      })
+  void rejectsMalformedPrefix(String hex) {
+    assertThatThrownBy(() -> decodeHex(Framing.createProtobufDecoder(TEXT_DECODER), hex))
+        .isInstanceOf(InvalidRecordException.class)
+        .hasMessageContaining("Schema Registry prefix");
+  }
+
+  @Test
+  void resolvesReferencesAndRejectsSchemaOfAnotherKind() throws Exception {
+    try (MockRegistry server = new MockRegistry("a:b")) {
+      server.addDocument(
+          "/subjects/unit type/versions/2",
+          Map.of("schema", "{\"type\":\"enum\",\"name\":\"x.Unit\",\"symbols\":[\"WH\",\"KWH\"]}"));
+      server.addDocument(
+          "/schemas/ids/7",
+          Map.of(
+              "schema",
+              "{\"type\":\"record\",\"name\":\"R\",\"fields\":[{\"name\":\"unit\",\"type\":\"x.Unit\"}]}",
+              "references",
+              List.of(Map.of("name", "x.Unit", "subject", "unit type", "version", 2))));
+      server.addDocument("/schemas/ids/8", Map.of("schemaType", "PROTOBUF", "schema", "message"));
+      SchemaRegistry registry =
+          new SchemaRegistry(
+              server.getUrl(),
+              Set.of(),
+              () -> Map.of("schema.registry.basic.auth.user.info", "a:b"));
+      RecordDecoder<Row> decoder =
+          Framing.createAvroDecoder(InputFormat.forRecord(Row.class), registry);
+
+      awaitLookup(decoder, "000000000702");
+      assertThat(decodeHex(decoder, "000000000702")).isEqualTo(new Row("KWH"));
+      awaitLookup(decoder, "000000000802");
+      assertThatThrownBy(() -> decodeHex(decoder, "000000000802"))
+          .hasMessage("schema id 8 is not an Avro schema");
+    }
+  }
+
+  @Test
+  void waitsForAStoppedRegistry() throws Exception {
+    MockRegistry server = new MockRegistry("a:b");
+    SchemaRegistry registry = new SchemaRegistry(server.getUrl(), Set.of(), Map::of);
+    server.close();
+    RecordDecoder<Row> decoder =
+        Framing.createAvroDecoder(InputFormat.forRecord(Row.class), registry);
+    awaitLookup(decoder, "000000000702");
+    awaitLookup(decoder, "000000000702");
+    assertThat(registry.findOutage().orElseThrow()).contains("Cannot get schema id 7");
+  }
+
+  private static void awaitLookup(RecordDecoder<?> decoder, String hex) {
+    assertThatThrownBy(() -> decodeHex(decoder, hex))
+        .isInstanceOfSatisfying(
+            SchemaPendingException.class, pending -> pending.getLookup().join());
+  }
+
+  /** Decodes from the middle of an array, as a reader does. */
+  private static <T> T decodeHex(RecordDecoder<T> decoder, String hex)
+      throws InvalidRecordException {
+    byte[] bytes = HexFormat.of().parseHex("55" + hex + "0000");
+    return decoder.decodeRecord(bytes, 1, bytes.length - 3);
+  }
+}

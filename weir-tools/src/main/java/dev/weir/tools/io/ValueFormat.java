@@ -1,0 +1,68 @@
+package dev.weir.tools.io;
+
+import com.google.protobuf.CodedInputStream;
+import dev.weir.api.ConfigurationException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The encoding of a topic's values. */
+public enum ValueFormat {
+  PROTOBUF,
+  JSON,
+  CONFLUENT_PROTOBUF,
+  CONFLUENT_JSON;
+
+  private static final Pattern FORMAT_OPTION = Pattern.compile("^kafka://.*[?&]format=([^&]*)");
+
+  /** A zero byte and a schema id. */
+  private static final int PREFIX_BYTES = 5;
+
+  /** Returns the format in the option {@code format} of {@code location}, or else the flag's. */
+  public static ValueFormat selectFormat(String location, String flagValue) {
+    Matcher option = FORMAT_OPTION.matcher(location);
+    String name = option.find() ? option.group(1) : flagValue;
+    return switch (name) {
+      case "protobuf" -> PROTOBUF;
+      case "json" -> JSON;
+      case "confluent-protobuf" -> CONFLUENT_PROTOBUF;
+      case "confluent-json" -> CONFLUENT_JSON;
+      default ->
+          throw new ConfigurationException(
+              "Invalid --input-format=%s: expected protobuf or json or confluent-protobuf or confluent-json"
+                  .formatted(name));
+    };
+  }
+
+  Reading decodeValue(byte @Nullable [] value) {
+    if (value == null) return Reading.MALFORMED;
+    return switch (this) {
+      case PROTOBUF -> ReadingDecoder.decodeProtobuf(value);
+      case JSON -> ReadingDecoder.decodeJson(new String(value, StandardCharsets.UTF_8));
+      case CONFLUENT_PROTOBUF -> PROTOBUF.decodeValue(removeMessageIndexes(removePrefix(value)));
+      case CONFLUENT_JSON -> JSON.decodeValue(removePrefix(value));
+    };
+  }
+
+  private static byte @Nullable [] removePrefix(byte[] value) {
+    return value.length < PREFIX_BYTES || value[0] != 0 || ByteBuffer.wrap(value).getInt(1) <= 0
+        ? null
+        : Arrays.copyOfRange(value, PREFIX_BYTES, value.length);
+  }
+
+  private static byte @Nullable [] removeMessageIndexes(byte @Nullable [] value) {
+    if (value == null) return null;
+    try {
+      CodedInputStream input = CodedInputStream.newInstance(value);
+      int count = input.readSInt32();
+      while (count > 0 && input.readSInt32() >= 0) count--;
+      return count == 0 ? Arrays.copyOfRange(value, input.getTotalBytesRead(), value.length) : null;
+    } catch (IOException _) {
+      return null;
+    }
+  }
+}
