@@ -33,8 +33,8 @@ decides whether a result can be trusted: a clock that is wrong by hours can hide
 The first idea was to take that time from the fetch responses. The stock consumer reports the lag of responses that it may have buffered for hours, so a separate
 request observes the log's end instead, with the time taken before the request.
 
-A bounded table first had the stream's end, the last stable offset at the start. That is wrong: an update above that offset lets compaction remove the row below it, and the
-table then lacks the key. A table now ends where it first catches up.
+The obvious end of a bounded table is that of a stream, the last stable offset at the start. That is wrong: an update above that offset lets compaction remove the row below it, and the
+table then lacks the key. So a table ends where it first catches up.
 
 ## Start
 
