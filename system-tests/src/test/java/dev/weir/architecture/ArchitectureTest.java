@@ -69,7 +69,7 @@ class ArchitectureTest {
     "io.netty.., runtime.network",
     "org.apache.zookeeper.., runtime.metadata",
     "software.amazon.., runtime.storage",
-    "org.bouncycastle.., runtime.security"
+    "org.bouncycastle.., runtime.security runtime.storage"
   })
   void libraryStaysInsideItsAdapter(String library, String adapter) {
     noClasses()

@@ -6,7 +6,8 @@ import java.util.Arrays;
 /**
  * Decides when a slow request gets a <em>hedge</em>, which is a concurrent second attempt: after
  * twice the median latency of recent requests, or twice the latest if that is longer, and only if
- * the budget has a token. Thread-safe. See journal/snapshot-stores.md.
+ * the budget has a token. The delay grows as the budget is spent, so that ordinary variation of the
+ * latency leaves tokens for a fault. Thread-safe. See journal/snapshot-stores.md.
  *
  * <p>Invariant: only a hedge that wins returns its request's tokens. A store that is slow for all
  * requests therefore gets one hedge for {@link #REQUESTS_PER_TOKEN} requests once the budget is
@@ -15,6 +16,9 @@ import java.util.Arrays;
 final class HedgePolicy {
   static final int MAX_TOKEN_COUNT = 16;
   static final int REQUESTS_PER_TOKEN = 10;
+
+  /** Each time this many tokens are spent, the delay grows by one expected latency. */
+  private static final double TOKENS_PER_LATENCY = 2;
 
   /** A shorter delay would measure the pauses of this process. */
   private static final Duration MIN_DELAY = Duration.ofMillis(50);
@@ -43,7 +47,9 @@ final class HedgePolicy {
     double latestNanos = sampleNanos[Math.floorMod(nextSampleIndex - 1, SAMPLE_COUNT)];
     double expectedNanos =
         Math.max(latestNanos, sortedNanos[SAMPLE_COUNT / 2]) * computeScale(byteCount);
-    return Math.max(MIN_DELAY.toNanos(), Math.round(2 * expectedNanos));
+    double spentTokenCount = MAX_TOKEN_COUNT - (double) balance / REQUESTS_PER_TOKEN;
+    double latencyCount = 2 + spentTokenCount / TOKENS_PER_LATENCY;
+    return Math.max(MIN_DELAY.toNanos(), Math.round(latencyCount * expectedNanos));
   }
 
   synchronized boolean tryTakeToken() {

@@ -2,6 +2,7 @@ package dev.weir.runtime.storage;
 
 import dev.weir.runtime.storage.S3Requester.Attempt;
 import dev.weir.runtime.storage.S3Requester.Request;
+import dev.weir.runtime.storage.S3Requester.Upload;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.Future;
@@ -10,6 +11,7 @@ import java.util.concurrent.FutureTask;
 /** One attempt of an S3 request, on a virtual thread, whose interrupt closes its socket. */
 final class RunningAttempt<T> {
   final S3Endpoint endpoint;
+  private final boolean isUpload;
   private final FutureTask<T> task;
   private volatile long startNanos = System.nanoTime();
   private volatile boolean hasPassedProbe;
@@ -17,6 +19,7 @@ final class RunningAttempt<T> {
   private RunningAttempt(
       S3Endpoint endpoint, Attempt attempt, Request<T> request, boolean isHedge) {
     this.endpoint = endpoint;
+    isUpload = request instanceof Upload<T>;
     task = new FutureTask<>(() -> sendRequest(attempt, request, isHedge));
   }
 
@@ -38,6 +41,10 @@ final class RunningAttempt<T> {
     return running;
   }
 
+  boolean isUpload() {
+    return isUpload;
+  }
+
   boolean hasPassedProbe() {
     return hasPassedProbe;
   }
@@ -49,7 +56,7 @@ final class RunningAttempt<T> {
 
   /** Aborts the attempt without counting that as a failure of its endpoint. */
   void abandonAttempt() {
-    if (task.cancel(true)) endpoint.recordAbandonment();
+    if (task.cancel(true)) endpoint.recordSuspicion();
   }
 
   boolean isSuccess() {
@@ -74,9 +81,11 @@ final class RunningAttempt<T> {
   private T sendRequest(Attempt attempt, Request<T> request, boolean isHedge) throws IOException {
     Request<T> probedRequest =
         _ -> {
-          if (isHedge) request.sendProbe(attempt);
+          if (isHedge && request instanceof Upload<T> upload) {
+            upload.sendProbe(attempt);
+            startNanos = System.nanoTime();
+          }
           hasPassedProbe = true;
-          startNanos = System.nanoTime();
           return request.sendAttempt(attempt);
         };
     endpoint.beginAttempt(attempt.index());

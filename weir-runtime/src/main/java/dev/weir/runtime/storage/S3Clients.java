@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -18,12 +19,18 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** One SDK client for each endpoint that the environment names. */
-record S3Clients(List<S3Endpoint> endpoints) implements AutoCloseable {
+record S3Clients(List<S3Endpoint> endpoints, @Nullable MinioLayout layout)
+    implements AutoCloseable {
   static S3Clients createClients(Map<String, String> variables) throws IOException {
     AwsEnvironment environment = new AwsEnvironment(variables);
     List<URI> uris =
         environment.parseEndpoints("WEIR_S3_ENDPOINTS", "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL");
     uris.forEach(environment::checkEncryption);
+    MinioLayout layout =
+        environment
+            .findVariable(MinioLayout.VARIABLE)
+            .map(text -> new MinioLayout(text, uris.size()))
+            .orElse(null);
     Region region = environment.findRegion(!uris.isEmpty());
     AwsCredentialsProvider credentials = AwsIdentity.createProvider(environment);
     S3ClientBuilder builder =
@@ -55,7 +62,7 @@ record S3Clients(List<S3Endpoint> endpoints) implements AutoCloseable {
       }
       endpoints.add(endpoint);
     }
-    return new S3Clients(endpoints);
+    return new S3Clients(endpoints, layout);
   }
 
   @Override

@@ -16,6 +16,19 @@ final class S3Endpoint implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 256;
   private static final Duration EXCLUSION = Duration.ofSeconds(30);
 
+  /**
+   * The time after which the probe for a suspicion is overdue, also behind MinIO's lock timeout.
+   */
+  private static final Duration SILENCE = Duration.ofSeconds(2);
+
+  /** In ascending order of the risk that a request hangs. */
+  enum Health {
+    HEALTHY,
+    RECENTLY_FAILED,
+    SUSPECTED,
+    SILENT
+  }
+
   private record ActiveAttempt(int index, Abortable request) {}
 
   /** Records each request of an attempt. The SDK prepares it on the thread of its caller. */
@@ -50,7 +63,7 @@ final class S3Endpoint implements AutoCloseable {
   private final Map<Thread, ActiveAttempt> attemptsByThread = new ConcurrentHashMap<>();
   private volatile long lastResponseNanos = System.nanoTime();
   private volatile long lastFailureNanos = lastResponseNanos - EXCLUSION.toNanos();
-  private volatile long lastAbandonmentNanos = lastFailureNanos;
+  private volatile long suspicionNanos = lastFailureNanos;
 
   S3Endpoint(String name, Function<SdkHttpClient, S3Client> clientFactory) {
     this.name = name;
@@ -94,14 +107,25 @@ final class S3Endpoint implements AutoCloseable {
     lastFailureNanos = System.nanoTime();
   }
 
-  /** Records that an attempt was aborted without a response, because another was faster. */
-  void recordAbandonment() {
-    lastAbandonmentNanos = System.nanoTime();
+  /** Records that an attempt which depends on this server is slow, so that it gets a probe. */
+  void recordSuspicion() {
+    if (!isSuspected()) suspicionNanos = System.nanoTime();
   }
 
   /** Returns whether the endpoint may be silent although none of its attempts has failed. */
   boolean isSuspected() {
-    return !hasRespondedSince(lastAbandonmentNanos);
+    return !hasRespondedSince(suspicionNanos);
+  }
+
+  boolean isSilent() {
+    long startNanos = suspicionNanos;
+    return !hasRespondedSince(startNanos) && System.nanoTime() - startNanos > SILENCE.toNanos();
+  }
+
+  Health getHealth() {
+    if (isSilent() || isFailing()) return Health.SILENT;
+    if (isSuspected()) return Health.SUSPECTED;
+    return isExcluded() ? Health.RECENTLY_FAILED : Health.HEALTHY;
   }
 
   boolean hasRespondedSince(long startNanos) {

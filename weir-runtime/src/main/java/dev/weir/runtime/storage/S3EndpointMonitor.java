@@ -3,14 +3,12 @@ package dev.weir.runtime.storage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects endpoints, and distinguishes a silent endpoint from a slow request by background probes.
- * See journal/partial-cuts.md.
+ * Distinguishes a silent endpoint from a slow request by background probes. See
+ * journal/partial-cuts.md.
  *
  * <p>Invariant: an attempt with index {@code n} is aborted only if its endpoint has responded to
  * nothing during {@code n + 1} consecutive probes, and another endpoint then responds within {@link
@@ -27,39 +25,18 @@ final class S3EndpointMonitor implements AutoCloseable {
   private final List<S3Endpoint> endpoints;
   private final Consumer<S3Endpoint> prober;
   private final List<Thread> threads;
-  private final AtomicInteger requestCounter =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt());
+  private final S3Router router;
   private volatile @Nullable Outage latestOutage;
   private volatile boolean isClosed;
 
   /** {@code prober} sends one small request with a timeout, and records its outcome. */
-  S3EndpointMonitor(List<S3Endpoint> endpoints, Consumer<S3Endpoint> prober) {
+  S3EndpointMonitor(List<S3Endpoint> endpoints, S3Router router, Consumer<S3Endpoint> prober) {
+    this.router = router;
     this.endpoints = endpoints;
     this.prober = prober;
     Thread.Builder builder = Thread.ofVirtual().name("weir-s3-monitor");
     threads =
         endpoints.stream().map(endpoint -> builder.start(() -> monitorEndpoint(endpoint))).toList();
-  }
-
-  /** Returns the next endpoint that is not excluded, or else the best excluded one. */
-  S3Endpoint selectEndpoint() {
-    int firstIndex = Math.floorMod(requestCounter.getAndIncrement(), endpoints.size());
-    S3Endpoint best = endpoints.get(firstIndex);
-    for (int step = 0; step < endpoints.size(); step++) {
-      S3Endpoint endpoint = endpoints.get((firstIndex + step) % endpoints.size());
-      if (!endpoint.isExcluded()) return endpoint;
-      if (endpoint.isPreferredTo(best)) best = endpoint;
-    }
-    return best;
-  }
-
-  /** Returns {@link #selectEndpoint}, and avoids {@code slowEndpoint} if another is usable. */
-  S3Endpoint selectOtherEndpoint(S3Endpoint slowEndpoint) {
-    S3Endpoint endpoint = selectEndpoint();
-    for (int step = 1; step < endpoints.size() && endpoint.equals(slowEndpoint); step++) {
-      endpoint = selectEndpoint();
-    }
-    return endpoint;
   }
 
   /** Returns a message if no endpoint has responded since a probe for a waiting attempt failed. */
@@ -99,7 +76,7 @@ final class S3EndpointMonitor implements AutoCloseable {
   }
 
   private void handleFailedProbe(S3Endpoint endpoint, long probeNanos, int failedProbeCount) {
-    S3Endpoint control = selectEndpoint();
+    S3Endpoint control = router.selectEndpoint(null, endpoint);
     if (control.equals(endpoint) || !respondsPromptly(control)) {
       latestOutage = new Outage(probeNanos, endpoint.getName());
     } else if (!endpoint.hasRespondedSince(probeNanos)) {

@@ -62,14 +62,16 @@ final class S3ObjectStore implements ObjectStore {
   private static final int MAX_CONCURRENT_COPIES = 32;
   private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
 
+  private final S3Router router;
   private final S3Requester requester;
   private final HedgePolicy uploadHedges = new HedgePolicy();
   private final HedgePolicy readHedges = new HedgePolicy();
   private final String bucket;
   private final String keyPrefix;
 
-  private S3ObjectStore(S3Requester requester, String bucket, String keyPrefix) {
-    this.requester = requester;
+  private S3ObjectStore(S3Clients clients, String bucket, String keyPrefix) {
+    router = new S3Router(clients.endpoints(), clients.layout(), bucket);
+    requester = createRequester(clients, router, bucket, keyPrefix);
     this.bucket = bucket;
     this.keyPrefix = keyPrefix;
   }
@@ -77,9 +79,8 @@ final class S3ObjectStore implements ObjectStore {
   /** Opens the store and checks with one request that the server, bucket and credentials work. */
   static ObjectStore openStore(String bucket, String keyPrefix, Map<String, String> environment)
       throws IOException {
-    S3Requester requester =
-        new S3Requester(S3Clients.createClients(environment), createProbe(bucket, keyPrefix));
-    S3ObjectStore store = new S3ObjectStore(requester, bucket, keyPrefix);
+    S3ObjectStore store =
+        new S3ObjectStore(S3Clients.createClients(environment), bucket, keyPrefix);
     try {
       store.listPage("", null, 1);
       return store;
@@ -89,8 +90,11 @@ final class S3ObjectStore implements ObjectStore {
     }
   }
 
-  static S3Requester.Request<?> createProbe(String bucket, String keyPrefix) {
-    return createHead(bucket, keyPrefix + StoreProbe.ABSENT_OBJECT);
+  static S3Requester createRequester(
+      S3Clients clients, S3Router router, String bucket, String keyPrefix) {
+    String probeKey = keyPrefix + StoreProbe.ABSENT_OBJECT;
+    return new S3Requester(
+        clients, router, endpoint -> createHead(bucket, router.findProbeKey(probeKey, endpoint)));
   }
 
   private static S3Requester.Request<?> createHead(String bucket, String key) {
@@ -114,7 +118,7 @@ final class S3ObjectStore implements ObjectStore {
         describeRequest("write", firstName),
         uploadHedges,
         length,
-        () -> createPut(allNames.next(), bytes, 0, length));
+        () -> createPut(router.selectName(keyPrefix, allNames::next), bytes, 0, length));
   }
 
   /** The request returns {@code name}. */
@@ -130,7 +134,12 @@ final class S3ObjectStore implements ObjectStore {
             () -> new ByteArrayInputStream(bytes, offset, length),
             length,
             "application/octet-stream");
-    return new S3Requester.Request<>() {
+    return new S3Requester.Upload<>() {
+      @Override
+      public String getKey() {
+        return keyPrefix + name;
+      }
+
       @Override
       public String sendAttempt(S3Requester.Attempt attempt) {
         attempt
@@ -243,7 +252,7 @@ final class S3ObjectStore implements ObjectStore {
       return requester.sendRequest(
           describeRequest("copy", sourceName),
           attempt -> {
-            String targetName = copy.targetNames().get();
+            String targetName = router.selectName(keyPrefix, copy.targetNames());
             request.destinationKey(resolveName(targetName));
             request.overrideConfiguration(attempt.limitTime(copy.source().byteCount()));
             try {
@@ -307,23 +316,31 @@ final class S3ObjectStore implements ObjectStore {
   private S3Requester.Request<byte[]> createGet(String name, @Nullable String range) {
     GetObjectRequest.Builder request =
         GetObjectRequest.builder().bucket(bucket).key(resolveName(name)).range(range);
-    return attempt -> {
-      // The SDK's timeout ends with the response headers; readBody limits the rest.
-      request.overrideConfiguration(attempt.limitTime(0));
-      try (ResponseInputStream<GetObjectResponse> body =
-          attempt.client().getObject(request.build())) {
-        Long length = body.response().contentLength();
-        return readBody(
-            body,
-            length,
-            attempt.computeTimeout(Objects.requireNonNullElse(length, ASSUMED_BODY_BYTES)));
-      } catch (NoSuchKeyException e) {
-        throw new ObjectNotFoundException(name);
-      } catch (S3Exception e) {
-        if (e.statusCode() == HTTP_RANGE_NOT_SATISFIABLE) {
-          return new byte[0];
+    return new S3Requester.Request<>() {
+      @Override
+      public String getKey() {
+        return keyPrefix + name;
+      }
+
+      @Override
+      public byte[] sendAttempt(S3Requester.Attempt attempt) throws IOException {
+        // The SDK's timeout ends with the response headers; readBody limits the rest.
+        request.overrideConfiguration(attempt.limitTime(0));
+        try (ResponseInputStream<GetObjectResponse> body =
+            attempt.client().getObject(request.build())) {
+          Long length = body.response().contentLength();
+          return readBody(
+              body,
+              length,
+              attempt.computeTimeout(Objects.requireNonNullElse(length, ASSUMED_BODY_BYTES)));
+        } catch (NoSuchKeyException e) {
+          throw new ObjectNotFoundException(name);
+        } catch (S3Exception e) {
+          if (e.statusCode() == HTTP_RANGE_NOT_SATISFIABLE) {
+            return new byte[0];
+          }
+          throw e;
         }
-        throw e;
       }
     };
   }

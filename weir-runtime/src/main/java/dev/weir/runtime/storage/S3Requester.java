@@ -12,8 +12,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,9 +29,10 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * that fail or hang. The first attempt has a short timeout, so that a hung server costs seconds;
  * the time doubles after each failure, so that a slow server still succeeds.
  *
- * <p>Invariant: a request has at most two attempts in flight. A hedge replaces the previous hedge
- * and never the first attempt, which a slow store completes first. It sends its bytes only after
- * its probe is answered, so a store that is slow for all requests gets few further bytes.
+ * <p>Invariant: a request has at most two attempts in flight. A read has at most one hedge, because
+ * all its attempts need the same drives. The hedge of an upload replaces the previous hedge and
+ * never the first attempt, which a slow store completes first. It sends its bytes only after its
+ * probe is answered, so a store that is slow for all requests gets few further bytes.
  */
 final class S3Requester implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(S3Requester.class);
@@ -45,6 +46,9 @@ final class S3Requester implements AutoCloseable {
 
   /** MinIO answers a probe for a name on a frozen server after 1 s, and then holds the upload. */
   private static final long MAX_PROBE_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** An attempt that takes this long has its servers probed, even if its hedge is not due. */
+  private static final long MAX_SUSPICION_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A hedge deals with a hang, and a timeout would discard the progress of an overloaded store. */
   private static final int MIN_HEDGED_TIMEOUT_DOUBLINGS = 2;
@@ -68,19 +72,31 @@ final class S3Requester implements AutoCloseable {
   interface Request<T> {
     T sendAttempt(Attempt attempt) throws IOException;
 
+    /** Returns the key of the object, or null if the request is not about a single one. */
+    default @Nullable String getKey() {
+      return null;
+    }
+  }
+
+  /** A request that writes a key which no other attempt uses. */
+  interface Upload<T> extends Request<T> {
     /** Returns once the servers that this request needs have answered something small. */
-    default void sendProbe(Attempt attempt) throws IOException {}
+    void sendProbe(Attempt attempt) throws IOException;
   }
 
   private record Hedging(HedgePolicy policy, long byteCount) {}
 
   private final S3Clients clients;
+  private final S3Router router;
   private final S3EndpointMonitor monitor;
 
-  /** {@code probe} is a small request whose response shows that an endpoint works. */
-  S3Requester(S3Clients clients, Request<?> probe) {
+  /** {@code probes} returns a small request whose response shows that an endpoint works. */
+  S3Requester(S3Clients clients, S3Router router, Function<S3Endpoint, Request<?>> probes) {
     this.clients = clients;
-    monitor = new S3EndpointMonitor(clients.endpoints(), endpoint -> sendProbe(endpoint, probe));
+    this.router = router;
+    monitor =
+        new S3EndpointMonitor(
+            clients.endpoints(), router, endpoint -> sendProbe(endpoint, probes.apply(endpoint)));
   }
 
   Optional<String> findOutage() {
@@ -115,7 +131,7 @@ final class S3Requester implements AutoCloseable {
       throws IOException {
     try {
       for (int attemptIndex = 0; ; attemptIndex++) {
-        RunningAttempt<T> attempt = raceAttempts(attemptIndex, hedging, requests);
+        RunningAttempt<T> attempt = new Race<>(attemptIndex, hedging, requests).runAttempts();
         try {
           return attempt.getResult();
         } catch (ObjectNotFoundException e) {
@@ -136,55 +152,88 @@ final class S3Requester implements AutoCloseable {
     }
   }
 
-  /** Runs an attempt and its hedges. Returns the first that succeeds, or the last that fails. */
-  private <T> RunningAttempt<T> raceAttempts(
-      int attemptIndex, @Nullable Hedging hedging, Supplier<Request<T>> requests)
-      throws InterruptedException {
-    BlockingQueue<RunningAttempt<T>> endedAttempts = new LinkedBlockingQueue<>();
-    List<RunningAttempt<T>> attempts = new ArrayList<>();
-    long delayNanos =
-        hedging == null ? Long.MAX_VALUE : hedging.policy().computeDelayNanos(hedging.byteCount());
-    int doublingCount = Math.max(attemptIndex, hedging == null ? 0 : MIN_HEDGED_TIMEOUT_DOUBLINGS);
-    BiFunction<S3Endpoint, Boolean, RunningAttempt<T>> starter =
-        (endpoint, isHedge) ->
-            RunningAttempt.startAttempt(
-                endpoint,
-                new Attempt(endpoint.getClient(), attemptIndex, doublingCount),
-                requests.get(),
-                isHedge,
-                endedAttempts);
-    RunningAttempt<T> first = starter.apply(monitor.selectEndpoint(), false);
-    attempts.add(first);
-    RunningAttempt<T> hedge = null;
-    try {
-      for (int hedgeCount = 0, tokenCount = 0; ; ) {
-        long waitNanos = hedge == null ? delayNanos : Math.min(delayNanos, MAX_PROBE_NANOS);
-        RunningAttempt<T> ended = endedAttempts.poll(waitNanos, TimeUnit.NANOSECONDS);
-        if (ended == null && hedging != null && hedgeCount < MAX_HEDGE_COUNT) {
-          if (hedge == null || hedge.hasPassedProbe()) {
-            if ((hedge != null && hedge.getLatencyNanos() < delayNanos)
-                || !hedging.policy().tryTakeToken()) continue;
-            tokenCount++;
+  /** One attempt and its hedges. Only the caller's thread uses it. */
+  private final class Race<T> {
+    private final int attemptIndex;
+    private final @Nullable Hedging hedging;
+    private final Supplier<Request<T>> requests;
+    private final BlockingQueue<RunningAttempt<T>> endedAttempts = new LinkedBlockingQueue<>();
+    private final List<RunningAttempt<T>> attempts = new ArrayList<>();
+    private final long delayNanos;
+    private final RunningAttempt<T> first;
+    private @Nullable RunningAttempt<T> hedge;
+    private int hedgeCount;
+    private int tokenCount;
+
+    Race(int attemptIndex, @Nullable Hedging hedging, Supplier<Request<T>> requests) {
+      this.attemptIndex = attemptIndex;
+      this.hedging = hedging;
+      this.requests = requests;
+      delayNanos =
+          hedging == null
+              ? Long.MAX_VALUE
+              : hedging.policy().computeDelayNanos(hedging.byteCount());
+      first = startAttempt(null);
+    }
+
+    /** Returns the first attempt that succeeds, or the last that fails. */
+    RunningAttempt<T> runAttempts() throws InterruptedException {
+      try {
+        long waitNanos =
+            hedging == null ? delayNanos : Math.min(delayNanos, MAX_SUSPICION_DELAY_NANOS);
+        for (boolean isSuspected = false; ; ) {
+          RunningAttempt<T> ended = endedAttempts.poll(waitNanos, TimeUnit.NANOSECONDS);
+          if (ended == null && hedging != null) {
+            if (!isSuspected) router.getSet(first.endpoint).forEach(S3Endpoint::recordSuspicion);
+            isSuspected = true;
+            waitNanos = Math.min(delayNanos, MAX_PROBE_NANOS);
+            if (tryPermitHedge(hedging.policy())) replaceHedge();
+          } else if (ended != null && attempts.remove(ended)) {
+            if (ended.isSuccess() && hedging != null) {
+              int returnedTokenCount = ended.equals(hedge) ? tokenCount : 0;
+              hedging
+                  .policy()
+                  .recordSuccess(hedging.byteCount(), ended.getLatencyNanos(), returnedTokenCount);
+            }
+            if (ended.isSuccess() || attempts.isEmpty() || ended.isRefused()) return ended;
           }
-          if (hedge != null && attempts.remove(hedge)) hedge.abandonAttempt();
-          hedge = starter.apply(monitor.selectOtherEndpoint(first.endpoint), true);
-          attempts.add(hedge);
-          hedgeCount++;
-        } else if (ended != null && attempts.remove(ended)) {
-          boolean isSuccess = ended.isSuccess();
-          if (isSuccess && hedging != null) {
-            hedging
-                .policy()
-                .recordSuccess(
-                    hedging.byteCount(),
-                    ended.getLatencyNanos(),
-                    ended.equals(hedge) ? tokenCount : 0);
-          }
-          if (isSuccess || attempts.isEmpty() || ended.isRefused()) return ended;
         }
+      } finally {
+        attempts.forEach(RunningAttempt::abandonAttempt);
       }
-    } finally {
-      attempts.forEach(RunningAttempt::abandonAttempt);
+    }
+
+    /** Returns whether a new hedge is due, and takes its token if it needs one. */
+    private boolean tryPermitHedge(HedgePolicy policy) {
+      if (hedgeCount == (first.isUpload() ? MAX_HEDGE_COUNT : 1)) return false;
+      if (hedge != null && !hedge.hasPassedProbe()) return true; // It has sent no bytes.
+      // No upload to a set with a silent server can succeed, whatever the load is.
+      if (hedge == null
+          && first.isUpload()
+          && router.getSet(first.endpoint).stream().anyMatch(S3Endpoint::isSilent)) return true;
+      RunningAttempt<T> latest = hedge == null ? first : hedge;
+      if (latest.getLatencyNanos() < delayNanos || !policy.tryTakeToken()) return false;
+      tokenCount++;
+      return true;
+    }
+
+    private void replaceHedge() {
+      if (hedge != null && attempts.remove(hedge)) hedge.abandonAttempt();
+      hedge = startAttempt(first.endpoint);
+      hedgeCount++;
+    }
+
+    /** {@code slowEndpoint} is null unless the attempt is a hedge. */
+    private RunningAttempt<T> startAttempt(@Nullable S3Endpoint slowEndpoint) {
+      Request<T> request = requests.get();
+      S3Endpoint endpoint = router.selectEndpoint(request.getKey(), slowEndpoint);
+      int doublingCount =
+          Math.max(attemptIndex, hedging == null ? 0 : MIN_HEDGED_TIMEOUT_DOUBLINGS);
+      Attempt attempt = new Attempt(endpoint.getClient(), attemptIndex, doublingCount);
+      attempts.add(
+          RunningAttempt.startAttempt(
+              endpoint, attempt, request, slowEndpoint != null, endedAttempts));
+      return attempts.getLast();
     }
   }
 

@@ -3,6 +3,7 @@ package dev.weir.runtime.storage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class HedgePolicyTest {
@@ -32,6 +33,17 @@ class HedgePolicyTest {
     }
     int earnedCount = requestCount / HedgePolicy.REQUESTS_PER_TOKEN;
     assertThat(hedgeCount).isBetween(earnedCount, HedgePolicy.MAX_TOKEN_COUNT + earnedCount);
+  }
+
+  /** A quarter of these latencies exceed twice the median, and every hedge loses. */
+  @Test
+  void keepsTokensThroughOrdinaryVariationOfTheLatency() {
+    Random random = new Random(1);
+    for (int index = 0; index < 10_000; index++) {
+      long latencyNanos = Math.round(LATENCY_NANOS * random.nextExponential());
+      if (latencyNanos > policy.computeDelayNanos(0)) assertThat(policy.tryTakeToken()).isTrue();
+      policy.recordSuccess(0, latencyNanos, 0);
+    }
   }
 
   @Test

@@ -171,7 +171,7 @@ class S3RequesterTest {
     Supplier<S3Requester.Request<Integer>> requests =
         () -> {
           attemptCount.incrementAndGet();
-          return new S3Requester.Request<>() {
+          return new S3Requester.Upload<>() {
             @Override
             public Integer sendAttempt(S3Requester.Attempt attempt) throws IOException {
               return createUpload(1).sendAttempt(attempt);
@@ -238,7 +238,7 @@ class S3RequesterTest {
         Stream.of(endpoints)
             .map(endpoint -> "http://127.0.0.1:" + endpoint.server.getAddress().getPort())
             .collect(Collectors.joining(","));
-    return new S3Requester(
+    S3Clients clients =
         S3Clients.createClients(
             Map.of(
                 "WEIR_S3_ENDPOINTS",
@@ -246,7 +246,8 @@ class S3RequesterTest {
                 "AWS_ACCESS_KEY_ID",
                 "test",
                 "AWS_SECRET_ACCESS_KEY",
-                "test")),
-        S3ObjectStore.createProbe("weir", ""));
+                "test"));
+    return S3ObjectStore.createRequester(
+        clients, new S3Router(clients.endpoints(), null, "weir"), "weir", "");
   }
 }

@@ -28,7 +28,10 @@ public final class DownloadQueue {
   /** Transferring this many bytes takes less CPU time than one request. */
   static final int REQUEST_BYTES = 64 << 10;
 
-  /** From this size on, a range's request is a small part of its cost. */
+  /**
+   * From this size on, a range's request is a small part of its cost. Ranges are multiples of it,
+   * because MinIO reads whole blocks of this size.
+   */
   static final int MIN_RANGE_BYTES = 16 * REQUEST_BYTES;
 
   /** A table that has no local copy. Equal objects are the same table. */
@@ -141,8 +144,8 @@ public final class DownloadQueue {
                 Comparator.comparingDouble(
                     waiting -> (double) waiting.readCount / waiting.table.getByteCount()));
     int remainingBytes = download.table.getByteCount() - download.offset;
-    Range range =
-        new Range(download, (int) Math.min(remainingBytes, Math.max(creditBytes, MIN_RANGE_BYTES)));
+    long affordableBytes = Math.max(1, creditBytes / MIN_RANGE_BYTES) * MIN_RANGE_BYTES;
+    Range range = new Range(download, (int) Math.min(remainingBytes, affordableBytes));
     if (range.computeCost() > creditBytes && !isIdle) return null;
     creditBytes = Math.max(0, creditBytes - range.computeCost());
     startedDownload = download;

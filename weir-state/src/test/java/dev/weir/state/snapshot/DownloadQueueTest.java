@@ -65,6 +65,15 @@ class DownloadQueueTest {
   }
 
   @Test
+  void endsEachRangeAtMultipleOfTheMinimumSize() {
+    queue.addTables(List.of(new TestTable(4 * MIN_RANGE_BYTES)), 0);
+    while (copiedTables.isEmpty()) {
+      queue.recordRequest(100_000);
+      assertThat(readBytes % MIN_RANGE_BYTES).isZero();
+    }
+  }
+
+  @Test
   void downloadsTableWithMostReadsForEachByteFirst() {
     TestTable unread = new TestTable(10);
     TestTable large = new TestTable(1000);
