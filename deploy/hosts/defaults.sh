@@ -12,7 +12,8 @@ KAFKA_CLUSTER_ID=d2Vpci1ob3N0cy1rYWZrYQ
 KAFKA_HEAP=2g
 KAFKA_PROPERTIES=()
 # Each object is spread over MINIO_SET_SIZE hosts, of which MINIO_PARITY may be lost. The size must divide the host count.
-MINIO_SET_SIZE=4 MINIO_PARITY=1
+# docs/stores.md compares the layouts. Neither value can change once MinIO has formatted its drives.
+MINIO_SET_SIZE=2 MINIO_PARITY=1
 # Flags for "weir worker".
 WORKER_FLAGS=()
 
