@@ -120,12 +120,11 @@ final class StoreLoadBenchmark {
     Queue<String> takenNames = new ConcurrentLinkedQueue<>();
     List<Callable<String>> uploads = new ArrayList<>();
     for (Worker worker : workers) {
-      List<Future<?>> reads = List.copyOf(worker.reads());
+      int readCount = worker.reads().size();
       Supplier<String> names = recordNames(namePrefix + uploads.size(), takenNames);
       uploads.add(
           () -> {
-            for (Future<?> read : reads) read.get();
-            worker.reads().removeAll(reads);
+            for (int index = 0; index < readCount; index++) worker.reads().remove().get();
             String name = worker.store().uploadObject(names, content, BUNDLE_BYTES);
             addCredit(worker, BUNDLE_BYTES);
             return name;
