@@ -4,14 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.connectors.text.RecordDecoder;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -88,6 +97,45 @@ final class FramingTest {
     awaitLookup(decoder, "000000000702");
     awaitLookup(decoder, "000000000702");
     assertThat(registry.findOutage().orElseThrow()).contains("Cannot get schema id 7");
+  }
+
+  @Test
+  void trustsOnlyTheConfiguredCertificate(@TempDir Path directory) throws Exception {
+    Path keyFile = directory.resolve("keys.p12");
+    HttpsServer https = HttpsServer.create();
+    https.setHttpsConfigurator(new HttpsConfigurator(createServerContext(keyFile, "hunter2")));
+    try (MockRegistry server = new MockRegistry("a:b", https)) {
+      server.addDocument("/schemas/ids/7", Map.of("schema", "\"string\""));
+      Map<String, Object> properties = new HashMap<>(Map.of("basic.auth.user.info", "a:b"));
+      SchemaRegistry registry = new SchemaRegistry(server.getUrl(), Set.of(), () -> properties);
+      RecordDecoder<Row> decoder =
+          Framing.createAvroDecoder(InputFormat.forRecord(Row.class), registry);
+
+      awaitLookup(decoder, "00000000070261");
+      assertThat(registry.findOutage().orElseThrow()).contains("SSLHandshakeException");
+      properties.put("schema.registry.ssl.truststore.location", keyFile.toString());
+      properties.put("schema.registry.ssl.truststore.password", "hunter3");
+      awaitLookup(decoder, "00000000070261");
+      assertThat(registry.findOutage().orElseThrow()).contains("stores").doesNotContain("hunter");
+      properties.put("schema.registry.ssl.truststore.password", "hunter2");
+      awaitLookup(decoder, "00000000070261");
+      assertThat(decodeHex(decoder, "00000000070261")).isEqualTo(new Row("a"));
+    }
+  }
+
+  private static SSLContext createServerContext(Path keyFile, String password) throws Exception {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=registry"));
+    command.addAll(List.of("-ext", "san=ip:127.0.0.1", "-storepass", password));
+    command.addAll(List.of("-keystore", keyFile.toString()));
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+    KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    keys.init(
+        KeyStore.getInstance(keyFile.toFile(), password.toCharArray()), password.toCharArray());
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(keys.getKeyManagers(), null, null);
+    return context;
   }
 
   private static void awaitLookup(RecordDecoder<?> decoder, String hex) {

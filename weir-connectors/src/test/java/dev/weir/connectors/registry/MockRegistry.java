@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,14 +21,23 @@ public final class MockRegistry implements AutoCloseable {
   private final HttpServer server;
 
   public MockRegistry(String userInfo) throws IOException {
+    this(userInfo, HttpServer.create());
+  }
+
+  /** {@code server} is not bound yet, and may use TLS. */
+  MockRegistry(String userInfo, HttpServer server) throws IOException {
+    this.server = server;
     expectedAuthorization = "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8));
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::handleRequest);
     server.start();
   }
 
   public URI getUrl() {
-    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    return URI.create(
+        (server instanceof HttpsServer ? "https" : "http")
+            + "://127.0.0.1:"
+            + server.getAddress().getPort());
   }
 
   public void addDocument(String path, Object document) {
