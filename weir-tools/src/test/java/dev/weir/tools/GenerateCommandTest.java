@@ -58,7 +58,8 @@ class GenerateCommandTest {
   void defaultPartitionerPlacesMetersAsKafkaProducerDoes() throws IOException {
     generateLoad("load", "--rounds", 1, "--default-partitioner");
 
-    InputReader input = InputReader.openInput(directory.resolve("load").toString(), false, null);
+    InputReader input =
+        InputReader.openInput(directory.resolve("load").toString(), ValueFormat.PROTOBUF, null);
     for (int partition = 0; partition < input.countPartitions(); partition++) {
       List<Integer> chosenPartitions = new ArrayList<>();
       input.scanPartition(
