@@ -22,7 +22,12 @@ public final class KeyGroups {
       hash = hashLongKey(hash ^ LittleEndian.getLong(bytes, offset + index));
     }
     long tail = 0;
-    for (; index < length; index++) tail = (tail << 8) | (bytes[offset + index] & 0xFF);
+    if (length < Long.BYTES) {
+      for (; index < length; index++) tail = (tail << 8) | (bytes[offset + index] & 0xFF);
+    } else {
+      long lastWord = Long.reverseBytes(LittleEndian.getLong(bytes, offset + length - Long.BYTES));
+      tail = lastWord & ((1L << ((length - index) * Byte.SIZE)) - 1);
+    }
     return hashLongKey(hash ^ tail);
   }
 

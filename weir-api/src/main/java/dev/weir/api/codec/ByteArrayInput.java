@@ -47,4 +47,12 @@ public final class ByteArrayInput implements BinaryInput {
     System.arraycopy(bytes, position, target, offset, length);
     position += length;
   }
+
+  @Override
+  public String readString() {
+    int length = Math.toIntExact(readVarLong());
+    String text = Utf8.decodeString(bytes, position, length);
+    position += length;
+    return text;
+  }
 }

@@ -2,6 +2,7 @@ package dev.weir.api.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.HexFormat;
 
 /**
@@ -12,6 +13,7 @@ public final class Utf8 {
   private static final int SURROGATE_BYTES = 3;
   private static final byte SURROGATE_LEAD_BYTE = (byte) 0xED;
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
   private Utf8() {}
 
@@ -33,6 +35,35 @@ public final class Utf8 {
   }
 
   public static String decodeString(byte[] bytes) {
+    return decodeString(bytes, 0, bytes.length);
+  }
+
+  static String decodeString(byte[] bytes, int offset, int length) {
+    return isAscii(bytes, offset, length)
+        ? decodeAscii(bytes, offset, length)
+        : decodeAnyString(Arrays.copyOfRange(bytes, offset, offset + length));
+  }
+
+  /** Decodes bytes that are known to be ASCII, with one copy and no look-up of a charset. */
+  @SuppressWarnings("deprecation") // The constructor is exact for ASCII.
+  public static String decodeAscii(byte[] bytes, int offset, int length) {
+    return new String(bytes, 0, offset, length);
+  }
+
+  private static boolean isAscii(byte[] bytes, int offset, int length) {
+    int lastOffset = offset + length - Long.BYTES;
+    long allBits = 0;
+    if (length < Long.BYTES) {
+      for (int index = offset; index < offset + length; index++) allBits |= bytes[index];
+    } else {
+      allBits = LittleEndian.getLong(bytes, offset) | LittleEndian.getLong(bytes, lastOffset);
+      for (int index = offset + Long.BYTES; index < lastOffset; index += Long.BYTES)
+        allBits |= LittleEndian.getLong(bytes, index);
+    }
+    return (allBits & HIGH_BITS) == 0;
+  }
+
+  private static String decodeAnyString(byte[] bytes) {
     String text = new String(bytes, UTF_8);
     if (text.indexOf(REPLACEMENT_CHARACTER) < 0) return text;
     StringBuilder builder = new StringBuilder(text.length());

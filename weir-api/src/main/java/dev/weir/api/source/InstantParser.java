@@ -3,7 +3,6 @@ package dev.weir.api.source;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -22,8 +21,13 @@ final class InstantParser {
           """,
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
 
-  private static final String USUAL_FORM = "0000-00-00T00:00:00";
-  private static final int NANO_DIGIT_COUNT = 9;
+  private static final int SECOND_END = "0000-00-00T00:00:00".length();
+  private static final int SECONDS_PER_DAY = 86_400;
+
+  /** The nanoseconds of a fraction's last digit, by the number of its digits. */
+  private static final int[] NANOS_PER_UNIT = {
+    0, 100_000_000, 10_000_000, 1_000_000, 100_000, 10_000, 1_000, 100, 10, 1
+  };
 
   private InstantParser() {}
 
@@ -47,42 +51,54 @@ final class InstantParser {
    */
   private static @Nullable Instant parseUsualInstant(String text) {
     int end = text.length() - 1;
-    int fractionLength = Math.max(0, end - USUAL_FORM.length() - 1);
-    if (end < USUAL_FORM.length() || text.charAt(end) != 'Z') return null;
-    for (int index = 0; index < USUAL_FORM.length(); index++) {
-      char expected = USUAL_FORM.charAt(index);
-      if (expected == '0' ? !isDigit(text, index) : text.charAt(index) != expected) return null;
-    }
-    if (end > USUAL_FORM.length()
-        && (text.charAt(USUAL_FORM.length()) != '.'
-            || fractionLength == 0
-            || fractionLength > NANO_DIGIT_COUNT)) return null;
-    int nanos = 0;
-    for (int index = end - fractionLength;
-        index < end - fractionLength + NANO_DIGIT_COUNT;
-        index++) {
-      if (index < end && !isDigit(text, index)) return null;
-      nanos = nanos * 10 + (index < end ? text.charAt(index) - '0' : 0);
-    }
+    if (end < SECOND_END
+        || text.charAt(4) != '-'
+        || text.charAt(7) != '-'
+        || text.charAt(10) != 'T'
+        || text.charAt(13) != ':'
+        || text.charAt(16) != ':'
+        || text.charAt(end) != 'Z') return null;
+    int century = parsePair(text, 0);
+    int year = parsePair(text, 2);
+    int month = parsePair(text, 5);
+    int day = parsePair(text, 8);
+    int hour = parsePair(text, 11);
+    int minute = parsePair(text, 14);
+    int second = parsePair(text, 17);
+    int nanos = end == SECOND_END ? 0 : parseFraction(text, end);
+    // Instant.parse accepts a leap second and the hour 24.
+    if ((century | year | month | day | hour | minute | second | nanos) < 0
+        || hour > 23
+        || minute > 59
+        || second > 59) return null;
     try {
-      LocalDate date =
-          LocalDate.of(
-              parsePair(text, 0) * 100 + parsePair(text, 2),
-              parsePair(text, 5),
-              parsePair(text, 8));
-      LocalTime time = LocalTime.of(parsePair(text, 11), parsePair(text, 14), parsePair(text, 17));
-      return Instant.ofEpochSecond(date.toEpochSecond(time, ZoneOffset.UTC), nanos);
+      long epochDay = LocalDate.of(century * 100 + year, month, day).toEpochDay();
+      return Instant.ofEpochSecond(
+          epochDay * SECONDS_PER_DAY + (hour * 60L + minute) * 60 + second, nanos);
     } catch (DateTimeException _) {
-      return null; // Instant.parse accepts a leap second and the hour 24.
+      return null;
     }
   }
 
-  private static boolean isDigit(String text, int index) {
-    return text.charAt(index) >= '0' && text.charAt(index) <= '9';
+  /** Returns the nanoseconds of the fraction before {@code end}, or -1 if it is malformed. */
+  private static int parseFraction(String text, int end) {
+    int digitCount = end - SECOND_END - 1;
+    if (text.charAt(SECOND_END) != '.' || digitCount == 0 || digitCount >= NANOS_PER_UNIT.length)
+      return -1;
+    int fraction = 0;
+    for (int index = end - digitCount; index < end; index++) {
+      int digit = text.charAt(index) - '0';
+      if (digit < 0 || digit > 9) return -1;
+      fraction = fraction * 10 + digit;
+    }
+    return fraction * NANOS_PER_UNIT[digitCount];
   }
 
+  /** Returns the value of two digits, or a negative number for other characters. */
   private static int parsePair(String text, int index) {
-    return (text.charAt(index) - '0') * 10 + text.charAt(index + 1) - '0';
+    int high = text.charAt(index) - '0';
+    int low = text.charAt(index + 1) - '0';
+    return (high * 10 + low) | ((high | low | (9 - high) | (9 - low)) & Integer.MIN_VALUE);
   }
 
   /** Recognizes what {@link Instant#toString} writes, which needs no pattern match. */

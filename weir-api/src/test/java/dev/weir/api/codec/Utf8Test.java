@@ -38,6 +38,22 @@ class Utf8Test {
   }
 
   @Example
+  void findsOneNonAsciiCharacterAtAnyIndex() {
+    for (int length = 0; length < 40; length++) {
+      for (int index = 0; index <= length; index++) {
+        String text = "a".repeat(index) + "é" + "a".repeat(length - index);
+        ByteArrayOutput output = new ByteArrayOutput(0);
+        output.writeString("a".repeat(length));
+        output.writeString(text);
+        ByteArrayInput input = new ByteArrayInput(output.toByteArray());
+
+        assertThat(input.readString()).isEqualTo("a".repeat(length));
+        assertThat(input.readString()).isEqualTo(text);
+      }
+    }
+  }
+
+  @Example
   void encodesUnpairedSurrogateAsItsCodePoint() {
     assertThat(HexFormat.of().formatHex(Utf8.encodeString("\udfff\ud83d😀a")))
         .isEqualTo("edbfbf" + "eda0bd" + "f09f9880" + "61");

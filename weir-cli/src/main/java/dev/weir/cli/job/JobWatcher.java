@@ -20,6 +20,8 @@ import java.util.function.Supplier;
 /** Follows a job until it ends, and prints its progress. */
 public final class JobWatcher {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration MAX_GROWN_PAUSE = Duration.ofMillis(250);
+  private static final int PAUSES_PER_DURATION = 40;
 
   private JobWatcher() {}
 
@@ -35,11 +37,15 @@ public final class JobWatcher {
                     ExitCode.NOT_FOUND, "The cluster has no job named " + jobName));
   }
 
-  /** Returns the status with which the job ended. */
+  /**
+   * Returns the status with which the job ended. A status costs CPU time, so the pause grows from
+   * {@code pollInterval} as long as it stays a small part of the job's duration.
+   */
   public static JobStatus waitUntilEnded(
       Supplier<JobStatus> statusSource, Duration pollInterval, PrintStream progress)
       throws InterruptedException {
-    long printedNanos = System.nanoTime();
+    long startNanos = System.nanoTime();
+    long printedNanos = startNanos;
     while (true) {
       JobStatus job = statusSource.get();
       if (!job.state().isActive()) return job;
@@ -47,7 +53,10 @@ public final class JobWatcher {
         printedNanos = System.nanoTime();
         progress.println(describeProgress(job));
       }
-      Thread.sleep(pollInterval);
+      long pauseNanos =
+          Math.min(
+              (System.nanoTime() - startNanos) / PAUSES_PER_DURATION, MAX_GROWN_PAUSE.toNanos());
+      Thread.sleep(Duration.ofNanos(Math.max(pollInterval.toNanos(), pauseNanos)));
     }
   }
 

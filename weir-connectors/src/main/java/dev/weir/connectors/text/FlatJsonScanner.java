@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import dev.weir.api.codec.Utf8;
 import dev.weir.connectors.text.TextFields.Kind;
 import java.util.Arrays;
 import java.util.List;
@@ -76,7 +77,10 @@ final class FlatJsonScanner {
       index = skipPlainAscii(bytes, index + 1, end);
     if (index == end || bytes[index] != '"') return NO_MATCH;
     if (isAscii && fieldIndex < 0) return index + 1;
-    String text = new String(bytes, start, index - start, isAscii ? ISO_8859_1 : UTF_8);
+    String text =
+        isAscii
+            ? Utf8.decodeAscii(bytes, start, index - start)
+            : new String(bytes, start, index - start, UTF_8);
     if (!isAscii && text.indexOf(REPLACEMENT_CHARACTER) >= 0) return NO_MATCH;
     if (fieldIndex >= 0) fields.setText(fieldIndex, Kind.STRING, text);
     return index + 1;

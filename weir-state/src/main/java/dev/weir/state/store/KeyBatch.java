@@ -1,5 +1,6 @@
 package dev.weir.state.store;
 
+import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.LittleEndian;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.memory.Rows;
@@ -10,10 +11,13 @@ import dev.weir.state.table.EntryKey;
  */
 final class KeyBatch {
   private final HotTree tree;
-  private final EntryKey scratchKey = new EntryKey();
-  private byte[] bytes = {};
-  private int[] offsets = {};
-  private int[] lengths = {};
+
+  /** The entry keys of the keys that do not have 8 bytes. */
+  private final ByteArrayOutput entryKeys = new ByteArrayOutput(0);
+
+  /** The end of each key in {@link #entryKeys}, after a leading 0. An 8-byte key is empty there. */
+  private int[] entryEnds = {};
+
   private long[] hashes = {};
   private int[] rows = {};
   private long[] addresses = {};
@@ -23,38 +27,52 @@ final class KeyBatch {
     this.tree = tree;
   }
 
-  void prefetchKeys(byte[] newBytes, int[] newOffsets, int[] newLengths, int count) {
-    bytes = newBytes;
-    offsets = newOffsets;
-    lengths = newLengths;
+  void prefetchKeys(byte[] bytes, int[] offsets, int[] lengths, int count) {
     if (hashes.length < count) {
       hashes = new long[count];
       rows = new int[count];
+      entryEnds = new int[count + 1];
       addresses = new long[count];
     }
-    boolean hasOnlyLongKeys = hashKeys(count);
+    boolean hasOnlyLongKeys = hashLongKeys(bytes, offsets, lengths, count);
+    if (!hasOnlyLongKeys) hashOtherKeys(count);
     tree.getTable().prefetchRows(hashes, rows, addresses, count);
     // A lookup copies a frozen row and protects a row from eviction, so those rows need one.
     hasAddresses = hasOnlyLongKeys && !tree.getTable().isCopying() && tree.isResident();
   }
 
-  /** Returns whether all keys have 8 bytes, so that their hashes identify them. */
-  private boolean hashKeys(int count) {
-    boolean hasOnlyLongKeys = true;
+  /**
+   * Hashes the 8-byte keys, which their hashes identify, and returns whether there are no others.
+   * It encodes the others in {@link #entryKeys}.
+   */
+  private boolean hashLongKeys(byte[] bytes, int[] offsets, int[] lengths, int count) {
+    entryKeys.truncateTo(0);
     for (int i = 0; i < count; i++) {
       if (lengths[i] == Long.BYTES) {
         hashes[i] = KeyGroups.hashLongKey(LittleEndian.getLong(bytes, offsets[i]));
       } else {
-        readKey(i, scratchKey);
-        hashes[i] = scratchKey.computeHash();
-        hasOnlyLongKeys = false;
+        EntryKey.appendRecordKey(bytes, offsets[i], lengths[i], entryKeys);
       }
+      entryEnds[i + 1] = entryKeys.getLength();
     }
-    return hasOnlyLongKeys;
+    return entryKeys.getLength() == 0;
+  }
+
+  /** A pass of its own, because a load directly after the unaligned stores would wait for them. */
+  private void hashOtherKeys(int count) {
+    for (int i = 0; i < count; i++) {
+      int length = entryEnds[i + 1] - entryEnds[i];
+      if (length > 0) hashes[i] = EntryKey.hashBytes(entryKeys.getArray(), entryEnds[i], length);
+    }
   }
 
   void readKey(int index, EntryKey target) {
-    target.setRecordKey(bytes, offsets[index], lengths[index]);
+    int length = entryEnds[index + 1] - entryEnds[index];
+    if (length == 0) {
+      target.setLongKeyHash(hashes[index]);
+    } else {
+      target.setHashedBytes(entryKeys.getArray(), entryEnds[index], length, hashes[index]);
+    }
   }
 
   /** Returns the address of a key's row, or 0 if the key needs a lookup. */

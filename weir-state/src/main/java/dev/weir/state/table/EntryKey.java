@@ -1,5 +1,6 @@
 package dev.weir.state.table;
 
+import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.LittleEndian;
 import dev.weir.state.KeyGroups;
 import java.util.Arrays;
@@ -23,6 +24,9 @@ public final class EntryKey {
   private byte[] bytes = new byte[32];
   private int length;
 
+  /** The result of {@link #computeHash} if {@link #setHashedBytes} gave it, and otherwise 0. */
+  private long knownHash;
+
   public byte[] getBytes() {
     return bytes;
   }
@@ -35,11 +39,18 @@ public final class EntryKey {
   public byte[] resizeTo(int newLength) {
     if (newLength + Long.BYTES > bytes.length) bytes = Arrays.copyOf(bytes, newLength * 2);
     length = newLength;
+    knownHash = 0;
     return bytes;
   }
 
   public void setBytes(byte[] source, int offset, int count) {
     copyBytes(source, offset, resizeTo(count), 0, count);
+  }
+
+  /** Like {@link #setBytes}, for a key whose {@link #computeHash} is {@code hash}. */
+  public void setHashedBytes(byte[] source, int offset, int count, long hash) {
+    setBytes(source, offset, count);
+    knownHash = hash;
   }
 
   /**
@@ -74,6 +85,13 @@ public final class EntryKey {
     if (count == Long.BYTES) return;
     resizeTo(TAGGED_HASH_BYTES + count)[Long.BYTES] = RECORD_KEY_TAG;
     System.arraycopy(source, offset, bytes, TAGGED_HASH_BYTES, count);
+  }
+
+  /** Appends the record key of a key that does not have 8 bytes. */
+  public static void appendRecordKey(byte[] source, int offset, int count, ByteArrayOutput output) {
+    output.writeLong(Long.reverseBytes(KeyGroups.hashKey(source, offset, count)));
+    output.writeByte(RECORD_KEY_TAG);
+    output.writeBytes(source, offset, count);
   }
 
   public void setBucketKey(EntryKey recordKey, int stateId, int bucketIndex) {
@@ -126,7 +144,14 @@ public final class EntryKey {
 
   /** Returns the hash for indexes and Bloom filters. It is part of the stored format. */
   public long computeHash() {
-    return length == Long.BYTES ? getLong(0) : KeyGroups.hashKey(bytes, 0, length);
+    return length == Long.BYTES
+        ? getLong(0)
+        : knownHash != 0 ? knownHash : hashBytes(bytes, 0, length);
+  }
+
+  /** Returns the {@link #computeHash} of an entry key that has more than 8 bytes. */
+  public static long hashBytes(byte[] source, int offset, int count) {
+    return KeyGroups.hashKey(source, offset, count);
   }
 
   public int compareKey(EntryKey other) {
