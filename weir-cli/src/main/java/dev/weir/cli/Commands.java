@@ -37,6 +37,7 @@ final class Commands {
     commands.put("stop", ControlCommands.Stop.class);
     commands.put("cancel", ControlCommands.Cancel.class);
     commands.put("resume", SubmitCommands.Resume.class);
+    commands.put("upgrade", SubmitCommands.Upgrade.class);
     commands.put("rescale", ControlCommands.Rescale.class);
     commands.put("drain", ControlCommands.Drain.class);
     commands.put("state", StateCommand.class);

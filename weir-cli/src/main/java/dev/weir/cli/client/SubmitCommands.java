@@ -43,7 +43,7 @@ public final class SubmitCommands {
     @Parameters(
         index = "0",
         paramLabel = "JOB",
-        description = "submit: meter, or a job in --jar. resume: its name in the cluster.")
+        description = "submit: meter, or a job in --jar. resume, upgrade: its name in the cluster.")
     String job = "";
 
     @Mixin final JobOptions options = new JobOptions();
@@ -54,15 +54,18 @@ public final class SubmitCommands {
     abstract JobSubmission createSubmission(ApiClient client, Optional<JobJar> jar)
         throws IOException;
 
+    /** Returns the verb that describes what was done. */
+    abstract String sendSubmission(ApiClient client, JobSubmission submission);
+
     @Override
     Result runCommand(ApiClient client) throws IOException, InterruptedException {
       Optional<JobJar> jar = options.readJar();
       JobSubmission submission = createSubmission(client, jar);
       jar.ifPresent(client::uploadJar);
-      client.submitJob(submission);
+      String verb = sendSubmission(client, submission);
       String name = submission.name();
       if (!shouldWait) {
-        String verb = this instanceof Resume ? "Resumed" : "Submitted";
+
         return new Result(client.getJob(name), "%s the job %s.".formatted(verb, name));
       }
       JobStatus status =
@@ -111,6 +114,12 @@ public final class SubmitCommands {
       return new JobSubmission(jobName, definition, settings, false, parseOrigin());
     }
 
+    @Override
+    String sendSubmission(ApiClient client, JobSubmission submission) {
+      client.submitJob(submission);
+      return "Submitted";
+    }
+
     /** A job that exists keeps its settings; a new one gets a task for each core. */
     private static JobSettings getDefaults(ClusterStatus status, String jobName) {
       int coreCount = status.workers().stream().mapToInt(WorkerStatus::coreCount).sum();
@@ -141,7 +150,28 @@ public final class SubmitCommands {
       description =
           "Continue a stopped, cancelled or halted job. A new --jar, job flag or content of a flag's file upgrades it;"
               + " the other flags keep their values.")
-  public static final class Resume extends SubmissionCommand {
+  public static final class Resume extends ChangeCommand {
+    @Override
+    String sendSubmission(ApiClient client, JobSubmission submission) {
+      client.submitJob(submission);
+      return "Resumed";
+    }
+  }
+
+  /** {@code weir upgrade}. */
+  @Command(
+      description =
+          "Switch a running job to a new --jar, job flags or settings at a savepoint. The other flags keep their values. If a check fails, the job continues unchanged.")
+  public static final class Upgrade extends ChangeCommand {
+    @Override
+    String sendSubmission(ApiClient client, JobSubmission submission) {
+      client.upgradeJob(submission);
+      return "Upgraded";
+    }
+  }
+
+  /** Builds a submission from that of an existing job, and the flags that change it. */
+  abstract static class ChangeCommand extends SubmissionCommand {
     @Option(
         names = "--unset",
         paramLabel = "FLAG",

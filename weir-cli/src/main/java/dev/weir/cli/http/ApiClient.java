@@ -68,11 +68,19 @@ public final class ApiClient implements AutoCloseable {
   }
 
   public void submitJob(JobSubmission submission) {
+    postSubmission("/jobs", submission);
+  }
+
+  public void upgradeJob(JobSubmission submission) {
+    postSubmission(getJobPath(submission.name()) + "/upgrade", submission);
+  }
+
+  private void postSubmission(String path, JobSubmission submission) {
     byte[] body = encodeJson(submission);
     if (body.length > ApiRoutes.MAX_JSON_BYTES) {
       throw new ConfigurationException("The job's flags and files exceed the limit of 32 MiB");
     }
-    leader.sendRequest("POST", "/jobs", body);
+    leader.sendRequest("POST", path, body);
   }
 
   /** After a failover the job may have two new savepoints; the later one is returned. */

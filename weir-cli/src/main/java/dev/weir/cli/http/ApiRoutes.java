@@ -88,6 +88,7 @@ public final class ApiRoutes {
         respondWith(c -> getControl().stopJob(getJobName(c)).thenApply(Savepoint::new)));
     routes.post(job + "/cancel", respondWith(c -> getControl().cancelJob(getJobName(c))));
     routes.post(job + "/rescale", respondWith(this::rescaleJob));
+    routes.post(job + "/upgrade", respondWith(this::upgradeJob));
     routes.post(
         PREFIX + "/workers/{worker}/drain",
         respondWith(c -> getControl().drainWorker(c.pathParam("worker"))));
@@ -159,6 +160,15 @@ public final class ApiRoutes {
     Rescale request = ApiJson.parseStrictly(readBody(context, MAX_JSON_BYTES), Rescale.class);
     Ranges.checkRange("parallelism", request.parallelism(), 1, KeyGroups.COUNT);
     return getControl().rescaleJob(getJobName(context), request.parallelism());
+  }
+
+  private CompletableFuture<Void> upgradeJob(Context context) throws IOException {
+    JobSubmission submission = readSubmission(context);
+    if (!submission.name().equals(getJobName(context)) || submission.origin() != null) {
+      throw new ConfigurationException(
+          "Invalid request body: name must be that of the path, and origin must be null or absent");
+    }
+    return getControl().upgradeJob(submission);
   }
 
   private static JobSubmission readSubmission(Context context) throws IOException {

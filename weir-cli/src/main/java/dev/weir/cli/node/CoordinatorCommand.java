@@ -55,6 +55,7 @@ public final class CoordinatorCommand extends ServerCommand {
             new CoordinatorSettings(
                 name, ProcessHandle.current().pid(), url, /* resumesJobs= */ true));
     coordinator.start();
+    installShutdownHook(coordinator::shutDown);
     routes.attachControl(coordinator);
     if (pidFile != null) pidFile.writeUrl(url);
     LoggerFactory.getLogger(getClass())

@@ -1,17 +1,21 @@
 package dev.weir.cli.node;
 
+import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.security.ClusterCredentials;
 import java.io.IOException;
 import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /**
- * A process that serves until a signal ends it. It has no shutdown sequence: the cluster must
- * survive SIGKILL anyway, and peers notice closed connections at once.
+ * A process that serves until a signal ends it. Its shutdown only saves time: the cluster must
+ * survive SIGKILL anyway.
  */
 abstract class ServerCommand implements Callable<Integer> {
   @Option(
@@ -34,6 +38,20 @@ abstract class ServerCommand implements Callable<Integer> {
   /** Starts the server and returns what must stay reachable while it runs. */
   abstract Object startServer(ClusterCredentials credentials, @Nullable PidFile pidFile)
       throws IOException, InterruptedException;
+
+  /** Has SIGTERM and SIGINT start {@code shutdown}, and delays the exit until that has ended. */
+  static void installShutdownHook(Supplier<CompletableFuture<Void>> shutdown) {
+    long timeoutMillis = Timeouts.SHUTDOWN.plusSeconds(1).toMillis(); // For a blocked event loop.
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () ->
+                    shutdown
+                        .get()
+                        .completeOnTimeout(null, timeoutMillis, TimeUnit.MILLISECONDS)
+                        .join(),
+                "weir-shutdown"));
+  }
 
   @Override
   public final Integer call() throws IOException, InterruptedException {

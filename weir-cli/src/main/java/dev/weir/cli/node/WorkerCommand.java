@@ -34,6 +34,7 @@ public final class WorkerCommand extends ServerCommand {
     Platform platform = node.openPlatform(credentials, DEFAULT_PORT, resources.getCoreCount());
     String name = node.getName(platform);
     Worker worker = resources.startWorker(platform, name, directory);
+    installShutdownHook(worker::shutDown);
     LoggerFactory.getLogger(getClass())
         .info(
             "The worker {} listens on {} with {} cores",

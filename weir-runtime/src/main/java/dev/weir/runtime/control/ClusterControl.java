@@ -13,6 +13,12 @@ public interface ClusterControl {
    */
   CompletableFuture<Void> submitJob(JobSubmission submission);
 
+  /**
+   * Continues a running job from a new savepoint with another definition or other settings, after
+   * the checks of a resume. After a refusal, the job continues unchanged.
+   */
+  CompletableFuture<Void> upgradeJob(JobSubmission submission);
+
   /** Returns the job's current definition and settings, from which a resume request is made. */
   CompletableFuture<JobSubmission> getSubmission(String jobName);
 

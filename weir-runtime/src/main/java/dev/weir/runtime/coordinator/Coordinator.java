@@ -17,6 +17,7 @@ import dev.weir.runtime.protocol.LeaderRecord;
 import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.StaleWriteCounter;
+import dev.weir.runtime.protocol.Timeouts;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   private final LeaderElection election;
   private final LeaderConnection standbyConnection;
   private final StaleWriteCounter staleWrites = new StaleWriteCounter();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   @SuppressWarnings("UndefinedEquals") // Identity is the intended equality.
   private final Set<CompletableFuture<?>> pendingRequests = new LinkedHashSet<>();
@@ -53,6 +55,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   private @Nullable Leader leader;
   private @Nullable LeaderRecord leaderRecord;
   private long lastLedTerm;
+  private String lastRefusal = "";
 
   public Coordinator(Platform platform, CoordinatorSettings settings) {
     this.platform = platform;
@@ -73,7 +76,36 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     platform.transport().acceptConnections(new ReportListener());
     loop.execute(election::pollLeader);
     loop.execute(standbyConnection::start);
+    loop.execute(
+        new StandbyWarmUp(platform, loop, () -> leader == null && !Boolean.getBoolean("cold"))
+            ::scheduleRound);
     platform.scheduler().getBlockingExecutor().execute(MessageCodec::loadCodecs);
+  }
+
+  /**
+   * Stops the coordinator. A leader that has a standby first publishes a checkpoint of each job,
+   * and then has the standby take over. The future completes when the process may exit.
+   */
+  public CompletableFuture<Void> shutDown() {
+    loop.execute(
+        () -> {
+          Leader current = leader;
+          if (current == null || !current.hasStandby()) {
+            close();
+            return;
+          }
+          CompletableFuture<Void> prepared = current.prepareHandover();
+          loop.scheduleEvent(Timeouts.SHUTDOWN.dividedBy(2), () -> prepared.complete(null));
+          var _ =
+              prepared.whenComplete(
+                  (_, _) -> {
+                    election.close();
+                    current.requestTakeover();
+                    endTerm();
+                    loop.scheduleEvent(Timeouts.TICK, this::close); // Closing drops unsent frames.
+                  });
+        });
+    return closed;
   }
 
   /** Stops the coordinator in the background. */
@@ -85,6 +117,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
           election.close();
           standbyConnection.close("the coordinator is stopping");
           loop.close();
+          closed.complete(null);
         });
   }
 
@@ -95,7 +128,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     LOG.info("Coordinator {} is the leader of term {}", settings.name(), record.term());
     lastLedTerm = record.term();
     leader = new Leader(platform, settings, record.term(), loop, staleWrites, this::handleFenced);
-    leader.start();
+    leader.start(
+        Timeouts.TICK.multipliedBy(standbyConnection.getUnreachableTickCount()),
+        election.isHandedOver(record.term()));
     announceTerm(record);
   }
 
@@ -157,6 +192,11 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   @Override
   public CompletableFuture<Void> submitJob(JobSubmission submission) {
     return runOnLeader(current -> current.submitJob(submission));
+  }
+
+  @Override
+  public CompletableFuture<Void> upgradeJob(JobSubmission submission) {
+    return runOnLeader(current -> current.findJob(submission.name()).upgradeJob(submission));
   }
 
   @Override
@@ -253,10 +293,25 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         "The coordinator " + settings.name() + " is not the leader");
   }
 
+  /** The ping tells the peer this process's protocol version, so that it can log the cause too. */
+  private void refuseConnection(Connection connection, String cause) {
+    if (!cause.equals(lastRefusal)) LOG.error("Refused the {}: {}", connection, cause);
+    lastRefusal = cause;
+    connection.sendFrame(MessageCodec.COMMANDS.encodeMessage(new Command.Ping()));
+    if (leader != null) leader.handleClose(connection, "it broke the protocol");
+    connection.close();
+  }
+
   private final class ReportListener implements ConnectionListener {
     @Override
     public void handleFrame(Connection connection, byte[] frame) {
-      Report report = MessageCodec.REPORTS.decodeMessage(frame);
+      Report report;
+      try {
+        report = MessageCodec.REPORTS.decodeMessage(frame);
+      } catch (IllegalArgumentException exception) {
+        loop.execute(() -> refuseConnection(connection, String.valueOf(exception.getMessage())));
+        return;
+      }
       loop.execute(
           () -> {
             if (report instanceof Report.AwaitTerm) {
@@ -290,7 +345,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     }
 
     @Override
-    public void handleCommand(Command command) {}
+    public void handleCommand(Command command) {
+      if (command instanceof Command.TakeOver(long term)) election.takeOverTerm(term);
+    }
 
     @Override
     public void handleDisconnect() {}

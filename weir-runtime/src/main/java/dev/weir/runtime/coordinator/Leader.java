@@ -10,6 +10,7 @@ import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
+import dev.weir.runtime.coordinator.context.JobHistory;
 import dev.weir.runtime.coordinator.context.JobRecordStore;
 import dev.weir.runtime.coordinator.context.LeaderContext;
 import dev.weir.runtime.coordinator.election.LeaderElection;
@@ -30,6 +31,7 @@ import dev.weir.state.storage.ObjectStore;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,6 +64,8 @@ final class Leader {
   private final Map<String, CompletableFuture<JobController>> claimsByName = new HashMap<>();
   private final Map<String, String> claimFailuresByName = new TreeMap<>();
   private final CompletableFuture<Void> jobsLoaded = new CompletableFuture<>();
+  private final Map<String, Long> startEventNanos = new LinkedHashMap<>();
+  private boolean isHandover;
   private int shortageTickCount;
   private int workerCount;
 
@@ -95,7 +99,11 @@ final class Leader {
     return jobsLoaded;
   }
 
-  void start() {
+  /** {@code silence} is the time since this coordinator has last heard the previous leader. */
+  void start(Duration silence, boolean isHandover) {
+    this.isHandover = isHandover;
+    startEventNanos.put("last ping of the previous leader", context.getNanos() - silence.toNanos());
+    startEventNanos.put("term began", context.getNanos());
     loadJobs();
     context
         .loop()
@@ -129,6 +137,22 @@ final class Leader {
     return storeCheck.isCutOff()
         ? LeaderElection.Connectivity.LACKS_SNAPSHOT_STORE
         : LeaderElection.Connectivity.SUFFICIENT;
+  }
+
+  boolean hasStandby() {
+    return !context.workers().getStandbys().isEmpty();
+  }
+
+  /** Completes when each running job has published a new checkpoint, or has ended. */
+  CompletableFuture<Void> prepareHandover() {
+    return CompletableFuture.allOf(
+        jobsByName.values().stream()
+            .map(JobController::prepareHandover)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  void requestTakeover() {
+    context.workers().releaseStandby(new Command.TakeOver(getTerm()));
   }
 
   void close() {
@@ -174,6 +198,7 @@ final class Leader {
                     }
                     JobController job = new JobController(context, store.get(), this::countTasks);
                     jobsByName.put(name, job);
+                    if (job.isActive()) recordTakeover(job.getContext().history());
                     claimFailuresByName.remove(name);
                     job.reconcileJob();
                     claim.complete(job);
@@ -191,6 +216,12 @@ final class Leader {
         });
   }
 
+  private void recordTakeover(JobHistory history) {
+    history.recordRestart(
+        "Coordinator %s became the leader".formatted(context.settings().name()), isHandover);
+    startEventNanos.forEach(history::recordEarlierEvent);
+  }
+
   void handleReport(Connection connection, Report report) {
     WorkerSession worker = context.workers().findSession(connection);
     switch (report) {
@@ -206,6 +237,7 @@ final class Leader {
         context.workers().recordHeartbeat(worker, heartbeat);
         if (!wasResponsive) jobsByName.values().forEach(JobController::reconcileJob);
       }
+      case Report.Leaving _ when worker != null -> worker.markLeaving();
       case Report.Prepared prepared when worker != null ->
           jobsByName.values().forEach(job -> job.handlePrepared(prepared));
       case Report.PrepareFailed failed when worker != null -> {

@@ -3,6 +3,7 @@ package dev.weir.runtime.protocol;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.Shard;
 import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
@@ -24,6 +25,9 @@ public sealed interface Command {
   /** A new leader's first message on a spare connection. */
   record AnnounceTerm(LeaderRecord leader) implements Command {}
 
+  /** Tells a standby that the leader of {@code term} is stopping, and has ceased to renew it. */
+  record TakeOver(long term) implements Command {}
+
   /** Makes the worker process tell every later leader that it should get no tasks. */
   record Drain() implements Command {}
 
@@ -32,6 +36,8 @@ public sealed interface Command {
    * manifest to start from.
    *
    * @param origin another job's savepoint to copy, or null
+   * @param trialManifest if not null, the job is running, and this is a recent checkpoint of it.
+   *     The worker then only checks, and changes nothing.
    */
   record Prepare(
       String requestId,
@@ -39,7 +45,8 @@ public sealed interface Command {
       JobRecord.Configuration configuration,
       boolean isSubmission,
       boolean allowsNewParameters,
-      @Nullable Origin origin)
+      @Nullable Origin origin,
+      @Nullable CheckpointManifest trialManifest)
       implements Command {}
 
   /**

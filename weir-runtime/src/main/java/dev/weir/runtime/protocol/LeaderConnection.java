@@ -5,9 +5,9 @@ import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.platform.Connection;
 import dev.weir.runtime.platform.ConnectionListener;
 import dev.weir.runtime.platform.Platform;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -66,6 +66,7 @@ public final class LeaderConnection {
   private int ticksSinceLookup;
   private boolean isLookingUp;
   private boolean hasHeardLeader;
+  private @Nullable String lastRefusal;
 
   public LeaderConnection(Platform platform, EventLoop loop, Listener listener) {
     this.platform = platform;
@@ -202,8 +203,10 @@ public final class LeaderConnection {
             Command command;
             try {
               command = MessageCodec.COMMANDS.decodeMessage(frame);
-            } catch (IllegalArgumentException | UncheckedIOException exception) {
-              LOG.warn("Closing the connection to a coordinator: {}", exception.getMessage());
+            } catch (IllegalArgumentException exception) {
+              if (!Objects.equals(exception.getMessage(), lastRefusal))
+                LOG.error("Closing the connection to a coordinator: {}", exception.getMessage());
+              lastRefusal = exception.getMessage();
               source.close();
               closeConnection(source, "it broke the protocol");
               return;

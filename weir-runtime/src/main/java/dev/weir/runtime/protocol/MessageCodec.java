@@ -2,25 +2,62 @@ package dev.weir.runtime.protocol;
 
 import dev.weir.runtime.checkpoint.RecordJson;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
  * Encodes the records of one sealed interface as the protocol version, the record's name and JSON.
  */
 public final class MessageCodec<T> {
+  /** Starts every message. It is a checksum of the names and types in all messages. */
+  public static final String VERSION_PREFIX = computeVersion() + " ";
+
   public static final MessageCodec<Command> COMMANDS = new MessageCodec<>(Command.class);
   public static final MessageCodec<Report> REPORTS = new MessageCodec<>(Report.class);
-
-  /** Starts every message. It changes whenever a message does. */
-  public static final String VERSION_PREFIX = "3 ";
 
   private final Map<String, Class<? extends T>> typesByHeader = new HashMap<>();
 
   private MessageCodec(Class<T> baseType) {
     registerTypes(baseType, baseType);
+  }
+
+  private static String computeVersion() {
+    SortedSet<String> schema = new TreeSet<>();
+    describeType(Command.class, schema);
+    describeType(Report.class, schema);
+    return HexFormat.of().toHexDigits(schema.toString().hashCode());
+  }
+
+  /** Adds {@code type} and all that it contains to {@code schema}. */
+  private static void describeType(Type type, Set<String> schema) {
+    if (type instanceof ParameterizedType generic) {
+      for (Type argument : generic.getActualTypeArguments()) describeType(argument, schema);
+    } else if (type instanceof Class<?> plain && schema.add(plain.getName())) {
+      if (plain.isEnum()) {
+        for (Object constant : plain.getEnumConstants())
+          schema.add(plain.getName() + " " + ((Enum<?>) constant).name());
+      } else if (plain.isRecord()) {
+        for (RecordComponent component : plain.getRecordComponents()) {
+          schema.add(
+              String.join(
+                  " ",
+                  plain.getName(),
+                  component.getName(),
+                  component.getGenericType().getTypeName()));
+          describeType(component.getGenericType(), schema);
+        }
+      } else if (plain.isSealed()) {
+        for (Class<?> subtype : plain.getPermittedSubclasses()) describeType(subtype, schema);
+      }
+    }
   }
 
   private void registerTypes(Class<T> baseType, Class<?> type) {
@@ -43,16 +80,21 @@ public final class MessageCodec<T> {
         RecordJson.encodeRecord(message));
   }
 
-  /** Throws an unchecked exception for a malformed frame, which closes its connection. */
+  /** Throws {@link IllegalArgumentException} for a malformed frame, or one of another version. */
   public T decodeMessage(byte[] frame) {
     String header = RecordJson.readHeader(frame);
     Class<? extends T> type = typesByHeader.get(header);
-    if (type == null)
-      throw new IllegalArgumentException("Unknown message type or protocol version");
+    if (type == null) {
+      throw new IllegalArgumentException(
+          header.startsWith(VERSION_PREFIX)
+              ? "Unknown message type"
+              : "The peer runs another build of Weir: its protocol version is %s, expected %s. Run the same build in all processes."
+                  .formatted(header.replaceAll("(?s)[^0-9a-f].*", ""), VERSION_PREFIX.strip()));
+    }
     try {
       return Objects.requireNonNull(RecordJson.decodeRecord(frame, header, type));
     } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      throw new IllegalArgumentException(exception.getMessage(), exception);
     }
   }
 }

@@ -16,6 +16,9 @@ public final class Timeouts {
   /** A connection that makes no progress for this many ticks is closed. */
   public static final int CONNECTION_TICKS = 40;
 
+  /** The longest time that a stopping process takes to hand its work over. */
+  public static final Duration SHUTDOWN = Duration.ofSeconds(10);
+
   private Timeouts() {}
 
   public static int countTicks(Duration duration) {

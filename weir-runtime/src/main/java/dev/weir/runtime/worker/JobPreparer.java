@@ -4,6 +4,7 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.EventTime;
@@ -68,8 +69,8 @@ final class JobPreparer {
             : platform.objects().withPrefix(JobRecord.getPrefix(origin.jobId()));
     savedRef = origin == null ? command.job().checkpoints().saved() : origin.savepoint();
     saved =
-        savedRef == null
-            ? null
+        savedRef == null || isTrial()
+            ? command.trialManifest()
             : CheckpointManifest.FORMAT.readDocument(savedObjects, savedRef.manifestObject());
     job =
         catalog.loadJob(
@@ -117,7 +118,12 @@ final class JobPreparer {
     }
     Sink sink = job.plan().getGraph().sink();
 
-    OutputCheck.checkLastCommit(sink, callServer(sink::readLastCommit), command.job().id(), log);
+    Optional<CommitRecord> lastCommit = callServer(sink::readLastCommit);
+    // In a trial, the job's own output advances while it is being checked.
+    if (!isTrial()
+        || lastCommit.filter(commit -> commit.jobId().equals(command.job().id())).isEmpty())
+      OutputCheck.checkLastCommit(sink, lastCommit, command.job().id(), log);
+    if (isTrial()) return Objects.requireNonNull(savedRef);
 
     if (origin != null && origin.continuesOutput()) {
       new OldOutputCheck(catalog, savedObjects, Objects.requireNonNull(saved)).checkOutput();
@@ -148,6 +154,10 @@ final class JobPreparer {
     return manifest.createRef(
         name,
         savedRef == null ? platform.scheduler().getEpochMillis() : savedRef.triggerEpochMillis());
+  }
+
+  private boolean isTrial() {
+    return command.trialManifest() != null;
   }
 
   /** Returns the shard counts. Those of removed streams are kept, in case a stream returns. */
@@ -204,7 +214,8 @@ final class JobPreparer {
               .formatted(firstSourceName));
     }
 
-    if (!command.job().checkpoints().unpublished().isEmpty()
+    if (!isTrial()
+        && !command.job().checkpoints().unpublished().isEmpty()
         && (!shape.sinkType().equals(job.plan().getGraph().sink().getClass().getName())
             || !describeStreams().equals(shape.streamColumns()))) {
       throw new ConfigurationException(

@@ -21,6 +21,7 @@ import dev.weir.runtime.publish.OutputCopy;
 import dev.weir.state.StateBackend;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,7 +46,9 @@ public final class Worker implements AutoCloseable {
   private final Preloader preloader;
   private final Map<String, WorkerAttempt> attemptsByJobId = new ConcurrentHashMap<>();
   private final CacheIndex cacheIndex;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private boolean isDraining;
+  private boolean isLeaving;
   private long pingCount;
 
   public Worker(
@@ -91,6 +94,25 @@ public final class Worker implements AutoCloseable {
     loop.repeatEvent(Timeouts.TICK, this::handleTick);
   }
 
+  /**
+   * Has the leader move this worker's tasks at a checkpoint, and then stops the worker. The future
+   * completes when the process may exit.
+   */
+  public CompletableFuture<Void> shutDown() {
+    loop.execute(
+        () -> {
+          isLeaving = true;
+          leader.sendReport(new Report.Leaving());
+          loop.scheduleEvent(Timeouts.SHUTDOWN, this::close);
+          closeIfHandedOver();
+        });
+    return closed;
+  }
+
+  private void closeIfHandedOver() {
+    if (isLeaving && attemptsByJobId.isEmpty()) close();
+  }
+
   /** Stops the worker in the background. */
   @Override
   public void close() {
@@ -99,6 +121,7 @@ public final class Worker implements AutoCloseable {
           leader.close("the worker is stopping");
           context.links().closeLinks();
           loop.close();
+          closed.complete(null);
         });
   }
 
@@ -188,6 +211,7 @@ public final class Worker implements AutoCloseable {
           .getBlockingExecutor()
           .execute(() -> context.stateBackend().deleteLocalFiles(jobId));
     }
+    closeIfHandedOver();
   }
 
   private final class LeaderListener implements LeaderConnection.Listener {
@@ -211,6 +235,7 @@ public final class Worker implements AutoCloseable {
           if (pingCount++ % 2 == 0) sendHeartbeat();
         }
         case Command.WatchStandby _, Command.AnnounceTerm _ -> {} // For the LeaderConnection.
+        case Command.TakeOver _ -> {} // For a standby.
         case Command.Drain _ -> isDraining = true;
         case Command.Prepare prepare -> prepareJob(prepare);
         case Command.Probe probe -> prober.probeServers(probe);
@@ -232,6 +257,7 @@ public final class Worker implements AutoCloseable {
     public void handleDisconnect() {
       attemptsByJobId.values().forEach(WorkerAttempt::cancel);
       attemptsByJobId.clear();
+      closeIfHandedOver();
     }
   }
 

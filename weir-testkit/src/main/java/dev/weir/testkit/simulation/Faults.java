@@ -85,8 +85,9 @@ final class Faults {
   private void shutDownNode() {
     SimulatedNode node = drawNode();
     if (node.process == null) return;
-    loop.scheduleAction(node.process, 0, node.shutdownAction);
-    loop.scheduleAction(random.drawNanos(1, 500), () -> crashNode(node, "shutdown"));
+    var _ = cluster.shutDownNode(node.name, Duration.ofNanos(beginFault("shutdown", node)));
+    if (random.nextBoolean())
+      loop.scheduleAction(random.drawNanos(1, 500), () -> crashNode(node, "crash during shutdown"));
   }
 
   /** For the rest of the run, loses one worker, or its route to another worker or to a server. */

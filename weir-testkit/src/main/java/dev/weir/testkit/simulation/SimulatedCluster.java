@@ -5,6 +5,7 @@ import dev.weir.runtime.coordinator.Coordinator;
 import dev.weir.runtime.coordinator.CoordinatorSettings;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.platform.ProtocolObserver;
+import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.worker.Worker;
 import dev.weir.runtime.worker.WorkerSettings;
 import dev.weir.state.StateBackend;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +153,31 @@ public final class SimulatedCluster implements AutoCloseable {
         .forEach(node -> crashNode(node, 0, downtime.toNanos(), LocalDisk.Condition.CURRENT));
   }
 
+  /**
+   * Sends the node's process a termination signal, and restarts it {@code downtime} after its exit.
+   */
+  public CompletableFuture<Void> shutDownNode(String nodeName, Duration downtime) {
+    SimulatedNode node =
+        nodes.stream().filter(other -> other.name.equals(nodeName)).findAny().orElseThrow();
+    SimulatedProcess process = node.process;
+    CompletableFuture<Void> exited = new CompletableFuture<>();
+    Runnable exit =
+        () -> {
+          if (Objects.equals(node.process, process)) restartNode(nodeName, downtime);
+          exited.complete(null);
+        };
+    if (process != null)
+      loop.scheduleAction(
+          process,
+          0,
+          () -> {
+            var _ = node.shutdownAction.get().thenRun(() -> loop.scheduleAction(0, exit));
+          });
+    // The shutdown hook has this timeout too.
+    loop.scheduleAction(Timeouts.SHUTDOWN.plusSeconds(1).toNanos(), exit);
+    return exited;
+  }
+
   /** Stops all threads of the node's process for {@code duration}. Its connections stay open. */
   public void pauseNode(String nodeName, Duration duration) {
     for (SimulatedNode node : nodes) {
@@ -224,7 +251,7 @@ public final class SimulatedCluster implements AutoCloseable {
     node.process = null;
     node.control = null;
     node.stateBackend = null;
-    node.shutdownAction = () -> {};
+    node.shutdownAction = CompletableFuture::new;
     network.dropConnections(process, silenceNanos);
     loop.scheduleAction(
         downtimeNanos,
@@ -268,7 +295,7 @@ public final class SimulatedCluster implements AutoCloseable {
         new Coordinator(platform, new CoordinatorSettings(node.name, process.getPid(), "", true));
     coordinator.start();
     node.control = coordinator;
-    node.shutdownAction = coordinator::close;
+    node.shutdownAction = coordinator::shutDown;
   }
 
   private void startWorker(SimulatedNode node, SimulatedProcess process, Platform platform) {
@@ -301,7 +328,7 @@ public final class SimulatedCluster implements AutoCloseable {
             Objects.requireNonNull(jobLoader),
             new SimulatedMachineProbe(process));
     worker.start();
-    node.shutdownAction = worker::close;
+    node.shutdownAction = worker::shutDown;
   }
 
   /** Releases memory and files. Call it after {@link EventLoop#runScenario} has returned. */

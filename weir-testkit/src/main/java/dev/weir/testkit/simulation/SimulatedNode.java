@@ -2,6 +2,8 @@ package dev.weir.testkit.simulation;
 
 import dev.weir.runtime.control.ClusterControl;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs one coordinator or one worker process at a time. */
@@ -24,7 +26,7 @@ final class SimulatedNode {
   @Nullable OwningStateBackend stateBackend;
 
   /** Asks the process to stop, as a termination signal does. */
-  Runnable shutdownAction = () -> {};
+  Supplier<CompletableFuture<Void>> shutdownAction = CompletableFuture::new;
 
   SimulatedNode(String name, boolean isCoordinator, @Nullable LocalDisk disk, SeededRandom random) {
     clockSkewMillis = random.nextLong(-MAX_CLOCK_SKEW_MILLIS, MAX_CLOCK_SKEW_MILLIS);

@@ -100,25 +100,37 @@ final class Operator {
   }
 
   private void submitJob(String kind, int parallelism, SavepointOrigin origin) {
-    JobSubmission submission =
-        new JobSubmission(
-            name,
-            new JobDefinition("ledger", null, Map.of(Scenario.JOB_FLAG, name), "/", Map.of()),
-            new JobSettings(
-                parallelism,
-                settings.checkpointIntervalMillis(),
-                settings.minWorkerCount(),
-                clockJumpDecisions),
-            false,
-            origin);
+    JobSubmission submission = createSubmission(parallelism, "/", origin);
     sendRequest(
         origin == null ? kind : "fork",
         control -> control.submitJob(submission).thenApply(_ -> name));
   }
 
+  /** Returns whether the job has switched to a definition with {@code workingDirectory}. */
+  boolean upgradeJob(int parallelism, String workingDirectory) {
+    JobSubmission submission = createSubmission(parallelism, workingDirectory, null);
+    return sendRequest("upgrade", control -> control.upgradeJob(submission).thenApply(_ -> name))
+        .isPresent();
+  }
+
+  private JobSubmission createSubmission(
+      int parallelism, String workingDirectory, SavepointOrigin origin) {
+    return new JobSubmission(
+        name,
+        new JobDefinition(
+            "ledger", null, Map.of(Scenario.JOB_FLAG, name), workingDirectory, Map.of()),
+        new JobSettings(
+            parallelism,
+            settings.checkpointIntervalMillis(),
+            settings.minWorkerCount(),
+            clockJumpDecisions),
+        false,
+        origin);
+  }
+
   /** Runs one random operation. It may overlap with others. */
   void runOperation() {
-    switch (random.nextInt(8)) {
+    switch (random.nextInt(10)) {
       case 0, 1 -> sendRequest("savepoint", control -> control.createSavepoint(name));
       case 2 -> deleteSavepoint();
       case 3 ->
@@ -130,6 +142,7 @@ final class Operator {
             "rescale",
             control -> control.rescaleJob(name, parallelism).thenApply(_ -> parallelism));
       }
+      case 7, 8 -> upgradeJob(drawParallelism(), "/" + random.nextInt(3));
       default -> {
         String worker = "worker" + random.nextInt(settings.cluster().workerCount());
         sendRequest("drain", control -> control.drainWorker(worker).thenApply(_ -> worker));

@@ -112,9 +112,10 @@ public final class AttemptController {
   }
 
   public void deployTasks() {
+    JobRecord record = job.getRecord();
     job.manifests()
         .loadManifest(
-            Objects.requireNonNull(job.getRecord().checkpoints().saved()),
+            Objects.requireNonNull(record.checkpoints().saved()),
             loop,
             retrier,
             manifest -> {
@@ -123,8 +124,7 @@ public final class AttemptController {
                 workers
                     .get(index)
                     .sendCommand(
-                        DeploymentBuilder.buildDeployment(
-                            job, id, nextCheckpoint, placement, manifest, index));
+                        DeploymentBuilder.buildDeployment(record, placement, manifest, index));
               trace.recordDeployment();
             },
             listener::handleFailure);
@@ -188,6 +188,7 @@ public final class AttemptController {
     JobRecord record = job.getRecord();
     if (pending != null
         || !record.goal().state().isActive()
+        || listener.isLastCheckpointSaved()
         || record.checkpoints().unpublished().size() >= MAX_UNPUBLISHED_COUNT
         || !schedule.isDue(nextCheckpoint, job.leader().getNanos())) {
       return;

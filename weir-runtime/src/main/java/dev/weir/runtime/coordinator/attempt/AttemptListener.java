@@ -16,6 +16,9 @@ public interface AttemptListener {
   JobRecord completeSave(
       JobRecord saved, CheckpointManifest manifest, Optional<String> haltMessage);
 
+  /** Returns whether a planned change follows the publication of the latest checkpoint. */
+  boolean isLastCheckpointSaved();
+
   /** The checkpoint is durably saved. The attempt may have ended meanwhile. */
   void handleSaved(SavedChanges saved);
 

@@ -1,9 +1,9 @@
 package dev.weir.runtime.coordinator.attempt;
 
 import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
-import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Placement;
@@ -12,19 +12,16 @@ import dev.weir.state.KeyGroups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Selects the part of a manifest that one worker needs. */
-final class DeploymentBuilder {
+public final class DeploymentBuilder {
   private DeploymentBuilder() {}
 
-  static Command.Deploy buildDeployment(
-      JobContext job,
-      AttemptId attempt,
-      long firstCheckpoint,
-      Placement placement,
-      CheckpointManifest manifest,
-      int workerIndex) {
+  /** Builds a command for the epoch of {@code record}, which has saved no checkpoint yet. */
+  public static Command.Deploy buildDeployment(
+      JobRecord record, Placement placement, CheckpointManifest manifest, int workerIndex) {
     List<KeyGroupRange> ranges =
         placement.listTasks(workerIndex).stream()
             .map(task -> KeyGroups.getRange(task, placement.getParallelism()))
@@ -61,12 +58,12 @@ final class DeploymentBuilder {
                   .toList()));
     }
     return new Command.Deploy(
-        attempt,
-        job.getRecord().name(),
-        job.getConfiguration(),
+        new AttemptId(record.id(), record.epoch()),
+        record.name(),
+        Objects.requireNonNull(record.configuration()),
         placement,
         workerIndex,
-        firstCheckpoint,
+        record.checkpoints().nextCheckpoint(),
         sources,
         partitionCounts,
         operators,

@@ -52,6 +52,11 @@ final class RecoveryTrace {
     events.add(
         "saved checkpoint %d triggered %d"
             .formatted(saved.checkpoint(), saved.triggerEpochMillis() - decisionMillis));
+    job.history()
+        .takeEarlierEvents()
+        .forEach(
+            (name, nanos) ->
+                events.add(name + " " + TimeUnit.NANOSECONDS.toMillis(nanos - decisionNanos)));
     recordEvent("epoch written", "");
   }
 

@@ -10,6 +10,7 @@ import dev.weir.runtime.control.JobStatus.RecoveryStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,6 +49,7 @@ public final class JobHistory {
   /** The causes of the open recovery that are lost workers, by worker name. */
   private final Map<String, String> lossCauses = new TreeMap<>();
 
+  private final Map<String, Long> earlierEventNanos = new LinkedHashMap<>();
   private long recoveryStartNanos;
   private boolean isChanged;
 
@@ -188,6 +190,17 @@ public final class JobHistory {
             isPlanned,
             -1));
     isChanged = true;
+  }
+
+  /** Records a step that has led to the open recovery, for its line in the log. */
+  public void recordEarlierEvent(String name, long nanos) {
+    if (findOpenRecovery().isPresent()) earlierEventNanos.put(name, nanos);
+  }
+
+  public Map<String, Long> takeEarlierEvents() {
+    Map<String, Long> events = new LinkedHashMap<>(earlierEventNanos);
+    earlierEventNanos.clear();
+    return events;
   }
 
   public void recordRunning() {

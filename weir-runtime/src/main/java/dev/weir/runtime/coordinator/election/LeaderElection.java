@@ -58,6 +58,7 @@ public final class LeaderElection {
   private volatile @Nullable String outage;
   private volatile Connectivity lastConnectivity = Connectivity.SUFFICIENT;
   private volatile long resignedTerm;
+  private volatile long releasedTerm;
 
   // Used by one poll at a time, on the blocking executor.
   private final SilenceTimeout timeout = new SilenceTimeout();
@@ -102,6 +103,16 @@ public final class LeaderElection {
    */
   public void resignTerm(long term) {
     resignedTerm = term;
+  }
+
+  /** Takes over at the next poll, because the leader of {@code term} has asked for it. */
+  public void takeOverTerm(long term) {
+    releasedTerm = term;
+  }
+
+  /** Returns whether the previous leader has asked this coordinator to begin {@code term}. */
+  public boolean isHandedOver(long term) {
+    return releasedTerm > 0 && term == releasedTerm + 1;
   }
 
   public void close() {
@@ -163,7 +174,9 @@ public final class LeaderElection {
     int neededReadCount =
         Math.max(timeout.getTickCount() + 1, isSilent ? 0 : TAKEOVER_READ_COUNT)
             + (deferralPollCount > 0 ? TAKEOVER_READ_COUNT : 0);
-    return isOwnPredecessor || unchangedReadCount >= neededReadCount
+    return isOwnPredecessor
+            || leader.term() == releasedTerm
+            || unchangedReadCount >= neededReadCount
         ? writeRecord(leader.term() + 1, version)
         : Optional.of(leader);
   }

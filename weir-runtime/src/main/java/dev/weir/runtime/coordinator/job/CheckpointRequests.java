@@ -14,7 +14,10 @@ final class CheckpointRequests {
   public enum Kind {
     SAVEPOINT,
     STOP,
-    RESTART
+    RESTART,
+    UPGRADE,
+    /** Another coordinator becomes the leader. */
+    HANDOVER
   }
 
   private static final class Request {
@@ -47,6 +50,12 @@ final class CheckpointRequests {
 
   boolean hasRequest(Kind kind) {
     return requests.stream().anyMatch(request -> request.kind == kind);
+  }
+
+  /** Returns whether a request has its checkpoint, and ends the attempt when that is published. */
+  boolean hasLastCheckpoint() {
+    return requests.stream()
+        .anyMatch(request -> request.checkpoint != 0 && request.kind != Kind.SAVEPOINT);
   }
 
   boolean awaitsCheckpoint() {

@@ -25,12 +25,14 @@ import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +47,7 @@ import org.slf4j.LoggerFactory;
  * Attempting         -> BackingOff   a failure, the loss of a worker or a planned restart
  * Attempting         -> Waiting      the job has ended
  * BackingOff         -> Waiting      the delay has passed
- * any but Preparing  -> Preparing    a submission or a new partition
+ * any but Preparing  -> Preparing    a submission, an upgrade or a new partition
  * Preparing          -> Waiting      a worker has answered, or the job was cancelled
  * Preparing          -> Suspended    the same, if it came from there
  * Suspended          -> Waiting      an accepted submission is durable
@@ -80,6 +82,7 @@ public final class JobController implements AttemptListener {
   private final WorkerSupervisor supervisor;
   private final JobMonitor monitor;
   private Phase phase;
+  private @Nullable Upgrade latestUpgrade;
 
   /** Whether this term has compared the record with the output. One comparison is enough. */
   private boolean isOutputChecked;
@@ -102,10 +105,6 @@ public final class JobController implements AttemptListener {
     monitor = new JobMonitor(job);
     supervisor = new WorkerSupervisor(job, monitor);
     phase = leader.settings().resumesJobs() ? new Waiting() : new Suspended();
-    if (isActive())
-      job.history()
-          .recordRestart(
-              "Coordinator %s became the leader".formatted(leader.settings().name()), false);
   }
 
   public GarbageCollector getCollector() {
@@ -124,6 +123,10 @@ public final class JobController implements AttemptListener {
     return phase instanceof Preparing preparing
         ? Optional.of(preparing.preparation())
         : Optional.empty();
+  }
+
+  Optional<Upgrade> getUpgrade() {
+    return Optional.ofNullable(latestUpgrade).filter(upgrade -> !upgrade.getResult().isDone());
   }
 
   public WorkerSupervisor getSupervisor() {
@@ -149,7 +152,7 @@ public final class JobController implements AttemptListener {
     switch (phase) {
       case Attempting(var attempt) -> attempt.advanceProtocol();
       case Preparing preparing -> {
-        if (!job.store().hasPendingChanges()) preparing.preparation().ensureSent(job);
+        if (!job.store().hasPendingChanges()) preparing.preparation().ensureSent(job, null);
       }
       case Waiting _ -> {
         if (canStartAttempt()) raiseEpoch();
@@ -162,7 +165,9 @@ public final class JobController implements AttemptListener {
     return phase instanceof Waiting
         && !job.store().hasPendingChanges()
         && isActive()
-        && placements.findShortage().isEmpty();
+        && placements.findShortage().isEmpty()
+        // Workers that fail together then cost one restore.
+        && !job.leader().workers().expectsLoss();
   }
 
   public void handleTick() {
@@ -171,6 +176,7 @@ public final class JobController implements AttemptListener {
     monitor.handleTick(getAttempt().orElse(null));
     getPreparation()
         .map(Preparation::getConfiguration)
+        .or(() -> getUpgrade().filter(Upgrade::isChecked).map(Upgrade::getConfiguration))
         .or(() -> isActive() ? Optional.of(job.getConfiguration()) : Optional.empty())
         .map(
             configuration ->
@@ -179,12 +185,13 @@ public final class JobController implements AttemptListener {
     if (!(phase instanceof Attempting(var attempt))) return;
     if (attempt.isRunning() && !requests.hasRequest(Kind.RESTART)) {
       placements
-          .findReasonToMove(attempt.getWorkers())
+          .findReasonToMove(attempt.getWorkers(), supervisor.isLagHigh())
           .ifPresent(
               reason -> {
                 var _ = requestCheckpoint(Kind.RESTART, reason);
               });
     }
+    getUpgrade().ifPresent(upgrade -> upgrade.advanceStep(attempt));
     attempt.handleTick();
     getAttempt()
         .flatMap(supervisor::handleTick)
@@ -228,7 +235,20 @@ public final class JobController implements AttemptListener {
     return next.getResult();
   }
 
+  CompletableFuture<Void> startUpgrade(JobRecord.Configuration configuration) {
+    latestUpgrade = new Upgrade(this, configuration);
+    return latestUpgrade.getResult();
+  }
+
+  /** Publishes a new checkpoint, so that the next leader has little to replay. */
+  public CompletableFuture<?> prepareHandover() {
+    return getAttempt().filter(AttemptController::isRunning).isPresent()
+        ? requestCheckpoint(Kind.HANDOVER, "")
+        : CompletableFuture.completedFuture(null);
+  }
+
   public void handlePrepared(Report.Prepared report) {
+    getUpgrade().ifPresent(upgrade -> upgrade.handlePrepared(report));
     Preparation accepted = getPreparation().orElse(null);
     if (accepted == null || !accepted.hasRequestId(report.requestId())) return;
     endPreparation();
@@ -238,7 +258,8 @@ public final class JobController implements AttemptListener {
             record -> accepted.applyTo(record, report.restorePoint()),
             () -> {
               if (phase instanceof Suspended) phase = new Waiting();
-              if (accepted.isSubmission()) placements.recordSubmission(accepted.findOriginJobId());
+              if (accepted.getKind() == Preparation.Kind.SUBMISSION)
+                placements.recordSubmission(accepted.findOriginJobId());
               isOutputChecked = true;
               restarts.recordProgress();
               accepted.getResult().complete(null);
@@ -247,10 +268,13 @@ public final class JobController implements AttemptListener {
   }
 
   public void handlePrepareFailed(Report.PrepareFailed report) {
-    if (getPreparation().filter(current -> current.hasRequestId(report.requestId())).isEmpty())
-      return;
+    getUpgrade().ifPresent(upgrade -> upgrade.handlePrepareFailed(report));
+    Preparation refused = getPreparation().orElse(null);
+    if (refused == null || !refused.hasRequestId(report.requestId())) return;
     failPreparation(report.failure().message());
-    if (isActive()) handleFailure(report.failure());
+    // After a refused upgrade, the previous configuration continues.
+    if (isActive() && refused.getKind() != Preparation.Kind.UPGRADE)
+      handleFailure(report.failure());
   }
 
   private void failPreparation(String message) {
@@ -283,6 +307,7 @@ public final class JobController implements AttemptListener {
   /** Ends the job at once. Saved checkpoints that are not published yet wait for a resume. */
   void endJob(JobState state, String message, Runnable completionHandler) {
     endAttempt(state == JobState.CANCELLED);
+    getUpgrade().ifPresent(upgrade -> upgrade.refuseRequest(message));
     failPreparation(message);
     job.store()
         .updateRecord(
@@ -297,8 +322,15 @@ public final class JobController implements AttemptListener {
     restarts.forgetWorker(worker);
     placements.recordWorkerLoss();
     getPreparation().ifPresent(preparation -> preparation.handleWorkerLoss(worker));
-    if (phase instanceof Attempting(var attempt) && attempt.getWorkers().contains(worker))
-      restartJob(cause, false, Duration.ZERO);
+    getUpgrade().ifPresent(upgrade -> upgrade.handleWorkerLoss(worker));
+    if (phase instanceof Attempting(var attempt) && attempt.getWorkers().contains(worker)) {
+      // A loss during a restore is likely to be one of several.
+      restartJob(cause, false, attempt.isRunning() ? Duration.ZERO : Timeouts.TICK);
+      job.history()
+          .recordEarlierEvent("last answer of " + worker.getName(), worker.getLastPongNanos());
+    } else if (worker.isLeaving()) {
+      return;
+    }
     if (placements.wasUsed(worker)) job.history().recordWorkerLoss(worker.getName(), cause);
   }
 
@@ -358,7 +390,7 @@ public final class JobController implements AttemptListener {
       JobRecord saved, CheckpointManifest manifest, Optional<String> haltMessage) {
     Set<Kind> kinds = requests.assignCheckpoint(manifest.checkpoint());
     JobRecord record = saved.withWorkerCount(placements.getLastWorkerCount());
-    if (kinds.contains(Kind.SAVEPOINT) || kinds.contains(Kind.STOP))
+    if (kinds.contains(Kind.SAVEPOINT) || kinds.contains(Kind.STOP) || kinds.contains(Kind.UPGRADE))
       record = record.withCheckpoints(record.checkpoints().withSavepoint());
     if (manifest.isInputFinished())
       return record.withGoal(new Goal(JobState.FINISHED, "All input is published.", true));
@@ -366,6 +398,11 @@ public final class JobController implements AttemptListener {
     return haltMessage.isPresent()
         ? record.withGoal(new Goal(JobState.HALTED, haltMessage.get(), true))
         : record;
+  }
+
+  @Override
+  public boolean isLastCheckpointSaved() {
+    return requests.hasLastCheckpoint();
   }
 
   static Goal createStoppedGoal(long checkpoint) {
@@ -392,6 +429,8 @@ public final class JobController implements AttemptListener {
       requests.completeRequests(Kind.STOP, checkpoint);
       finishJob();
     } else {
+      requests.completeRequests(Kind.HANDOVER, checkpoint);
+      requests.completeRequests(Kind.UPGRADE, checkpoint);
       requests
           .completeRequests(Kind.RESTART, checkpoint)
           .filter(_ -> phase instanceof Attempting)
@@ -406,7 +445,9 @@ public final class JobController implements AttemptListener {
     String state = goal.state().name().toLowerCase(Locale.ROOT);
     LOG.info("Job {} is {}: {}", job.getRecord().name(), state, goal.message());
     job.history().recordEnd(goal);
-    requests.failRequests("The job is %s: %s".formatted(state, goal.message()));
+    String message = "The job is %s: %s".formatted(state, goal.message());
+    requests.failRequests(message);
+    getUpgrade().ifPresent(upgrade -> upgrade.refuseRequest(message));
   }
 
   /** Returns the status of a job that has a configuration. */

@@ -29,17 +29,40 @@ import org.jspecify.annotations.Nullable;
 public record JobOperations(JobController controller) {
   private static final int MAX_SAVEPOINT_COUNT = 100;
 
-  /** A definition is named by its content, so a repeated submission is recognized. */
   public CompletableFuture<Void> submitJob(
       JobSubmission submission, Command.@Nullable Origin origin) {
+    return storeConfiguration(submission)
+        .thenCompose(configuration -> prepareJob(configuration, submission.isUpgrade(), origin));
+  }
+
+  public CompletableFuture<Void> upgradeJob(JobSubmission submission) {
+    return storeConfiguration(submission).thenCompose(this::startUpgrade);
+  }
+
+  /** A definition is named by its content, so a repeated request is recognized. */
+  private CompletableFuture<JobRecord.Configuration> storeConfiguration(JobSubmission submission) {
     byte[] definition = JobRecord.DEFINITION_FORMAT.encodeDocument(submission.definition());
-    JobRecord.Configuration configuration =
-        new JobRecord.Configuration(
-            JobRecord.DEFINITION_PREFIX + ContentObjects.computeDigest(definition),
-            submission.settings());
-    return runBlocking(() -> storeDefinition(configuration.definitionObject(), definition))
+    String name = JobRecord.DEFINITION_PREFIX + ContentObjects.computeDigest(definition);
+    return runBlocking(() -> storeDefinition(name, definition))
         .thenCompose(_ -> updateRecord(record -> record))
-        .thenCompose(_ -> prepareJob(configuration, submission.isUpgrade(), origin));
+        .thenApply(_ -> new JobRecord.Configuration(name, submission.settings()));
+  }
+
+  private CompletableFuture<Void> startUpgrade(JobRecord.Configuration configuration) {
+    Optional<Upgrade> current = controller.getUpgrade();
+    if (current.filter(upgrade -> upgrade.getConfiguration().equals(configuration)).isPresent())
+      return current.get().getResult();
+    checkNoUpgrade();
+    if (!controller.isActive() || !getRecord().goal().state().isActive())
+      throw refuseRequest("The job is not running; pass the changes to weir resume");
+    return configuration.equals(getRecord().configuration())
+        ? CompletableFuture.completedFuture(null)
+        : controller.startUpgrade(configuration);
+  }
+
+  private void checkNoUpgrade() {
+    if (controller.getUpgrade().isPresent())
+      throw refuseRequest("The job is being upgraded; repeat the request when that has ended");
   }
 
   private CompletableFuture<Void> prepareJob(
@@ -137,6 +160,7 @@ public record JobOperations(JobController controller) {
     JobSettings settings = getJob().getConfiguration().settings().withParallelism(parallelism);
     if (!controller.isActive())
       throw refuseRequest("The job is not running; pass --parallelism when you resume it");
+    checkNoUpgrade();
     return updateRecord(
             record ->
                 record.withConfiguration(

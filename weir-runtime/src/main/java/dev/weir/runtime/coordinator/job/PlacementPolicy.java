@@ -88,8 +88,17 @@ final class PlacementPolicy {
                 .formatted(count, neededCount));
   }
 
-  /** Returns why the job should restart from a new checkpoint with other workers. */
-  Optional<String> findReasonToMove(List<WorkerSession> current) {
+  /**
+   * Returns why the job should restart from a new checkpoint with other workers. While {@code
+   * isLagHigh}, a worker's shutdown waits, so that a rolling restart goes no faster than the job
+   * catches up.
+   */
+  Optional<String> findReasonToMove(List<WorkerSession> current, boolean isLagHigh) {
+    List<WorkerSession> leaving = current.stream().filter(WorkerSession::isLeaving).toList();
+    if (!leaving.isEmpty())
+      return isLagHigh && leaving.stream().noneMatch(WorkerSession::isLeavingSoon)
+          ? Optional.empty()
+          : Optional.of("Worker %s shuts down".formatted(leaving.getFirst().getName()));
     List<WorkerSession> selected = selectWorkers();
     if (current.stream().anyMatch(worker -> worker.isDraining() && !selected.contains(worker)))
       return Optional.of("A worker is drained");

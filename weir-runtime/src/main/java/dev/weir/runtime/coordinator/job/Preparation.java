@@ -1,5 +1,6 @@
 package dev.weir.runtime.coordinator.job;
 
+import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.JobState;
@@ -18,8 +19,15 @@ import org.jspecify.annotations.Nullable;
  * accepted or refused it.
  */
 public final class Preparation {
+  enum Kind {
+    SUBMISSION,
+    /** A submission that replaces the configuration of a running job. */
+    UPGRADE,
+    NEW_PARTITION
+  }
+
   private final JobRecord.Configuration configuration;
-  private final boolean isSubmission;
+  private final Kind kind;
   private final boolean allowsNewParameters;
   private final Command.@Nullable Origin origin;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
@@ -28,11 +36,11 @@ public final class Preparation {
 
   private Preparation(
       JobRecord.Configuration configuration,
-      boolean isSubmission,
+      Kind kind,
       boolean allowsNewParameters,
       Command.@Nullable Origin origin) {
     this.configuration = configuration;
-    this.isSubmission = isSubmission;
+    this.kind = kind;
     this.allowsNewParameters = allowsNewParameters;
     this.origin = origin;
   }
@@ -41,11 +49,15 @@ public final class Preparation {
       JobRecord.Configuration configuration,
       boolean allowsNewParameters,
       Command.@Nullable Origin origin) {
-    return new Preparation(configuration, true, allowsNewParameters, origin);
+    return new Preparation(configuration, Kind.SUBMISSION, allowsNewParameters, origin);
   }
 
   static Preparation createForNewPartition(JobRecord.Configuration configuration) {
-    return new Preparation(configuration, false, false, null);
+    return new Preparation(configuration, Kind.NEW_PARTITION, false, null);
+  }
+
+  static Preparation createForUpgrade(JobRecord.Configuration configuration) {
+    return new Preparation(configuration, Kind.UPGRADE, true, null);
   }
 
   /**
@@ -55,15 +67,15 @@ public final class Preparation {
   JobRecord applyTo(JobRecord record, CheckpointRef restorePoint) {
     JobRecord prepared =
         record.withCheckpoints(record.checkpoints().withRestorePoint(restorePoint));
-    if (!isSubmission) return prepared;
+    if (kind == Kind.NEW_PARTITION) return prepared;
     boolean isFinished = record.goal().state() == JobState.FINISHED;
     return prepared
         .withConfiguration(configuration)
         .withGoal(isFinished ? record.goal() : JobRecord.Goal.RUN);
   }
 
-  boolean isSubmission() {
-    return isSubmission;
+  Kind getKind() {
+    return kind;
   }
 
   JobRecord.Configuration getConfiguration() {
@@ -85,8 +97,11 @@ public final class Preparation {
         && origin.savepoint().checkpoint() == checkpoint;
   }
 
-  /** Sends the request, unless a responsive worker has it already. */
-  void ensureSent(JobContext job) {
+  /**
+   * Sends the request, unless a responsive worker has it already. With {@code trialManifest}, the
+   * worker only checks.
+   */
+  void ensureSent(JobContext job, @Nullable CheckpointManifest trialManifest) {
     List<WorkerSession> candidates = job.leader().workers().listResponsive();
     if (worker != null || candidates.isEmpty()) return;
     // A worker that is cut off from a server must not get two requests in a row.
@@ -98,7 +113,13 @@ public final class Preparation {
     requestId = job.leader().platform().scheduler().createUniqueId();
     worker.sendCommand(
         new Command.Prepare(
-            requestId, job.getRecord(), configuration, isSubmission, allowsNewParameters, origin));
+            requestId,
+            job.getRecord(),
+            configuration,
+            kind != Kind.NEW_PARTITION,
+            allowsNewParameters,
+            origin,
+            trialManifest));
   }
 
   boolean hasRequestId(String id) {

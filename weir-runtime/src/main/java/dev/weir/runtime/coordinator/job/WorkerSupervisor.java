@@ -142,12 +142,8 @@ public final class WorkerSupervisor {
    * longest round trip, has not acknowledged yet, or was the last to.
    */
   private List<WorkerSession> listSlowSuspects(AttemptController attempt) {
-    long intervalMillis = job.getConfiguration().settings().checkpointIntervalMillis();
     boolean isLate =
-        attempt.isRunning()
-            ? monitor.computeLagMillis() - intervalMillis
-                > Math.max(intervalMillis, TOLERATED_DELAY.toMillis())
-            : attemptTickCount > Timeouts.countTicks(TOLERATED_DELAY);
+        attempt.isRunning() ? isLagHigh() : attemptTickCount > Timeouts.countTicks(TOLERATED_DELAY);
     if (!isLate && monitor.findBottleneck().isEmpty()) return List.of();
     List<WorkerSession> byReportTime = List.copyOf(workersByReportTime);
     return Stream.of(
@@ -159,6 +155,12 @@ public final class WorkerSupervisor {
             byReportTime.getLast())
         .distinct()
         .toList();
+  }
+
+  boolean isLagHigh() {
+    long intervalMillis = job.getConfiguration().settings().checkpointIntervalMillis();
+    return monitor.computeLagMillis() - intervalMillis
+        > Math.max(intervalMillis, TOLERATED_DELAY.toMillis());
   }
 
   /** Returns the fraction of time in which the worker's busiest task of any job ran. */

@@ -82,6 +82,7 @@ public final class WorkerRegistry {
     // The last resort is a worker that has failed probes, and before it one whose links failed
     // lately.
     return listResponsive().stream()
+        .filter(session -> !session.isLeaving())
         .sorted(
             Comparator.comparing(WorkerSession::isImpaired)
                 .thenComparingInt(WorkerSession::getQuarantineTickCount)
@@ -108,6 +109,23 @@ public final class WorkerRegistry {
   /** Returns whether a worker has connected, or the term has begun, within {@code duration}. */
   public boolean hasGrownWithin(Duration duration) {
     return tickCount - lastJoinTickCount < Timeouts.countTicks(duration);
+  }
+
+  /** Returns whether a worker has used half of its timeout, and will probably be lost next. */
+  public boolean expectsLoss() {
+    return sessionsByName.values().stream()
+        .anyMatch(
+            session ->
+                session.isPreferred()
+                    && 2 * session.getOverdueTickCount() >= timeout.getTickCount());
+  }
+
+  /** Sends a last command to the standby that has been connected for longest, if there is one. */
+  public void releaseStandby(Command command) {
+    for (Connection connection : standbys.keySet().stream().limit(1).toList()) {
+      connection.sendFrame(MessageCodec.COMMANDS.encodeMessage(command));
+      standbys.remove(connection);
+    }
   }
 
   /** Returns the workers that have answered lately. If all are silent, none is lost so soon. */
@@ -231,11 +249,15 @@ public final class WorkerRegistry {
 
   /** Asks the workers that have not loaded {@code job} to do so. A lone one gains nothing by it. */
   public void preloadJob(Command.LoadJob job) {
-    if (peers.size() < 2) return;
     for (WorkerSession session : peers) {
-      if (!session.hasLoaded(job) && session.getHeartbeatAgeTickCount() == 1)
+      if (!isPreloaded(session, job) && session.getHeartbeatAgeTickCount() == 1)
         session.sendCommand(job);
     }
+  }
+
+  /** Returns whether {@link #preloadJob} has nothing left to do for {@code session}. */
+  public boolean isPreloaded(WorkerSession session, Command.LoadJob job) {
+    return peers.size() < 2 || session.hasLoaded(job);
   }
 
   /** Returns whether {@code session} has loaded {@code job}, and has a link to each usable peer. */
@@ -257,7 +279,8 @@ public final class WorkerRegistry {
   private void reportLoss(WorkerSession session, String cause) {
     if (!session.isResponsive()) return;
     session.markUnresponsive();
-    LOG.warn("Worker {} was lost: {}", session.getName(), cause);
+    if (session.isLeaving()) LOG.info("Worker {} has shut down", session.getName());
+    else LOG.warn("Worker {} was lost: {}", session.getName(), cause);
     lossHandler.accept(session, "Worker %s was lost: %s".formatted(session.getName(), cause));
   }
 }

@@ -31,6 +31,11 @@ public final class WorkerSession {
   private boolean isResponsive;
   private boolean isDraining;
   private boolean wasLost;
+
+  /** The ticks since the worker has announced its shutdown, or -1. */
+  private int leavingTickCount = -1;
+
+  private long lastPongNanos;
   private final Queue<Long> unansweredPingNanos = new ArrayDeque<>();
   private double roundTripNanos;
   private int silentTickCount;
@@ -84,6 +89,25 @@ public final class WorkerSession {
 
   public boolean isDraining() {
     return isDraining;
+  }
+
+  /** Returns whether the process is about to exit, so that it is not even a last resort. */
+  public boolean isLeaving() {
+    return leavingTickCount >= 0;
+  }
+
+  /** Returns whether the worker has used half of the time that it waits for its tasks to move. */
+  public boolean isLeavingSoon() {
+    return 2 * leavingTickCount >= Timeouts.countTicks(Timeouts.SHUTDOWN);
+  }
+
+  public void markLeaving() {
+    isDraining = true;
+    leavingTickCount = 0;
+  }
+
+  public long getLastPongNanos() {
+    return lastPongNanos;
   }
 
   boolean isQuarantined() {
@@ -150,6 +174,7 @@ public final class WorkerSession {
   void recordPong(long nowNanos) {
     long sentNanos = Objects.requireNonNullElse(unansweredPingNanos.poll(), nowNanos);
     roundTripNanos += (nowNanos - sentNanos - roundTripNanos) / 4;
+    lastPongNanos = nowNanos;
     silentTickCount = 0;
   }
 
@@ -158,6 +183,7 @@ public final class WorkerSession {
     quarantineTickCount = Math.max(0, quarantineTickCount - 1);
     impairedTickCount = Math.max(0, impairedTickCount - 1);
     heartbeatAgeTickCount++;
+    if (isLeaving()) leavingTickCount++;
     silentTickCount++;
   }
 

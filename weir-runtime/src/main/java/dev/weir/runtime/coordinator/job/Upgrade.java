@@ -1,0 +1,107 @@
+package dev.weir.runtime.coordinator.job;
+
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.coordinator.attempt.AttemptController;
+import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.job.CheckpointRequests.Kind;
+import dev.weir.runtime.coordinator.membership.WorkerSession;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Report;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Replaces the configuration of a running job, which stands still only in the last {@link Step}.
+ * Runs in the leader's event loop. See journal/planned-changes.md.
+ *
+ * <p>Invariant: nothing but a savepoint is durable before the last step has passed. After a refusal
+ * or a change of leader, the job therefore continues with its previous configuration.
+ */
+final class Upgrade {
+  private enum Step {
+    /** A worker checks all that does not depend on the checkpoint of the switch. */
+    CHECKING,
+    /** The workers load the new code. */
+    LOADING,
+    /** The job takes and publishes a savepoint, and no later checkpoint. */
+    SAVING,
+    /** The job is prepared as for a resume. */
+    SWITCHING
+  }
+
+  private final JobController controller;
+  private final JobContext job;
+  private final JobRecord.Configuration configuration;
+  private final Preparation trial;
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private Step step = Step.CHECKING;
+
+  Upgrade(JobController controller, JobRecord.Configuration configuration) {
+    this.controller = controller;
+    this.configuration = configuration;
+    job = controller.getContext();
+    trial = Preparation.createForUpgrade(configuration);
+  }
+
+  JobRecord.Configuration getConfiguration() {
+    return configuration;
+  }
+
+  CompletableFuture<Void> getResult() {
+    return result;
+  }
+
+  /** Returns whether the workers should load the new code. */
+  boolean isChecked() {
+    return step != Step.CHECKING;
+  }
+
+  void advanceStep(AttemptController attempt) {
+    if (step == Step.CHECKING) {
+      job.manifests()
+          .findManifest(job.getRecord().checkpoints().saved())
+          .ifPresent(manifest -> trial.ensureSent(job, manifest));
+    } else if (step == Step.LOADING && isLoaded(attempt)) {
+      step = Step.SAVING;
+      var _ =
+          controller
+              .requestCheckpoint(Kind.UPGRADE, "")
+              .thenCompose(_ -> switchConfiguration())
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure == null) result.complete(null);
+                    else result.completeExceptionally(failure);
+                  });
+    }
+  }
+
+  private boolean isLoaded(AttemptController attempt) {
+    Command.LoadJob load =
+        new Command.LoadJob(job.getRecord().id(), configuration.definitionObject());
+    return attempt.getWorkers().stream()
+        .allMatch(worker -> job.leader().workers().isPreloaded(worker, load));
+  }
+
+  private CompletableFuture<Void> switchConfiguration() {
+    if (result.isDone()) return result;
+    step = Step.SWITCHING;
+    job.history().recordRestart("The job is upgraded", true);
+    return controller.startPreparation(Preparation.createForUpgrade(configuration));
+  }
+
+  void handlePrepared(Report.Prepared report) {
+    if (step == Step.CHECKING && trial.hasRequestId(report.requestId())) step = Step.LOADING;
+  }
+
+  void handlePrepareFailed(Report.PrepareFailed report) {
+    if (trial.hasRequestId(report.requestId())) refuseRequest(report.failure().message());
+  }
+
+  void handleWorkerLoss(WorkerSession worker) {
+    trial.handleWorkerLoss(worker);
+  }
+
+  void refuseRequest(String message) {
+    result.completeExceptionally(new RequestException(RequestException.Reason.REFUSED, message));
+  }
+}
