@@ -29,7 +29,10 @@ public final class PeerLinks implements ConnectionListener {
   private static final byte ACKNOWLEDGEMENT = 3;
   private static final byte OUTPUT = 4;
   private static final int HEADER_BYTES = 1 + Long.BYTES;
-  private static final int ACKNOWLEDGEMENT_TICKS = Timeouts.CONNECTION_TICKS / 2;
+
+  /** Above a short checkpoint interval, so that the next barrier carries the acknowledgement. */
+  private static final int ACKNOWLEDGEMENT_TICKS = Timeouts.countTicks(Duration.ofMillis(1500));
+
   private static final int UNUSED_TICKS = Timeouts.countTicks(Duration.ofMinutes(10));
 
   /** Receives link events on network threads. */
@@ -66,6 +69,12 @@ public final class PeerLinks implements ConnectionListener {
       addLink(peer.instanceId(), transport.openConnection(peer.address(), this));
     }
     return link != null && link.isUp;
+  }
+
+  /** Returns whether {@code peer} should have acknowledged a frame by now. */
+  public boolean isStalled(WorkerAddress peer) {
+    Link link = linksByPeerId.get(peer.instanceId());
+    return link != null && link.isStalled();
   }
 
   /** Sends a frame, and returns false if there is no link. */
@@ -200,6 +209,11 @@ public final class PeerLinks implements ConnectionListener {
       // A HELLO acknowledges nothing, but the time of the TLS handshake before it is no stall.
       if (peerReceivedCount > acknowledgedCount || frame[0] == HELLO) stalledTickCount = 0;
       acknowledgedCount = peerReceivedCount;
+    }
+
+    synchronized boolean isStalled() {
+      return isUp
+          && stalledTickCount > ACKNOWLEDGEMENT_TICKS + 1; // The peer's ticks have another phase.
     }
 
     /** Counts one tick, and returns false if the link is dead. */

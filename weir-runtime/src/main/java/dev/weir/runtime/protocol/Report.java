@@ -49,9 +49,10 @@ public sealed interface Report {
   /**
    * What a worker could start without delay.
    *
-   * @param unlinkedPeers the names of peers to which no link is up, at most {@link #MAX_PEER_COUNT}
+   * @param unreachablePeers the names of peers to which no link is up, or whose acknowledgements
+   *     are overdue, at most {@link #MAX_PEER_COUNT}
    */
-  record Readiness(List<String> unlinkedPeers, List<Command.LoadJob> loadedJobs) {
+  record Readiness(List<String> unreachablePeers, List<Command.LoadJob> loadedJobs) {
     public static final int MAX_PEER_COUNT = 8;
   }
 

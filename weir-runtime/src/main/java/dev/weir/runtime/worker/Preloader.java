@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,7 +69,7 @@ final class Preloader {
   /** Also tries again to open the links that are down. */
   Report.Readiness checkReadiness() {
     return new Report.Readiness(
-        openLinks().stream()
+        Stream.concat(peers.stream().filter(context.links()::isStalled), openLinks().stream())
             .limit(Report.Readiness.MAX_PEER_COUNT)
             .map(WorkerAddress::name)
             .toList(),

@@ -40,6 +40,58 @@ final class RecoveryLagTest {
         });
   }
 
+  @Test
+  void excludesOneEndOfOneWayCutUntilItHasEnded() {
+    runSeeds(
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          scheduleFault(
+              run,
+              () -> run.cluster.cutRoute("worker1", "worker2", Duration.ofSeconds(30).toNanos()));
+
+          assertThat(run.measureWorstLag(Duration.ofSeconds(30))).isLessThan(Duration.ofSeconds(6));
+          assertThat(run.getJobStatus().epoch()).isEqualTo(epoch + 1);
+          run.waitForOutputOfAllWorkers();
+        });
+  }
+
+  /** The workers become silent over more than one tick. */
+  @Test
+  void restoresOnceAfterSilenceOfSeveralWorkers() {
+    ScriptedRun.runSeeds(
+        ScriptedRun.createSettings(8, 1, 3, INTERVAL, 1000),
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          scheduleFault(
+              run,
+              () -> {
+                for (String worker : run.workers.subList(0, 5)) {
+                  run.cluster.pauseNode(worker, PERMANENT);
+                  run.loop.sleepFor(Duration.ofMillis(100).toNanos());
+                }
+              });
+
+          assertThat(run.measureWorstLag(Duration.ofSeconds(10)))
+              .isLessThan(Duration.ofMillis(3500));
+          assertThat(run.getJobStatus().epoch()).isEqualTo(epoch + 1);
+        });
+  }
+
+  @Test
+  void keepsLagLowWhileWorkerIsLostEveryFiveSeconds() {
+    runSeeds(
+        run -> {
+          for (int index = 0; index < 12; index++) {
+            String worker = run.workers.get(index % run.workers.size());
+            run.loop.scheduleAction(
+                Duration.ofSeconds(5L * index).toNanos(),
+                () -> run.cluster.pauseNode(worker, Duration.ofSeconds(4)));
+          }
+
+          assertThat(run.measureWorstLag(Duration.ofSeconds(65))).isLessThan(Duration.ofSeconds(4));
+        });
+  }
+
   /** Each loss comes before the previous recovery has saved a checkpoint. */
   @Test
   void doesNotBackOffAfterLossesOfWorkers() {

@@ -33,6 +33,7 @@ final class SimulationTest {
             "completed stop",
             "completed resume",
             "completed rescale",
+            "completed upgrade",
             "completed drain",
             "completed fork",
             "halt at a clock jump",

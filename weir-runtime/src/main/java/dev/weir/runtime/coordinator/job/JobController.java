@@ -194,6 +194,11 @@ public final class JobController implements AttemptListener {
     getUpgrade().ifPresent(upgrade -> upgrade.advanceStep(attempt));
     attempt.handleTick();
     getAttempt()
+        .flatMap(supervisor::findCutLink)
+        .ifPresent(
+            link ->
+                handleBrokenLink(link.reporter(), link.peer(), "its frames are not acknowledged"));
+    getAttempt()
         .flatMap(supervisor::handleTick)
         .ifPresent(cause -> restartJob(cause, false, Duration.ZERO));
   }

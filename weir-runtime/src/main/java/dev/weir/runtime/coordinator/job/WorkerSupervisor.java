@@ -3,6 +3,7 @@ package dev.weir.runtime.coordinator.job;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.membership.LinkCheck;
 import dev.weir.runtime.coordinator.membership.PeerComparison;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.coordinator.status.JobMonitor;
@@ -36,6 +37,7 @@ public final class WorkerSupervisor {
 
   private final JobContext job;
   private final JobMonitor monitor;
+  private final LinkCheck linkCheck;
   private final Map<Resource, PeerComparison> comparisons = new EnumMap<>(Resource.class);
 
   /** The workers of the attempt, by the time of their latest restore or acknowledgement. */
@@ -47,6 +49,7 @@ public final class WorkerSupervisor {
   WorkerSupervisor(JobContext job, JobMonitor monitor) {
     this.monitor = monitor;
     this.job = job;
+    linkCheck = new LinkCheck(job.leader().workers());
     for (Resource resource : Resource.values())
       comparisons.put(
           resource,
@@ -79,6 +82,11 @@ public final class WorkerSupervisor {
   public void recordPass(WorkerSession worker, Report.ProbePassed report) {
     Objects.requireNonNull(comparisons.get(report.resource()))
         .recordPass(worker, report.roundNumber());
+  }
+
+  /** Call it in each tick. During a restore, links may still be opening. */
+  Optional<LinkCheck.Link> findCutLink(AttemptController attempt) {
+    return linkCheck.handleTick(attempt.isRunning() ? attempt.getWorkers() : List.of());
   }
 
   /** Returns why {@code attempt} must restart, if workers have just been excluded from it. */

@@ -23,14 +23,8 @@ public final class RestartPolicy {
   private static final Duration QUARANTINE = Duration.ofMinutes(5);
   private static final int MAX_HISTORY_SIZE = 100;
 
-  private record BrokenLink(WorkerSession reporter, WorkerSession peer) {
-    boolean involvesWorker(WorkerSession worker) {
-      return reporter.equals(worker) || peer.equals(worker);
-    }
-  }
-
   private final Deque<String> failureMessages = new ArrayDeque<>();
-  private final List<BrokenLink> brokenLinks = new ArrayList<>();
+  private final List<LinkCheck.Link> brokenLinks = new ArrayList<>();
   private List<WorkerSession> quarantinedAtStart = List.of();
   private int restartCount;
 
@@ -72,7 +66,7 @@ public final class RestartPolicy {
         return;
       }
     }
-    brokenLinks.add(new BrokenLink(reporter, peer));
+    brokenLinks.add(new LinkCheck.Link(reporter, peer));
     WorkerSession suspect = countBrokenLinks(reporter) > countBrokenLinks(peer) ? reporter : peer;
     if (countBrokenLinks(suspect) < 2) return;
     LOG.warn(

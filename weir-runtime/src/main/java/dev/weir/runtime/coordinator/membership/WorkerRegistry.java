@@ -111,6 +111,10 @@ public final class WorkerRegistry {
     return tickCount - lastJoinTickCount < Timeouts.countTicks(duration);
   }
 
+  int getTimeoutTickCount() {
+    return timeout.getTickCount();
+  }
+
   /** Returns whether a worker has used half of its timeout, and will probably be lost next. */
   public boolean expectsLoss() {
     return sessionsByName.values().stream()
@@ -262,11 +266,11 @@ public final class WorkerRegistry {
 
   /** Returns whether {@code session} has loaded {@code job}, and has a link to each usable peer. */
   public boolean isReady(WorkerSession session, Command.LoadJob job) {
-    List<String> unlinkedPeers = session.getHeartbeat().readiness().unlinkedPeers();
+    List<String> unreachablePeers = session.getHeartbeat().readiness().unreachablePeers();
     return !session.isUnstable()
         && session.hasLoaded(job)
-        && unlinkedPeers.size() < Report.Readiness.MAX_PEER_COUNT
-        && unlinkedPeers.stream()
+        && unreachablePeers.size() < Report.Readiness.MAX_PEER_COUNT
+        && unreachablePeers.stream()
             .map(sessionsByName::get)
             .noneMatch(peer -> peer != null && peer.isPreferred());
   }

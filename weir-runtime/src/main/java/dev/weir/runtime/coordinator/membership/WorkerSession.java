@@ -201,6 +201,11 @@ public final class WorkerSession {
     wasLost = true;
   }
 
+  void markUnstable() {
+    wasLost = true;
+    responsiveTickCount = 0;
+  }
+
   public void markDraining() {
     isDraining = true;
     sendCommand(new Command.Drain());

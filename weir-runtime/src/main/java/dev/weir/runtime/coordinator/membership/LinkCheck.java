@@ -1,0 +1,72 @@
+package dev.weir.runtime.coordinator.membership;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Finds a cut between two workers of a running attempt, from the unreachable peers in their
+ * heartbeats. A link gets the same timeout as a worker, and only while the event loops at both ends
+ * are running, because those send the acknowledgements. Runs in the leader's event loop.
+ */
+public final class LinkCheck {
+  /** A heartbeat follows every second ping. */
+  private static final int MAX_HEARTBEAT_AGE_TICKS = 3;
+
+  /** {@code reporter} gets no acknowledgements from {@code peer}. */
+  public record Link(WorkerSession reporter, WorkerSession peer) {
+    boolean involvesWorker(WorkerSession worker) {
+      return reporter.equals(worker) || peer.equals(worker);
+    }
+  }
+
+  private final WorkerRegistry workers;
+  private Map<Link, Integer> tickCountsByLink = Map.of();
+
+  public LinkCheck(WorkerRegistry workers) {
+    this.workers = workers;
+  }
+
+  /**
+   * Returns a link that is cut. The end that has more such links counts as having been silent, so
+   * it gets tasks again only when it reaches all of its peers.
+   */
+  public Optional<Link> handleTick(List<WorkerSession> runningWorkers) {
+    Map<Link, Integer> tickCounts = new LinkedHashMap<>();
+    for (WorkerSession reporter : runningWorkers) {
+      List<String> peerNames = reporter.getHeartbeat().readiness().unreachablePeers();
+      if (peerNames.isEmpty() || !isCurrent(reporter)) continue;
+      for (WorkerSession peer : runningWorkers) {
+        if (!peerNames.contains(peer.getName()) || !isCurrent(peer)) continue;
+        Link link = new Link(reporter, peer);
+        tickCounts.put(link, tickCountsByLink.getOrDefault(link, 0) + 1);
+      }
+    }
+    tickCountsByLink = tickCounts;
+    Optional<Link> cut =
+        tickCounts.entrySet().stream()
+            .filter(entry -> entry.getValue() > workers.getTimeoutTickCount())
+            .map(Map.Entry::getKey)
+            .findFirst();
+    cut.ifPresent(link -> selectEnd(link).markUnstable());
+    return cut;
+  }
+
+  private static boolean isCurrent(WorkerSession worker) {
+    return worker.getHeartbeatAgeTickCount() <= MAX_HEARTBEAT_AGE_TICKS;
+  }
+
+  /** Another job may have selected an end already. */
+  private WorkerSession selectEnd(Link link) {
+    return Collections.max(
+        List.of(link.peer(), link.reporter()),
+        Comparator.comparing(WorkerSession::isUnstable).thenComparingLong(this::countLinks));
+  }
+
+  private long countLinks(WorkerSession worker) {
+    return tickCountsByLink.keySet().stream().filter(link -> link.involvesWorker(worker)).count();
+  }
+}
