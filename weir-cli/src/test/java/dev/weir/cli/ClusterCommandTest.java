@@ -99,7 +99,23 @@ class ClusterCommandTest extends ProcessTest {
     weir.tryCommand("status --cluster cluster").assertFailure(5, "No cluster runs");
     weir.runCommand("cluster start --directory cluster --coordinators 1");
     waitForProgress(output);
-    verifyOutput(output, 0);
+
+    long epoch = readStatus().at("/jobs/0/epoch").asLong();
+    weir.tryCommand("upgrade counting --cluster cluster --output other")
+        .assertFailure(3, "behind the state");
+    assertThat(readStatus().at("/jobs/0/epoch").asLong()).isEqualTo(epoch);
+    weir.runCommand("upgrade counting --cluster cluster --label second");
+
+    waitForProgress(output);
+    ProcessHandle worker =
+        ProcessHandle.of(readStatus().at("/workers/0/pid").asLong()).orElseThrow();
+    worker.destroy();
+    Weir.waitUntil(() -> readStatus().get("workers").size(), count -> count == 1);
+    waitForProgress(output);
+    assertThat(readStatus().at("/jobs/0/recoveries").valueStream())
+        .anyMatch(recovery -> recovery.get("cause").asText().equals("Worker worker-1 shuts down"));
+    assertThat(verifyOutput(output, 0).stream().map(row -> row.get("label").asText()).distinct())
+        .containsExactlyInAnyOrder("first", "second");
   }
 
   private void triggerFault(String processName, String fault) throws Exception {

@@ -173,6 +173,14 @@ public final class ServerProcess implements AutoCloseable {
     process = null;
   }
 
+  /** Sends SIGTERM and waits for the process to end. */
+  public synchronized void terminate() {
+    Process current = getRunningProcess();
+    current.destroy();
+    current.onExit().join();
+    process = null;
+  }
+
   /** Sends SIGSTOP: connections stay open and nothing answers. */
   public void pause() {
     sendSignal("STOP");

@@ -76,9 +76,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     platform.transport().acceptConnections(new ReportListener());
     loop.execute(election::pollLeader);
     loop.execute(standbyConnection::start);
-    loop.execute(
-        new StandbyWarmUp(platform, loop, () -> leader == null && !Boolean.getBoolean("cold"))
-            ::scheduleRound);
+    loop.execute(new StandbyWarmUp(platform, loop, () -> leader == null)::scheduleRound);
     platform.scheduler().getBlockingExecutor().execute(MessageCodec::loadCodecs);
   }
 

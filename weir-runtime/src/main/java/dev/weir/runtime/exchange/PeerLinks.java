@@ -31,7 +31,7 @@ public final class PeerLinks implements ConnectionListener {
   private static final int HEADER_BYTES = 1 + Long.BYTES;
 
   /** Above a short checkpoint interval, so that the next barrier carries the acknowledgement. */
-  private static final int ACKNOWLEDGEMENT_TICKS = Timeouts.countTicks(Duration.ofMillis(1500));
+  private static final int ACKNOWLEDGEMENT_TICKS = Timeouts.countTicks(Duration.ofMillis(1250));
 
   private static final int UNUSED_TICKS = Timeouts.countTicks(Duration.ofMinutes(10));
 
@@ -212,8 +212,7 @@ public final class PeerLinks implements ConnectionListener {
     }
 
     synchronized boolean isStalled() {
-      return isUp
-          && stalledTickCount > ACKNOWLEDGEMENT_TICKS + 1; // The peer's ticks have another phase.
+      return isUp && stalledTickCount > ACKNOWLEDGEMENT_TICKS;
     }
 
     /** Counts one tick, and returns false if the link is dead. */

@@ -139,6 +139,10 @@ public final class SimulatedCluster implements AutoCloseable {
     network.cutRoute(fromNode, toNode, durationNanos);
   }
 
+  public void resetConnections(String firstNode, String secondNode) {
+    network.resetConnections(firstNode, secondNode);
+  }
+
   /** Kills the node's process, and restarts it with an empty disk after {@code downtimeNanos}. */
   public void crashNode(String nodeName, long downtimeNanos) {
     nodes.stream()

@@ -64,6 +64,17 @@ final class SimulatedNetwork {
     endpoint.notifyPeer(loop.getRandom().drawNanos(0.1, 5000));
   }
 
+  /** Closes the connections between two nodes. Both notice at once. */
+  void resetConnections(String firstNode, String secondNode) {
+    for (Endpoint endpoint : List.copyOf(openEndpoints)) {
+      if (endpoint.peer == null
+          || !endpoint.process.getNodeName().equals(firstNode)
+          || !endpoint.peer.process.getNodeName().equals(secondNode)) continue;
+      endpoint.closeLocally("connection reset");
+      endpoint.notifyPeer(0);
+    }
+  }
+
   /** Closes the connections of a crashed process. Its peers notice after {@code silenceNanos}. */
   void dropConnections(SimulatedProcess process, long silenceNanos) {
     for (Endpoint endpoint : List.copyOf(openEndpoints)) {

@@ -88,14 +88,8 @@ final class PartialCutTest {
               "a failed publication", () -> run.getJobStatus().message().contains("publish"));
           // A broken link starts an attempt in which worker1 cannot restore.
           run.cluster.getService("objects").startOutage("worker1", PERMANENT_NANOS);
-          run.waitUntil(
-              "a new epoch",
-              () -> {
-                // The cut ends with the epoch, because a second broken link would quarantine a
-                // worker.
-                run.cluster.cutRoute("worker0", "worker1", Duration.ofSeconds(1).toNanos());
-                return run.getJobStatus().epoch() > epoch;
-              });
+          run.cluster.resetConnections("worker0", "worker1");
+          run.waitUntil("a new epoch", () -> run.getJobStatus().epoch() > epoch);
           run.cluster.getService("sink").endOutage("worker0");
 
           run.waitUntil(

@@ -45,6 +45,7 @@ final class NodeFaults {
         new Fault(
             "pause " + roleName, context -> pauseNode(context, context.chooseActiveNode(role))));
     faults.add(new Fault("pause " + roleName + " briefly", context -> pauseBriefly(context, role)));
+    faults.add(new Fault("shut down " + roleName, context -> shutDownNode(context, role)));
     if (role == Role.WORKER) faults.add(new Fault("slow worker", NodeFaults::slowDownWorker));
     for (ProtocolStep step : ProtocolStep.values()) {
       if (findRole(step) != role) continue;
@@ -76,6 +77,14 @@ final class NodeFaults {
     Thread.sleep(context.random().nextLong(2000));
     node.process().restart();
     return target;
+  }
+
+  private static String shutDownNode(FaultContext context, Role role)
+      throws IOException, InterruptedException {
+    Node node = context.chooseActiveNode(role);
+    node.process().terminate();
+    node.process().restart();
+    return node.name();
   }
 
   private static String pauseNode(FaultContext context, Node node) throws InterruptedException {
