@@ -1,18 +1,54 @@
 package dev.weir.api;
 
 import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.graph.Node;
 import dev.weir.api.graph.Partitioning;
+import dev.weir.api.graph.Port;
+import dev.weir.api.internal.table.TableFunction;
+import dev.weir.api.internal.table.TablePartitioning;
+import dev.weir.api.internal.table.TableSchema;
 import dev.weir.api.state.StateRegistry;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** A stream that is partitioned by a key of type {@code K}. */
 public final class KeyedStream<K, T> {
   private final DataStream<T> input;
   private final Partitioning<K, T> partitioning;
+  private final List<Table<?, ?>> tables;
 
   KeyedStream(DataStream<T> input, Partitioning<K, T> partitioning) {
+    this(input, partitioning, List.of());
+  }
+
+  private KeyedStream(
+      DataStream<T> input, Partitioning<K, T> partitioning, List<Table<?, ?>> tables) {
     this.input = input;
     this.partitioning = partitioning;
+    this.tables = tables;
+  }
+
+  /**
+   * Lets the function that is applied next read {@code table}. A {@link KeyedTable} must have this
+   * stream's key schema.
+   */
+  public KeyedStream<K, T> connectTable(Table<?, ?> table) {
+    if (table.pipeline != input.pipeline)
+      throw new ConfigurationException("Cannot connect a table of another pipeline");
+    String keySchema = partitioning.keyCodec().getSchema();
+    String tableKeySchema = table.schema.keyCodec().getSchema();
+    if (table instanceof KeyedTable && !keySchema.equals(tableKeySchema)) {
+      throw new ConfigurationException(
+          "The keyed table \"%s\" has the key schema %s; expected that of the stream, %s"
+              .formatted(table.schema.name(), tableKeySchema, keySchema));
+    }
+    return new KeyedStream<>(input, partitioning, mergeTables(List.of(table)));
+  }
+
+  private List<Table<?, ?>> mergeTables(List<Table<?, ?>> otherTables) {
+    return Stream.concat(tables.stream(), otherTables.stream()).distinct().toList();
   }
 
   /**
@@ -20,9 +56,32 @@ public final class KeyedStream<K, T> {
    */
   public <R> FunctionStream<R> applyFunction(
       String name, Function<StateRegistry, KeyedFunction<K, T, R>> factory) {
-    return new FunctionStream<>(
-        input.pipeline,
-        input.pipeline.addNode(new KeyedNode<>(name, input.ports, partitioning, factory)));
+    Node node =
+        tables.isEmpty()
+            ? new KeyedNode<>(name, input.ports, partitioning, factory)
+            : createTableNode(name, factory);
+    return new FunctionStream<>(input.pipeline, input.pipeline.addNode(node));
+  }
+
+  @SuppressWarnings("unchecked") // connectTable has checked the key schema.
+  private <R> Node createTableNode(
+      String name, Function<StateRegistry, KeyedFunction<K, T, R>> factory) {
+    List<Port> ports = new ArrayList<>(input.ports);
+    List<TableSchema<K, ?>> keyedSchemas = new ArrayList<>();
+    List<TableSchema<?, ?>> broadcastSchemas = new ArrayList<>();
+    for (Table<?, ?> table : tables) {
+      ports.add(table.port);
+      switch (table) {
+        case KeyedTable<?, ?> _ -> keyedSchemas.add((TableSchema<K, ?>) table.schema);
+        case BroadcastTable<?, ?> _ -> broadcastSchemas.add(table.schema);
+      }
+    }
+    return new KeyedNode<K, Object, R>(
+        name,
+        List.copyOf(ports),
+        TablePartitioning.extendPartitioning(partitioning, keyedSchemas),
+        registry ->
+            new TableFunction<>(factory.apply(registry), keyedSchemas, broadcastSchemas, registry));
   }
 
   /**
@@ -43,7 +102,8 @@ public final class KeyedStream<K, T> {
     DataStream<TaggedRecord<T, B>> firstRecords = input.mapRecords(TaggedRecord.First::new);
     return new KeyedStream<>(
             firstRecords.unionWith(second.input.mapRecords(TaggedRecord.Second::new)),
-            TaggedRecord.mergePartitionings(partitioning, second.partitioning))
+            TaggedRecord.mergePartitionings(partitioning, second.partitioning),
+            mergeTables(second.tables))
         .applyFunction(name, registry -> TaggedRecord.adaptFunction(factory.apply(registry)));
   }
 }

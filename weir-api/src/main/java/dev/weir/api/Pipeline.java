@@ -1,10 +1,13 @@
 package dev.weir.api;
 
+import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.internal.table.TableSchema;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.Source;
@@ -45,15 +48,62 @@ public final class Pipeline {
    * feed a keyed function or window that a source with event time also feeds.
    */
   public <T> SourceStream<T> readSource(String name, Source<T> source) {
-    SourceStream<T> stream =
-        readSource(name, source, EventTime.fromClock(_ -> EventTime.NO_CLOCK, Duration.ZERO));
+    SourceStream<T> stream = readSource(name, source, createEmptyEventTime());
     untimedSourceNames.add(name);
     return stream;
   }
 
   /** Adds a source. The commit record numbers the partitions of the first source from 0. */
   public <T> SourceStream<T> readSource(String name, Source<T> source, EventTime<T> eventTime) {
-    return new SourceStream<>(this, addNode(new SourceNode<>(name, source, eventTime)));
+    return new SourceStream<>(
+        this, addNode(new SourceNode<>(name, source, eventTime, /* isTable= */ false)));
+  }
+
+  /** Adds a keyed table with the codecs of {@link Codecs#forClass}. */
+  public <K, V> KeyedTable<K, V> readKeyedTable(
+      String name, Source<TableChange<K, V>> source, Class<K> keyType, Class<V> rowType) {
+    return readKeyedTable(name, source, Codecs.forClass(keyType), Codecs.forClass(rowType));
+  }
+
+  /** Adds a table whose rows are divided among the tasks that read it; see {@link Table}. */
+  public <K, V> KeyedTable<K, V> readKeyedTable(
+      String name, Source<TableChange<K, V>> source, Codec<K> keyCodec, Codec<V> rowCodec) {
+    return new KeyedTable<>(
+        this, new TableSchema<>(name, keyCodec, rowCodec), addTableSource(name, source));
+  }
+
+  /** Adds a broadcast table with the codecs of {@link Codecs#forClass} and the default limit. */
+  public <K, V> BroadcastTable<K, V> readBroadcastTable(
+      String name, Source<TableChange<K, V>> source, Class<K> keyType, Class<V> rowType) {
+    return readBroadcastTable(
+        name,
+        source,
+        Codecs.forClass(keyType),
+        Codecs.forClass(rowType),
+        BroadcastTable.DEFAULT_MAX_BYTES);
+  }
+
+  /**
+   * Adds a table of which every worker has a copy; see {@link Table}.
+   *
+   * @param maxBytes the job halts above this size; see {@link BroadcastTable#DEFAULT_MAX_BYTES}
+   */
+  public <K, V> BroadcastTable<K, V> readBroadcastTable(
+      String name,
+      Source<TableChange<K, V>> source,
+      Codec<K> keyCodec,
+      Codec<V> rowCodec,
+      long maxBytes) {
+    return new BroadcastTable<>(
+        this, new TableSchema<>(name, keyCodec, rowCodec), addTableSource(name, source), maxBytes);
+  }
+
+  private <T> int addTableSource(String name, Source<T> source) {
+    return addNode(new SourceNode<>(name, source, createEmptyEventTime(), /* isTable= */ true));
+  }
+
+  private static <T> EventTime<T> createEmptyEventTime() {
+    return EventTime.fromClock(_ -> EventTime.NO_CLOCK, Duration.ZERO);
   }
 
   /**
@@ -84,7 +134,7 @@ public final class Pipeline {
     List<SortedSet<String>> sourceNamesByNode = new ArrayList<>();
     for (Node node : nodes) {
       SortedSet<String> names = new TreeSet<>();
-      if (node instanceof SourceNode<?>) names.add(node.name());
+      if (node instanceof SourceNode<?> source && !source.isTable()) names.add(node.name());
       node.inputs().forEach(port -> names.addAll(sourceNamesByNode.get(port.nodeIndex())));
       sourceNamesByNode.add(names);
       Optional<String> untimedName =

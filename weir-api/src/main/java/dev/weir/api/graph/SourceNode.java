@@ -6,9 +6,17 @@ import dev.weir.api.source.InvalidRecord;
 import dev.weir.api.source.Source;
 import java.util.List;
 
-/** Reads a source and computes the watermark of each partition. */
-public record SourceNode<T>(String name, Source<T> source, EventTime<T> eventTime) implements Node {
+/**
+ * Reads a source and computes the watermark of each partition.
+ *
+ * @param isTable whether the source is read to its end before any other, and has no watermark
+ */
+public record SourceNode<T>(String name, Source<T> source, EventTime<T> eventTime, boolean isTable)
+    implements Node {
   public static final OutputTag<InvalidRecord> INVALID_RECORDS = new OutputTag<>("invalid-records");
+
+  /** Has one record, of no meaning, each time that the tasks of a table start. */
+  public static final OutputTag<Object> TABLE_START = new OutputTag<>("table-start");
 
   @Override
   public List<Port> inputs() {

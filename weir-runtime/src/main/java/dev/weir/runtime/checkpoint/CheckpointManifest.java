@@ -25,14 +25,18 @@ public record CheckpointManifest(
     List<OperatorSnapshot> operators,
     List<StagedPart> output) {
   public static final DocumentFormat<CheckpointManifest> FORMAT =
-      new DocumentFormat<>("manifest", 3, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
+      new DocumentFormat<>("manifest", 4, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
 
   public long computeWatermark() {
     return sources.stream().mapToLong(SourceSnapshot::computeWatermark).min().orElseThrow();
   }
 
+  /** Returns whether all streams have ended. A table does not keep a job running. */
   public boolean isInputFinished() {
-    return streamPositions().allMatch(PartitionPosition::isFinished);
+    return sources.stream()
+        .filter(source -> !source.isTable())
+        .flatMap(source -> source.listPositions().stream())
+        .allMatch(PartitionPosition::isFinished);
   }
 
   public Stream<PartitionPosition> streamPositions() {

@@ -3,10 +3,19 @@ package dev.weir.runtime.checkpoint;
 import dev.weir.api.source.PartitionPosition;
 import java.util.List;
 
-/** All or some partitions of one source, in partition order. */
-public record SourceSnapshot(String name, List<PartitionState> partitions) {
-  /** Returns the minimum watermark of the unfinished partitions. */
+/**
+ * All or some partitions of one source, in partition order.
+ *
+ * @param isTable whether it is a reference table; set only in a manifest, from version 4
+ */
+public record SourceSnapshot(String name, List<PartitionState> partitions, boolean isTable) {
+  public SourceSnapshot(String name, List<PartitionState> partitions) {
+    this(name, partitions, false);
+  }
+
+  /** Returns the minimum watermark of the unfinished partitions. A table holds none back. */
   public long computeWatermark() {
+    if (isTable) return Long.MAX_VALUE;
     return partitions.stream()
         .filter(partition -> !partition.position().isFinished())
         .mapToLong(PartitionState::watermark)

@@ -123,6 +123,9 @@ public sealed interface Command {
   /** Starts the sources. Every worker has restored, so every batch has a receiver. */
   record Start(AttemptId attempt) implements AttemptCommand {}
 
+  /** Starts the streams of a job with tables after the barrier of {@code checkpoint}. */
+  record EndTableLoad(AttemptId attempt, long checkpoint) implements AttemptCommand {}
+
   /** Checks that the output is not ahead of {@code checkpoints}. */
   record CheckOutput(AttemptId attempt, CheckpointLog checkpoints) implements AttemptCommand {}
 

@@ -84,6 +84,9 @@ public sealed interface Report {
   /** The primary has opened its sink session ahead of the first publication. */
   record SinkOpened(AttemptId attempt) implements AttemptReport {}
 
+  /** The worker has read its partitions of all tables to their ends. Only for a job with tables. */
+  record TablesLoaded(AttemptId attempt) implements AttemptReport {}
+
   /** A {@link Command.CheckOutput} has passed. */
   record OutputChecked(AttemptId attempt) implements AttemptReport {}
 

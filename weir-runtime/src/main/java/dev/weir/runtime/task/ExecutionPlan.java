@@ -5,6 +5,7 @@ import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.SourceNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -56,15 +57,17 @@ public final class ExecutionPlan {
     return upstreamStages;
   }
 
+  /** Returns the streams and then the tables, so that the first source is always a stream. */
   public List<SourceNode<?>> listSources() {
     List<SourceNode<?>> sources = new ArrayList<>();
     for (Node node : graph.nodes()) {
       if (node instanceof SourceNode<?> source) sources.add(source);
     }
+    sources.sort(Comparator.comparing(SourceNode::isTable));
     return sources;
   }
 
-  /** Returns the sources whose records can reach the keyed function {@code functionName}. */
+  /** Returns the stream sources whose records can reach the keyed function {@code functionName}. */
   public List<SourceNode<?>> listUpstreamSources(String functionName) {
     SortedSet<Integer> stages = new TreeSet<>();
     List<SourceNode<?>> sources = new ArrayList<>();
@@ -73,7 +76,7 @@ public final class ExecutionPlan {
       boolean isFunction = node instanceof KeyedNode<?, ?, ?> && node.name().equals(functionName);
       if (!isFunction && !stages.contains(stage)) continue;
       stages.addAll(upstreamStages.get(stage));
-      if (node instanceof SourceNode<?> source) sources.addFirst(source);
+      if (node instanceof SourceNode<?> source && !source.isTable()) sources.addFirst(source);
     }
     return sources;
   }

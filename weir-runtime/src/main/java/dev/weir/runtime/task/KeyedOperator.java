@@ -6,6 +6,7 @@ import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.internal.ClassCopies;
+import dev.weir.api.internal.table.TableRuntime;
 import dev.weir.runtime.exchange.BatchReader;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.state.KeyedStore;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Calls a keyed function for records, timers and checkpoint callbacks, with the right key selected
  * in its store.
  */
-abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements KeyedContext<K, R> {
+abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
+    implements KeyedContext<K, R>, TableRuntime.Context {
   private static final int MAX_CALLS_PER_STEP = 256;
   private static final ClassValue<MethodHandle> COPIES =
       ClassCopies.createCopyCache(MethodHandles.lookup(), KeyedRecordLoop.class);
@@ -205,6 +207,11 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R> implements Keye
   @Override
   public long getJobWatermark() {
     return jobWatermark;
+  }
+
+  @Override
+  public Object getFunction() {
+    return function;
   }
 
   @Override

@@ -1,12 +1,14 @@
 package dev.weir.runtime.task;
 
 import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.internal.table.TableRuntime;
 import dev.weir.runtime.exchange.BatchReader;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.ExchangeMessage.Batch;
 import dev.weir.runtime.exchange.ExchangeMessage.Progress;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.CheckpointTimings;
+import dev.weir.runtime.task.table.TaskTables;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.PendingSnapshot;
 import java.util.Objects;
@@ -40,6 +42,7 @@ public final class KeyedTask<K, T, R> extends Task {
 
   private final KeyedStore store;
   private final StateSpiller spiller;
+  private final TaskTables tables;
   private final BatchReader reader = new BatchReader();
   private final DeferredRecords<T> deferred = new DeferredRecords<>(this::wakeUp);
   private final KeyedOperator<K, T, R> operator;
@@ -63,6 +66,13 @@ public final class KeyedTask<K, T, R> extends Task {
             chain, environment.plan().getNodeIndex(stage), node, store, deferred);
     operator.setJobWatermark(restoredWatermark);
     spiller = new StateSpiller(environment, stage, store, this::wakeUp);
+    tables =
+        new TaskTables(
+            environment.tables(),
+            environment.layout().placement(),
+            environment.spills().getBudget(),
+            () -> position.isBehindBarrier ? checkpoint - 1 : checkpoint);
+    if (operator.function instanceof TableRuntime.Client client) client.bindRuntime(tables);
   }
 
   @Override
@@ -81,7 +91,8 @@ public final class KeyedTask<K, T, R> extends Task {
 
   private boolean processInput() {
     if (spiller.isSpilling()) return spiller.continueSpill();
-    if (isBackPressured(store.needsCheckpoint())) return false;
+    if (isBackPressured(store.needsCheckpoint() || tables.needsCheckpoint(checkpoint)))
+      return false;
     if (spiller.tryBeginSpill(checkpoint)) return true;
     if (operator.processLoadedKey()) return true;
     return switch (phase) {

@@ -6,6 +6,7 @@ import dev.weir.api.graph.Port;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.operator.Operator;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -71,7 +72,7 @@ public class OperatorOutputs<R> implements RecordContext<R> {
     return Objects.requireNonNull(record, "A function emitted null");
   }
 
-  public final boolean hasSideConsumer() {
-    return tags.length > 0;
+  public final boolean hasConsumer(OutputTag<?> tag) {
+    return Arrays.asList(tags).contains(tag);
   }
 }

@@ -7,6 +7,7 @@ import dev.weir.runtime.publish.StagedOutput;
 import dev.weir.runtime.spill.SpillStore;
 import dev.weir.runtime.staging.IntakeGate;
 import dev.weir.runtime.staging.StagingContext;
+import dev.weir.runtime.task.table.WorkerTables;
 import java.util.Map;
 
 /** What the tasks of one attempt on one worker share. */
@@ -19,6 +20,7 @@ public record TaskEnvironment(
     SpillStore spills,
     StagedOutput stagedOutput,
     Map<String, Integer> shardCounts,
+    WorkerTables tables,
     TaskListener listener) {
   StagingContext createStagingContext() {
     return new StagingContext(

@@ -102,8 +102,7 @@ final class JobPreparer {
       OperatorSnapshot operator = upgrade.continueFunction(name, findOperator(name));
       Map<String, JobShape.Expiry> expiries = readSavedExpiries(operator);
       operators.add(operator);
-      shapes.put(
-          name,
+      JobShape.OperatorShape shape =
           function
               .getValue()
               .describeShape(
@@ -114,7 +113,8 @@ final class JobPreparer {
                           expiries.getOrDefault(
                               state,
                               new JobShape.Expiry(retentionMillis, StateDescriptor.NOT_EXPIRED)),
-                          retentionMillis)));
+                          retentionMillis));
+      shapes.put(name, TableUpgrade.continueFunction(saved, name, shape));
     }
     Sink sink = job.plan().getGraph().sink();
 
@@ -194,14 +194,18 @@ final class JobPreparer {
         .forEach(
             (name, operator) -> {
               StateDeclarations declarations = functions.get(name);
+              if (declarations == null && TableUpgrade.isTableFunction(saved, name)) return;
               if (declarations == null)
                 throw new ConfigurationException(
                     "The job no longer has the function %s, whose saved state would be lost"
                         .formatted(name));
               declarations.checkCompatibility(operator);
             });
+    TableUpgrade.checkSources(saved, job.plan().listSources());
     for (SourceSnapshot source : saved.sources()) {
-      if (job.plan().listSources().stream().noneMatch(node -> node.name().equals(source.name()))) {
+      if (!source.isTable()
+          && job.plan().listSources().stream()
+              .noneMatch(node -> node.name().equals(source.name()))) {
         throw new ConfigurationException(
             "The job no longer has the source %s, whose saved positions would be lost"
                 .formatted(source.name()));
@@ -262,7 +266,9 @@ final class JobPreparer {
             .flatMap(manifest -> manifest.sources().stream())
             .filter(source -> source.name().equals(node.name()))
             .findFirst();
-    boolean isInputReplaced = command.origin() != null && command.origin().isInputReplaced();
+    // A table's saved rows belong to its saved positions.
+    boolean isInputReplaced =
+        !node.isTable() && command.origin() != null && command.origin().isInputReplaced();
     List<PartitionState> partitions =
         new ArrayList<>(
             savedSource
@@ -273,15 +279,11 @@ final class JobPreparer {
         node.source()
             .discoverPartitions(partitions.stream().map(PartitionState::position).toList());
     long watermark =
-        savedSource
-            .map(SourceSnapshot::computeWatermark)
-            .orElseGet(
-                () ->
-                    Optional.ofNullable(saved).stream()
-                        .flatMap(manifest -> manifest.operators().stream())
-                        .mapToLong(OperatorSnapshot::watermark)
-                        .max()
-                        .orElse(Long.MIN_VALUE));
+        node.isTable()
+            ? Long.MIN_VALUE
+            : savedSource
+                .map(SourceSnapshot::computeWatermark)
+                .orElseGet(this::findHighestWatermark);
     long expiryLimit = savedSource.map(SourceSnapshot::computeExpiryLimit).orElse(Long.MIN_VALUE);
     if (positions.isEmpty())
       throw new ConfigurationException(
@@ -301,7 +303,18 @@ final class JobPreparer {
           new PartitionState(positions.get(partition), EventTime.NO_CLOCK, watermark, null, null)
               .raiseExpiryLimit(expiryLimit));
     }
-    return new SourceSnapshot(node.name(), partitions);
+    return new SourceSnapshot(node.name(), partitions, node.isTable());
+  }
+
+  /** Returns the highest saved watermark of a function that a stream feeds. */
+  private long findHighestWatermark() {
+    CheckpointManifest manifest = saved;
+    if (manifest == null) return Long.MIN_VALUE;
+    return manifest.operators().stream()
+        .filter(operator -> !TableUpgrade.isTableFunction(manifest, operator.name()))
+        .mapToLong(OperatorSnapshot::watermark)
+        .max()
+        .orElse(Long.MIN_VALUE);
   }
 
   private @Nullable OperatorSnapshot findOperator(String name) {

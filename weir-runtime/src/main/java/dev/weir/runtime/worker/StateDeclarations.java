@@ -73,6 +73,7 @@ final class StateDeclarations implements StateRegistry {
         .states()
         .forEach(
             (name, state) -> {
+              if (TableUpgrade.isTableState(name)) return;
               Declaration declaration = declarations.get(name);
               if (declaration == null) {
                 throw new ConfigurationException(

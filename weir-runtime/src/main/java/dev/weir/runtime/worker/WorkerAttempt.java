@@ -35,6 +35,7 @@ import dev.weir.runtime.task.TaskEnvironment;
 import dev.weir.runtime.task.TaskListener;
 import dev.weir.runtime.task.TaskSnapshot;
 import dev.weir.runtime.task.source.SourceTask;
+import dev.weir.runtime.task.table.WorkerTables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -77,6 +78,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private @Nullable CheckpointUploader uploader;
   private Report.@Nullable IntakeChanged reportedIntake;
   private boolean isCheckingInput;
+  private boolean hasReportedTables;
 
   /** Why the last input check failed. No task reports that if this worker reads no partition. */
   private volatile @Nullable String inputCheckOutage;
@@ -163,6 +165,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             spills,
             stagedOutput,
             deployment.shardCounts(),
+            new WorkerTables(plan.listSources()),
             this);
     TaskTable tasks = new TaskTable(plan, deployment.placement(), deployment.workerIndex());
     parts =
@@ -229,6 +232,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     if (phase == Phase.ENDED) return;
     switch (command) {
       case Command.Start _ -> startTasks();
+      case Command.EndTableLoad end -> getParts().environment().tables().endLoad(end.checkpoint());
       case Command.CheckOutput check -> checkOutput(check.checkpoints());
       case Command.Trigger trigger -> triggerCheckpoint(trigger);
       case Command.CheckInput check -> checkInput(check.sources());
@@ -411,6 +415,12 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             gate.getRequestedCheckpoint());
     if (!intake.equals(reportedIntake)) sendReport(intake);
     reportedIntake = intake;
+    if (getParts().environment().tables().hasTables()
+        && !hasReportedTables
+        && sources.stream().allMatch(SourceTask::isTableLoaded)) {
+      hasReportedTables = true;
+      sendReport(new Report.TablesLoaded(getId()));
+    }
   }
 
   private void postReport(Report report) {

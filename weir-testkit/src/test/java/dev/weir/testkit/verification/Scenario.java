@@ -43,8 +43,14 @@ final class Scenario {
   /** A large cluster is slow to simulate, so only one in this many seeds has one. */
   private static final int LARGE_CLUSTER_PERIOD = 100;
 
-  /** This seed and all higher ones have a large cluster. */
+  /** This seed and all higher ones, up to the first table seed, have a large cluster. */
   private static final long FIRST_LARGE_CLUSTER_SEED = 1_000_000_000;
+
+  /** One in this many seeds runs a {@link TableScenario}. It is coprime to the period above. */
+  private static final int TABLE_PERIOD = 13;
+
+  /** This seed and all higher ones run a {@link TableScenario}. */
+  private static final long FIRST_TABLE_SEED = 2_000_000_000;
 
   private final EventLoop loop;
   private final SeededRandom random;
@@ -67,13 +73,17 @@ final class Scenario {
     EventLoop loop = new EventLoop(seed, isTracePrinted);
     ScenarioSettings settings = ScenarioSettings.drawSettings(loop.getRandom());
     if (seed % LARGE_CLUSTER_PERIOD == LARGE_CLUSTER_PERIOD - 1
-        || seed >= FIRST_LARGE_CLUSTER_SEED) {
+        || (seed >= FIRST_LARGE_CLUSTER_SEED && seed < FIRST_TABLE_SEED)) {
       settings = settings.drawLargeCluster(loop.getRandom());
       loop.getTrace().countEvent("large cluster", settings.cluster());
     }
     loop.getTrace().logEvent("%s", settings);
     try (SimulatedCluster cluster = new SimulatedCluster(loop, settings.cluster())) {
-      loop.runScenario(new Scenario(cluster, settings)::runPhases);
+      boolean hasTables = seed % TABLE_PERIOD == TABLE_PERIOD - 1 || seed >= FIRST_TABLE_SEED;
+      loop.runScenario(
+          hasTables
+              ? new TableScenario(cluster, settings)::runPhases
+              : new Scenario(cluster, settings)::runPhases);
     }
     return loop.getTrace();
   }

@@ -54,6 +54,7 @@ public final class AttemptController {
   private final PublicationController publication;
   private final RecoveryTrace trace;
   private final BitSet restoredWorkers = new BitSet();
+  private final BitSet workersWithTables = new BitSet();
   private @Nullable CheckpointManifest savedManifest;
   private @Nullable PendingCheckpoint pending;
   private boolean isOutputChecked;
@@ -137,6 +138,7 @@ public final class AttemptController {
     switch (report) {
       case Report.Restored restored -> recordRestored(workerIndex, restored.timings());
       case Report.SinkOpened _ -> trace.recordSinkOpened(worker.getName());
+      case Report.TablesLoaded _ -> recordTablesLoaded(workerIndex);
       case Report.OutputChecked _ -> isOutputChecked = true;
       case Report.IntakeChanged intake -> {
         schedule.recordIntake(workerIndex, intake);
@@ -173,6 +175,19 @@ public final class AttemptController {
         schedule.recordStart(
             job.leader().getNanos(), id.epoch() > 1, job.history().estimateCheckpointLatency()),
         this::advanceProtocol);
+  }
+
+  private void recordTablesLoaded(int workerIndex) {
+    workersWithTables.set(workerIndex);
+    if (workersWithTables.cardinality() < workers.size()) return;
+    broadcastCommand(new Command.EndTableLoad(id, nextCheckpoint));
+    schedule.requestCheckpoint(nextCheckpoint);
+  }
+
+  /** Returns whether the job's streams wait until its tables are read to their ends. */
+  public boolean isLoadingTables() {
+    return workersWithTables.cardinality() < workers.size()
+        && listSavedSources().stream().anyMatch(SourceSnapshot::isTable);
   }
 
   /** Triggers the next checkpoint as soon as possible. */

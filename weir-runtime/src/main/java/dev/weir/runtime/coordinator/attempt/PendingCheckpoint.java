@@ -142,7 +142,7 @@ final class PendingCheckpoint {
             .sorted(Comparator.comparingInt(partition -> partition.position().partition()))
             .toList();
     checkCount("partitions of " + previous.name(), partitions.size(), previous.partitions().size());
-    return new SourceSnapshot(previous.name(), partitions);
+    return new SourceSnapshot(previous.name(), partitions, previous.isTable());
   }
 
   private OperatorSnapshot mergeOperator(String name, int parallelism) {

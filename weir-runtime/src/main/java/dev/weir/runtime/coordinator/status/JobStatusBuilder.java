@@ -107,6 +107,10 @@ public record JobStatusBuilder(
         .or(this::findSlowMetadataStore)
         .or(this::findSlowSink)
         .or(() -> current.findSlowCheckpoint(SLOW_PHASE_MILLIS))
+        .or(
+            () ->
+                Optional.of("The streams wait until the tables are read to their ends.")
+                    .filter(_ -> current.isLoadingTables()))
         .or(() -> findHighLag(lagMillis))
         // Partitions drift apart while the job reads a backlog as fast as it can.
         .or(

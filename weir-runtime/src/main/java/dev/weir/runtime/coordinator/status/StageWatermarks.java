@@ -32,7 +32,7 @@ final class StageWatermarks {
         names.addAll(sourceNamesByStage.getOrDefault(input, Set.of()));
       sourceNamesByStage.put(stage.name(), names);
       sources.stream()
-          .filter(source -> names.contains(source.name()))
+          .filter(source -> names.contains(source.name()) && !source.isTable())
           .flatMap(
               source ->
                   source.partitions().stream()

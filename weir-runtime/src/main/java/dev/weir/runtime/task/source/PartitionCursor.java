@@ -38,6 +38,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   private final RecordPosition position;
   private final Operator<Object> consumer;
   private final OperatorOutputs<T> outputs;
+  private final boolean consumesInvalidRecords;
   private final PartitionPosition restoredPosition;
   private long firstWatermark;
   private long recordCount;
@@ -63,6 +64,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     this.position = position;
     this.consumer = consumer;
     this.outputs = outputs;
+    consumesInvalidRecords = outputs.hasConsumer(SourceNode.INVALID_RECORDS);
     firstWatermark = clock.getWatermark();
     status = restoredPosition.isFinished() ? ReadStatus.FINISHED : ReadStatus.FETCHING;
     hasCaughtUp = isFinished();
@@ -94,7 +96,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
 
   @Override
   public boolean acceptInvalidRecord(long offset, String detail) {
-    if (!outputs.hasSideConsumer()) {
+    if (!consumesInvalidRecords) {
       haltMessage =
           "Job halted before partition=%s offset=%d: the record is invalid (%s). To continue, resume with a job that consumes getInvalidRecords()."
               .formatted(partitionName, offset, detail);
@@ -158,6 +160,11 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
         hasCaughtUp ? limit.maxDriftMillis() : limit.computeReplayLimit(firstWatermark, reference);
     long watermark = clock.getWatermark();
     return watermark > reference && watermark - reference > limitMillis;
+  }
+
+  /** Returns whether the partition has been read to its end at some time in this attempt. */
+  boolean hasReachedEnd() {
+    return hasCaughtUp && haltMessage == null;
   }
 
   boolean isReadable() {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some partitions in turn and injects barriers. A barrier goes out at once, even while the
- * task is back-pressured.
+ * task is back-pressured. While tables load, a stream is not read and its watermark is held.
  */
 public final class SourceTask<T> extends Task {
   private static final int MAX_READ_RECORD_COUNT = 2048;
@@ -36,12 +36,16 @@ public final class SourceTask<T> extends Task {
   private static final Duration REPLAY_TOLERANCE = Duration.ofSeconds(1);
 
   private final Source<T> source;
+  private final boolean isTable;
+  private final OperatorOutputs<T> outputs;
   private final DriftLimit driftLimit;
   private final List<PartitionCursor<T>> cursors = new ArrayList<>();
   private final CatchUpTracker catchUp;
   private volatile @Nullable SourceReader<T> reader;
   private volatile boolean isCaughtUp;
   private volatile boolean isFinished;
+  private volatile boolean isTableLoaded;
+  private boolean isTableStartDue;
   private int nextCursorIndex;
   private int readRecordCount = 16;
   private long sentPaceWatermark = Long.MAX_VALUE;
@@ -54,6 +58,8 @@ public final class SourceTask<T> extends Task {
       SourceAssignment assignment) {
     super(environment, stage, task);
     source = node.source();
+    isTable = node.isTable();
+    isTableStartDue = isTable && task == 0;
     driftLimit =
         new DriftLimit(
             node.eventTime().maxDrift().toMillis(),
@@ -61,7 +67,7 @@ public final class SourceTask<T> extends Task {
             REPLAY_TOLERANCE.toMillis());
     int nodeIndex = environment.plan().getNodeIndex(stage);
     Operator<Object> consumer = chain.connectConsumers(new Port(nodeIndex, null));
-    OperatorOutputs<T> outputs = new OperatorOutputs<>(chain, nodeIndex);
+    outputs = new OperatorOutputs<>(chain, nodeIndex);
     int sourceIndex = environment.plan().listSources().indexOf(node);
     for (PartitionState state : assignment.partitions()) {
       int partition = state.position().partition();
@@ -78,6 +84,7 @@ public final class SourceTask<T> extends Task {
     }
     isFinished = cursors.stream().allMatch(PartitionCursor::isFinished);
     isCaughtUp = isFinished;
+    isTableLoaded = !isTable || isFinished;
     catchUp = new CatchUpTracker(cursors.size(), REPLAY_TOLERANCE.toNanos(), getNanos());
     for (int index = 0; index < cursors.size(); index++) {
       if (cursors.get(index).isFinished()) catchUp.recordEnd(index);
@@ -105,6 +112,11 @@ public final class SourceTask<T> extends Task {
     return isFinished;
   }
 
+  /** Returns false if this task has a partition of a table that it has not read to its end yet. */
+  public boolean isTableLoaded() {
+    return isTableLoaded;
+  }
+
   public Optional<String> findOutage() {
     return Optional.ofNullable(reader).flatMap(SourceReader::findOutage);
   }
@@ -119,12 +131,20 @@ public final class SourceTask<T> extends Task {
 
   @Override
   protected boolean runStep() throws IOException {
+    if (isTableStartDue) {
+      isTableStartDue = false;
+      outputs.emitRecord(SourceNode.TABLE_START, SourceNode.TABLE_START);
+    }
     if (environment.gate().isTriggered(checkpoint)) injectBarrier();
     SourceReader<T> openReader = reader;
-    if (openReader == null) return false;
+    if (openReader == null || isWaitingForTables()) return false;
     boolean hasProgress = !isBackPressured(false) && readNextPartition(openReader);
     if (catchUp.isCaughtUp(getNanos()) != isCaughtUp) updateIntake();
     return hasProgress;
+  }
+
+  private boolean isWaitingForTables() {
+    return !isTable && environment.tables().isLoading(checkpoint);
   }
 
   private boolean readNextPartition(SourceReader<T> openReader) throws IOException {
@@ -156,6 +176,10 @@ public final class SourceTask<T> extends Task {
     if (!cursor.isReadable()) {
       catchUp.recordEnd(index);
       updateIntake();
+    }
+    if (!isTableLoaded && cursors.stream().allMatch(PartitionCursor::hasReachedEnd)) {
+      isTableLoaded = true;
+      environment.listener().handleIntakeChange();
     }
     return count > 0 || cursor.isAvailable() || cursor.getPaceWatermark() > previousPace;
   }
@@ -233,11 +257,13 @@ public final class SourceTask<T> extends Task {
     long watermark = Long.MAX_VALUE;
     for (PartitionCursor<T> cursor : cursors)
       watermark = Math.min(watermark, cursor.getWatermark());
+    if (isWaitingForTables()) watermark = Long.MIN_VALUE;
     sentPaceWatermark = computePaceWatermark();
-    chain.sendProgress(barrier, watermark, sentPaceWatermark);
+    chain.sendProgress(barrier, isTable ? Long.MAX_VALUE : watermark, sentPaceWatermark);
   }
 
   private long computePaceWatermark() {
+    if (isTable) return Long.MAX_VALUE;
     long paceWatermark = Long.MAX_VALUE;
     for (PartitionCursor<T> cursor : cursors)
       paceWatermark = Math.min(paceWatermark, cursor.getPaceWatermark());

@@ -1,0 +1,149 @@
+package dev.weir.api.internal.table;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.KeyedContext;
+import dev.weir.api.KeyedFunction;
+import dev.weir.api.TableChange;
+import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
+import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.graph.LongKeySelector;
+import dev.weir.api.graph.Partitioning;
+import dev.weir.api.graph.Port;
+import dev.weir.api.graph.SourceNode;
+import dev.weir.api.internal.table.TableSchema.StoredRow;
+import dev.weir.api.state.MapState;
+import dev.weir.api.state.StateRegistry;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The two keyed functions between the source of a broadcast table and its readers. The first holds
+ * the rows as the state of one key, so checkpoints, savepoints and rescales need nothing new. The
+ * second writes each worker's {@link BroadcastReplica}. It emits no record, but its barrier orders
+ * those writes before the reads.
+ */
+public final class BroadcastOperators {
+  /** A change on its way to the worker that owns {@code workerKey}. */
+  private record Delivery<K, V>(long workerKey, TableChange<K, V> change) {}
+
+  private BroadcastOperators() {}
+
+  /** Returns the names of the two functions of the table {@code tableName}. */
+  public static List<String> listFunctionNames(String tableName) {
+    return List.of(tableName + "-rows", tableName + "-replicas");
+  }
+
+  @SuppressWarnings("unchecked") // The source emits changes of this schema.
+  public static <K, V> KeyedNode<?, ?, ?> createStoreNode(
+      TableSchema<K, V> schema, int sourceNodeIndex, long maxBytes) {
+    Codec<Object> codec =
+        Codecs.createCodec(
+            "table-change-or-start",
+            (record, output) -> {
+              output.writeByte(record instanceof TableChange ? 1 : 0);
+              if (record instanceof TableChange<?, ?> change)
+                schema.writeChange((TableChange<K, V>) change, output);
+            },
+            input -> input.readByte() == 1 ? schema.readChange(input) : SourceNode.TABLE_START);
+    return new KeyedNode<Long, Object, Delivery<K, V>>(
+        listFunctionNames(schema.name()).getFirst(),
+        List.of(new Port(sourceNodeIndex, null), new Port(sourceNodeIndex, SourceNode.TABLE_START)),
+        new Partitioning<>(new LongKeySelector<>(_ -> 0), Codecs.LONG, codec),
+        registry -> new StoreFunction<>(schema, maxBytes, registry));
+  }
+
+  public static <K, V> KeyedNode<?, ?, ?> createReplicaNode(TableSchema<K, V> schema, Port input) {
+    Codec<Delivery<K, V>> codec =
+        Codecs.createCodec(
+            "table-delivery",
+            (delivery, output) -> schema.writeChange(delivery.change(), output),
+            bytes -> new Delivery<>(0, schema.readChange(bytes)));
+    return new KeyedNode<Long, Delivery<K, V>, Object>(
+        listFunctionNames(schema.name()).getLast(),
+        List.of(input),
+        new Partitioning<>(
+            new LongKeySelector<Delivery<K, V>>(Delivery::workerKey), Codecs.LONG, codec),
+        _ -> new ReplicaFunction<>(schema));
+  }
+
+  /** Sends all saved rows before an attempt's first change, because replicas start empty. */
+  private static final class StoreFunction<K, V>
+      implements KeyedFunction<Long, Object, Delivery<K, V>>, TableRuntime.Client {
+    private final TableSchema<K, V> schema;
+    private final long maxBytes;
+    private final MapState<K, StoredRow<V>> rows;
+    private List<Long> workerKeys = List.of();
+    private @Nullable TableRuntime runtime;
+    private long byteCount;
+
+    StoreFunction(TableSchema<K, V> schema, long maxBytes, StateRegistry registry) {
+      this.schema = schema;
+      this.maxBytes = maxBytes;
+      rows =
+          registry.declareMapState(
+              schema.getStateName(), schema.keyCodec(), schema.createStateCodec());
+    }
+
+    @Override
+    public void bindRuntime(TableRuntime newRuntime) {
+      runtime = newRuntime;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // The codec decodes changes of this schema.
+    public void processRecord(Object record, KeyedContext<Long, Delivery<K, V>> context) {
+      if (workerKeys.isEmpty()) {
+        workerKeys = Objects.requireNonNull(runtime).listWorkerKeys();
+        rows.forEachEntry(
+            (key, stored) -> sendChange(new TableChange<>(key, stored.row()), context));
+      }
+      if (record instanceof TableChange<?, ?> change)
+        applyChange((TableChange<K, V>) change, context);
+    }
+
+    private void applyChange(TableChange<K, V> change, KeyedContext<Long, Delivery<K, V>> context) {
+      StoredRow<V> previous = rows.getValue(change.key());
+      StoredRow<V> next = schema.computeStoredRow(previous, change, context);
+      if (previous != null) byteCount -= schema.measureEntry(change.key(), previous.row());
+      if (next == null) {
+        rows.removeValue(change.key());
+      } else {
+        rows.putValue(change.key(), next);
+      }
+      sendChange(change, context);
+    }
+
+    private void sendChange(TableChange<K, V> change, KeyedContext<Long, Delivery<K, V>> context) {
+      if (change.row() != null) byteCount += schema.measureEntry(change.key(), change.row());
+      if (byteCount > maxBytes) {
+        throw new JobHaltedException(
+            "The broadcast table %s exceeds its limit of maxBytes=%d at the key %s. Resume with a job that passes a higher maxBytes to readBroadcastTable, or that reads a keyed table with a new name."
+                .formatted(schema.name(), maxBytes, change.key()));
+      }
+      for (long workerKey : workerKeys) context.emitRecord(new Delivery<>(workerKey, change));
+    }
+  }
+
+  private static final class ReplicaFunction<K, V>
+      implements KeyedFunction<Long, Delivery<K, V>, Object>, TableRuntime.Client {
+    private final TableSchema<K, V> schema;
+    private @Nullable TableRuntime runtime;
+
+    ReplicaFunction(TableSchema<K, V> schema) {
+      this.schema = schema;
+    }
+
+    @Override
+    public void bindRuntime(TableRuntime newRuntime) {
+      runtime = newRuntime;
+    }
+
+    @Override
+    public void processRecord(Delivery<K, V> delivery, KeyedContext<Long, Object> context) {
+      TableRuntime bound = Objects.requireNonNull(runtime);
+      bound.getReplica(schema).applyChange(delivery.change(), bound.getCheckpoint());
+    }
+  }
+}

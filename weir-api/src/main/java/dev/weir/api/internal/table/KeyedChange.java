@@ -1,0 +1,11 @@
+package dev.weir.api.internal.table;
+
+import dev.weir.api.TableChange;
+import dev.weir.api.codec.BinaryOutput;
+
+/** A change of a keyed table, which shares a shuffle with stream records and other tables. */
+public record KeyedChange<K, V>(TableSchema<K, V> schema, TableChange<K, V> change) {
+  void writeChange(BinaryOutput output) {
+    schema.writeChange(change, output);
+  }
+}

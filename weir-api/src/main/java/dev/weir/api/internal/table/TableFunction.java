@@ -1,0 +1,113 @@
+package dev.weir.api.internal.table;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.KeyedContext;
+import dev.weir.api.KeyedFunction;
+import dev.weir.api.TableChange;
+import dev.weir.api.state.StateRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Wraps a keyed function that reads tables: it applies their changes and serves its lookups. */
+@SuppressWarnings({"unchecked", "ReferenceEquality"}) // A schema object identifies its table.
+public final class TableFunction<K, T, R>
+    implements KeyedFunction<K, Object, R>, TableRuntime.Client {
+  private final KeyedFunction<K, T, R> function;
+  private final List<KeyedRows<K, ?>> keyedTables = new ArrayList<>();
+  private final List<TableSchema<?, ?>> broadcastSchemas;
+  private final List<BroadcastReplica<?, ?>> replicas = new ArrayList<>();
+  private @Nullable TableRuntime runtime;
+
+  public TableFunction(
+      KeyedFunction<K, T, R> function,
+      List<TableSchema<K, ?>> keyedSchemas,
+      List<TableSchema<?, ?>> broadcastSchemas,
+      StateRegistry registry) {
+    this.function = function;
+    this.broadcastSchemas = broadcastSchemas;
+    for (TableSchema<K, ?> schema : keyedSchemas)
+      keyedTables.add(new KeyedRows<>(schema, registry));
+  }
+
+  /** Returns the function of {@code context}, for a lookup in the table {@code schema}. */
+  public static TableFunction<?, ?, ?> getReader(
+      KeyedContext<?, ?> context, TableSchema<?, ?> schema) {
+    if (context instanceof TableRuntime.Context task
+        && task.getFunction() instanceof TableFunction<?, ?, ?> reader) return reader;
+    throw createUnconnectedException(schema);
+  }
+
+  public <L, V> @Nullable V getKeyedRow(TableSchema<L, V> schema, KeyedContext<L, ?> context) {
+    return getKeyedRows(schema).getRow(context, getRuntime().getCheckpoint());
+  }
+
+  /** Returns the rows by lookup key. */
+  public <L, V> Map<Object, TableChange<L, V>> getBroadcastRows(TableSchema<L, V> schema) {
+    for (int index = 0; index < broadcastSchemas.size(); index++) {
+      if (broadcastSchemas.get(index) == schema) {
+        return ((BroadcastReplica<L, V>) replicas.get(index))
+            .getEntries(getRuntime().getCheckpoint());
+      }
+    }
+    throw createUnconnectedException(schema);
+  }
+
+  private <L, V> KeyedRows<L, V> getKeyedRows(TableSchema<L, V> schema) {
+    for (KeyedRows<K, ?> rows : keyedTables) {
+      if (rows.schema == schema) return (KeyedRows<L, V>) rows;
+    }
+    throw createUnconnectedException(schema);
+  }
+
+  private static ConfigurationException createUnconnectedException(TableSchema<?, ?> schema) {
+    return new ConfigurationException(
+        "A function reads the table \"%s\", which its stream is not connected to. Call connectTable before applyFunction."
+            .formatted(schema.name()));
+  }
+
+  @Override
+  public void bindRuntime(TableRuntime newRuntime) {
+    runtime = newRuntime;
+    broadcastSchemas.forEach(schema -> replicas.add(newRuntime.getReplica(schema)));
+  }
+
+  private TableRuntime getRuntime() {
+    return Objects.requireNonNull(runtime);
+  }
+
+  @Override
+  public void processRecord(Object record, KeyedContext<K, R> context) {
+    if (record instanceof KeyedChange<?, ?> keyed) {
+      applyChange((KeyedChange<K, ?>) keyed, context);
+    } else {
+      function.processRecord((T) record, context);
+    }
+  }
+
+  private <V> void applyChange(KeyedChange<K, V> keyed, KeyedContext<K, R> context) {
+    getKeyedRows(keyed.schema()).applyChange(keyed.change(), context, getRuntime());
+  }
+
+  @Override
+  public void prefetchState(Object record, KeyedContext<K, R> context) {
+    if (!(record instanceof KeyedChange)) function.prefetchState((T) record, context);
+  }
+
+  @Override
+  public void processTimer(long timestamp, KeyedContext<K, R> context) {
+    function.processTimer(timestamp, context);
+  }
+
+  @Override
+  public void processCheckpoint(KeyedContext<K, R> context) {
+    function.processCheckpoint(context);
+  }
+
+  @Override
+  public boolean isCheckpointCallbackReadOnly() {
+    return function.isCheckpointCallbackReadOnly();
+  }
+}

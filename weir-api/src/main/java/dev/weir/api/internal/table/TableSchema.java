@@ -1,0 +1,89 @@
+package dev.weir.api.internal.table;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.RecordContext;
+import dev.weir.api.TableChange;
+import dev.weir.api.codec.BinaryInput;
+import dev.weir.api.codec.BinaryOutput;
+import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The name and the encodings of one table. */
+public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCodec) {
+  /** Starts the name of each state that holds a table's rows. The table's name follows. */
+  public static final String STATE_PREFIX = "table:";
+
+  /** What an entry of a hash map adds to the size of its key and row. */
+  private static final int ENTRY_BYTES = 64;
+
+  /** A row in state, with the partition that it came from. */
+  record StoredRow<V>(int partition, V row) {}
+
+  String getStateName() {
+    return STATE_PREFIX + name;
+  }
+
+  /**
+   * The codec reads no earlier schema: a new component would be 0 or null in saved rows, whatever
+   * the source has.
+   */
+  Codec<StoredRow<V>> createStateCodec() {
+    return Codecs.createCodec(
+        "table-row/1<%s|%s>".formatted(keyCodec.getSchema(), rowCodec.getSchema()),
+        (stored, output) -> {
+          output.writeVarLong(stored.partition());
+          rowCodec.writeValue(stored.row(), output);
+        },
+        input -> new StoredRow<>((int) input.readVarLong(), rowCodec.readValue(input)));
+  }
+
+  /**
+   * Returns what replaces {@code previous} after {@code change}, which is the current record of
+   * {@code context}. Halts the job if the result would depend on the order between two partitions.
+   */
+  @Nullable StoredRow<V> computeStoredRow(
+      @Nullable StoredRow<V> previous, TableChange<K, V> change, RecordContext<?> context) {
+    int partition = context.getPartition();
+    if (previous != null && previous.partition() != partition) {
+      throw new JobHaltedException(
+          "Job halted before partition=%s/%d offset=%d: the key %s has a row from partition %d, and the order between partitions is unknown. Copy the table to an input in which each key has one partition, and resume with a job that reads it under a new table name."
+              .formatted(name, partition, context.getOffset(), change.key(), previous.partition()));
+    }
+    V row = change.row();
+    return row == null ? null : new StoredRow<>(partition, row);
+  }
+
+  void writeChange(TableChange<K, V> change, BinaryOutput output) {
+    keyCodec.writeValue(change.key(), output);
+    V row = change.row();
+    output.writeByte(row == null ? 0 : 1);
+    if (row != null) rowCodec.writeValue(row, output);
+  }
+
+  TableChange<K, V> readChange(BinaryInput input) {
+    K key = keyCodec.readValue(input);
+    return new TableChange<>(key, input.readByte() == 0 ? null : rowCodec.readValue(input));
+  }
+
+  /** Returns the size that counts toward a memory limit. */
+  long measureEntry(K key, @Nullable V row) {
+    ByteArrayOutput output = new ByteArrayOutput(ENTRY_BYTES);
+    keyCodec.writeValue(key, output);
+    if (row != null) rowCodec.writeValue(row, output);
+    return ENTRY_BYTES + (long) output.getLength();
+  }
+
+  /** Returns an object that equals that of another key exactly if their encodings are equal. */
+  @SuppressWarnings("ReferenceEquality")
+  public Object createLookupKey(K key) {
+    Objects.requireNonNull(key, "The key of a table lookup is null");
+    if (keyCodec == Codecs.LONG || keyCodec == Codecs.STRING) return key;
+    ByteArrayOutput output = new ByteArrayOutput(16);
+    keyCodec.writeValue(key, output);
+    return ByteBuffer.wrap(output.getArray(), 0, output.getLength());
+  }
+}

@@ -1,0 +1,45 @@
+package dev.weir.runtime.task.table;
+
+import dev.weir.api.graph.SourceNode;
+import dev.weir.api.internal.table.BroadcastReplica;
+import dev.weir.api.internal.table.TableSchema;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The reference tables of one attempt on one worker. Thread-safe.
+ *
+ * <p>Invariant: an attempt with tables starts with checkpoints that only load them. All workers
+ * learn the last of those before its trigger, so all streams start at the same barrier.
+ */
+public final class WorkerTables {
+  private final Map<String, BroadcastReplica<?, ?>> replicasByName = new ConcurrentHashMap<>();
+  private final boolean hasTables;
+  private volatile long lastLoadCheckpoint;
+
+  public WorkerTables(List<SourceNode<?>> sources) {
+    hasTables = sources.stream().anyMatch(SourceNode::isTable);
+    lastLoadCheckpoint = hasTables ? Long.MAX_VALUE : Long.MIN_VALUE;
+  }
+
+  public boolean hasTables() {
+    return hasTables;
+  }
+
+  /** Returns whether {@code checkpoint} must have no stream record and no timer. */
+  public boolean isLoading(long checkpoint) {
+    return checkpoint <= lastLoadCheckpoint;
+  }
+
+  /** Lets streams start after the barrier of {@code checkpoint}, which is not triggered yet. */
+  public void endLoad(long checkpoint) {
+    lastLoadCheckpoint = checkpoint;
+  }
+
+  @SuppressWarnings("unchecked") // A name identifies one table of the job.
+  <K, V> BroadcastReplica<K, V> getReplica(TableSchema<K, V> schema) {
+    return (BroadcastReplica<K, V>)
+        replicasByName.computeIfAbsent(schema.name(), _ -> new BroadcastReplica<>(schema));
+  }
+}
