@@ -1,0 +1,380 @@
+package dev.weir.testkit.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.BroadcastTable;
+import dev.weir.api.DataStream;
+import dev.weir.api.KeyedContext;
+import dev.weir.api.KeyedStream;
+import dev.weir.api.KeyedTable;
+import dev.weir.api.Pipeline;
+import dev.weir.api.Table;
+import dev.weir.api.TableChange;
+import dev.weir.api.codec.BinaryInput;
+import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
+import dev.weir.api.sink.RowFormat;
+import dev.weir.api.source.EventTime;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.testkit.simulation.ClusterClient;
+import dev.weir.testkit.simulation.ClusterSettings;
+import dev.weir.testkit.simulation.EventLoop;
+import dev.weir.testkit.simulation.LogEntry;
+import dev.weir.testkit.simulation.SimulatedCluster;
+import dev.weir.testkit.simulation.SimulatedSink;
+import dev.weir.testkit.simulation.SimulatedSource;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Stops, upgrades and overloads a job that writes the table's row for each key of its stream. */
+final class TableLifecycleTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final RowFormat<Long> FORMAT = new RowFormat<Long>().withLong("row", row -> row);
+  private static final long NO_ROW = -1;
+
+  enum Kind {
+    KEYED,
+    BROADCAST
+  }
+
+  private final EventLoop loop = new EventLoop(1, false);
+  private ClusterClient client;
+  private SimulatedSource<Long> keys;
+  private SimulatedSource<Long> otherKeys;
+  private SimulatedSource<TableChange<Long, Long>> changes;
+  private SimulatedSink sink;
+  private SimulatedSink otherSink;
+  private String jobName = "lookup";
+  private Kind kind = Kind.KEYED;
+  private String tableName = "prices";
+  private Codec<Long> rowCodec = Codecs.LONG;
+  private long maxBytes = BroadcastTable.DEFAULT_MAX_BYTES;
+  private boolean hasSecondFunction;
+  private boolean hasOtherStream;
+  private int parallelism = 1;
+
+  @ParameterizedTest
+  @EnumSource
+  void readsChangesFromWhileItWasStoppedBeforeItsStream(Kind tableKind) {
+    runScript(
+        tableKind,
+        () -> {
+          stopJob();
+          addPartition(keys, List.of(1L, 2L));
+          addPartition(changes, createChanges(2, 5000));
+          submitJob();
+
+          assertThat(readRows("first")).containsExactlyInAnyOrder(10L, 10L, 20L);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void loadsTableThatAnUpgradeAdds(Kind tableKind) {
+    tableName = null;
+    runScript(
+        tableKind,
+        () -> {
+          stopJob();
+          addPartition(keys, List.of(1L));
+          tableName = "prices";
+          submitJob();
+
+          assertThat(readRows("first")).containsExactly(NO_ROW, 10L);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void refusesOtherRowSchemaUntilTableHasNewName(Kind tableKind) {
+    runScript(
+        tableKind,
+        () -> {
+          stopJob();
+          addPartition(keys, List.of(1L));
+          rowCodec =
+              Codecs.createCodec(
+                  "varlong", (row, output) -> output.writeVarLong(row), BinaryInput::readVarLong);
+
+          assertThatThrownBy(this::submitJob)
+              .hasMessageContainingAll("table prices cannot continue", "varlong", "a new name");
+
+          tableName = "prices-2";
+          submitJob();
+          assertThat(readRows("first")).containsExactly(10L, 10L);
+        });
+  }
+
+  @Test
+  void refusesKeyedTableWhoseRowsWereNotKeptCurrent() {
+    runScript(
+        Kind.KEYED,
+        () -> {
+          stopJob();
+          tableName = null;
+          submitJob();
+          stopJob();
+          submitJob();
+          stopJob();
+          tableName = "prices";
+
+          assertThatThrownBy(this::submitJob).hasMessageContaining("first has outdated rows");
+        });
+  }
+
+  @Test
+  void refusesNewFunctionForKeyedTableThatWasRead() {
+    runScript(
+        Kind.KEYED,
+        () -> {
+          stopJob();
+          hasSecondFunction = true;
+
+          assertThatThrownBy(this::submitJob).hasMessageContaining("second has none of the rows");
+        });
+  }
+
+  @Test
+  void givesBroadcastTableToNewFunctionAndNewStream() {
+    runScript(
+        Kind.BROADCAST,
+        () -> {
+          stopJob();
+          hasSecondFunction = true;
+          hasOtherStream = true;
+          addPartition(otherKeys, List.of(1L));
+          submitJob();
+
+          assertThat(readRows("second")).containsExactly(10L);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void refusesOtherKindOfTableWithSameName(Kind tableKind) {
+    runScript(
+        tableKind,
+        () -> {
+          stopJob();
+          kind = tableKind == Kind.KEYED ? Kind.BROADCAST : Kind.KEYED;
+
+          assertThatThrownBy(this::submitJob).hasMessageContaining("has none of the rows");
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsTablePositionsInJobThatReplacesItsInput(Kind tableKind) {
+    runScript(
+        tableKind,
+        () -> {
+          long savepoint = stopJob();
+          SavepointOrigin origin = new SavepointOrigin(jobName, savepoint, true, false);
+          jobName = "copy";
+          sink = otherSink;
+          submitJob(origin);
+
+          assertThat(readRows("first")).containsExactly(10L);
+          assertThat(getStatus().stages().getFirst().name()).isEqualTo("prices");
+          assertThat(getStatus().stages().getFirst().recordCount()).isZero();
+        });
+  }
+
+  @Test
+  void haltsAboveBroadcastLimitUntilItIsRaised() {
+    maxBytes = 10 * (64 + 2 * Long.BYTES);
+    runScript(
+        Kind.BROADCAST,
+        () -> {
+          addPartition(changes, createChanges(2, 9));
+          assertThat(getStatus().state()).isEqualTo(JobState.RUNNING);
+
+          addPartition(changes, createChanges(11, 1));
+          assertThat(getStatus().state()).isEqualTo(JobState.HALTED);
+          assertThat(getStatus().message()).contains("prices", "maxBytes=800", "key 11");
+
+          maxBytes *= 2;
+          addPartition(keys, List.of(11L));
+          submitJob();
+          assertThat(readRows("first")).containsExactly(10L, 110L);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void haltsAtKeyInTwoPartitions(Kind tableKind) {
+    runScript(
+        tableKind,
+        () -> {
+          addPartition(changes, List.of(TableChange.createDeletion(1L)));
+
+          assertThat(getStatus().state()).isEqualTo(JobState.HALTED);
+          assertThat(getStatus().message())
+              .contains("partition=prices/1 offset=0: the key 1 has a row from partition 0");
+        });
+  }
+
+  @Test
+  void haltsBeforeItsStreamAtInvalidTableRecord() {
+    runScript(
+        Kind.KEYED,
+        () -> {
+          stopJob();
+          addPartition(keys, List.of(1L));
+          changes.addPartition(List.of(new LogEntry.Invalid<>("no price")), 1, 1);
+          submitJob();
+
+          assertThat(getStatus().message()).contains("partition=prices/1 offset=0", "no price");
+          assertThat(readRows("first")).containsExactly(10L);
+        });
+  }
+
+  @Test
+  void stopsReadingKeyedChangesWhileNoCheckpointReleasesReplacedRows() {
+    int changeCount = 200_000;
+    runScript(
+        Kind.KEYED,
+        () -> {
+          stopJob();
+          changes.addPartition(
+              createEntries(createChanges(2, changeCount)), 4 * TIMEOUT.toNanos(), 1);
+          submitJob();
+          sink.setRefusesCommits(true);
+          loop.sleepFor(4 * TIMEOUT.toNanos());
+
+          assertThat(getStatus().stages().getFirst().recordCount()).isBetween(1L, changeCount / 2L);
+
+          sink.setRefusesCommits(false);
+          assertThat(
+                  loop.waitUntil(
+                      () ->
+                          sink.getPublications().getLast().commit().offsets().get("prices/1")
+                              == changeCount,
+                      TIMEOUT.multipliedBy(10)))
+              .isTrue();
+        });
+  }
+
+  /** Runs {@code script} once the job has looked up the key 1, whose row is 10. */
+  private void runScript(Kind tableKind, Runnable script) {
+    kind = tableKind;
+    try (SimulatedCluster cluster =
+        new SimulatedCluster(loop, new ClusterSettings(1, 2, 1, 256 << 20, 0, 8 << 20))) {
+      client = new ClusterClient(cluster);
+      keys = cluster.addSource(false);
+      otherKeys = cluster.addSource(false);
+      changes = cluster.addSource(false);
+      sink = cluster.addSink(new SimulatedSink.Settings(1, false, 1));
+      otherSink = cluster.addSink(new SimulatedSink.Settings(1, false, 1));
+      cluster.startNodes((_, _) -> buildPipeline());
+      loop.runScenario(
+          () -> {
+            addPartition(keys, List.of(1L));
+            addPartition(changes, createChanges(1, 1));
+            submitJob();
+            script.run();
+          });
+    }
+  }
+
+  private Pipeline buildPipeline() {
+    Pipeline pipeline = new Pipeline(sink);
+    Table<Long, Long> table =
+        tableName == null
+            ? null
+            : switch (kind) {
+              case KEYED -> pipeline.readKeyedTable(tableName, changes, Codecs.LONG, rowCodec);
+              case BROADCAST ->
+                  pipeline.readBroadcastTable(tableName, changes, Codecs.LONG, rowCodec, maxBytes);
+            };
+    EventTime<Long> eventTime = EventTime.fromClock(_ -> 1000, Duration.ZERO);
+    DataStream<Long> stream = pipeline.readSource("keys", keys, eventTime);
+    addFunction("first", stream, table);
+    if (hasOtherStream) stream = pipeline.readSource("other-keys", otherKeys, eventTime);
+    if (hasSecondFunction) addFunction("second", stream, table);
+    return pipeline;
+  }
+
+  private static void addFunction(String name, DataStream<Long> stream, Table<Long, Long> table) {
+    KeyedStream<Long, Long> keyed = stream.partitionByKey(key -> key, Long.class, Long.class);
+    (table == null ? keyed : keyed.connectTable(table))
+        .<Long>applyFunction(
+            name,
+            _ ->
+                (_, context) ->
+                    context.emitRecord(Objects.requireNonNullElse(getRow(table, context), NO_ROW)))
+        .writeAppends(name, FORMAT);
+  }
+
+  private static Long getRow(Table<Long, Long> table, KeyedContext<Long, Long> context) {
+    return switch (table) {
+      case null -> null;
+      case KeyedTable<Long, Long> keyed -> keyed.getRow(context);
+      case BroadcastTable<Long, Long> broadcast -> broadcast.getRow(context.getKey(), context);
+    };
+  }
+
+  /** The row of each key is ten times the key. The highest key comes first. */
+  private static List<TableChange<Long, Long>> createChanges(long firstKey, int keyCount) {
+    return LongStream.range(firstKey, firstKey + keyCount)
+        .mapToObj(key -> new TableChange<>(key, 10 * key))
+        .toList()
+        .reversed();
+  }
+
+  private static <T> List<LogEntry<T>> createEntries(List<T> records) {
+    return records.stream().<LogEntry<T>>map(LogEntry.Valid::new).toList();
+  }
+
+  private <T> void addPartition(SimulatedSource<T> source, List<T> records) {
+    source.addPartition(createEntries(records), 1, 1);
+    loop.sleepFor(TIMEOUT.toNanos());
+  }
+
+  private void submitJob() {
+    submitJob(null);
+  }
+
+  /** Each submission also rescales the job. */
+  private void submitJob(SavepointOrigin origin) {
+    JobSubmission submission =
+        new JobSubmission(
+            jobName,
+            new JobDefinition("lookup", null, Map.of(), "/", Map.of()),
+            new JobSettings(parallelism++, 1000, 1, Map.of()),
+            true,
+            origin);
+    assertThat(
+            client.sendRequest(
+                control -> control.submitJob(submission).thenApply(_ -> true), TIMEOUT))
+        .isPresent();
+    loop.sleepFor(TIMEOUT.toNanos());
+  }
+
+  private long stopJob() {
+    return client.sendRequest(control -> control.stopJob(jobName), TIMEOUT).orElseThrow();
+  }
+
+  private JobStatus getStatus() {
+    return client.findJobStatus(jobName).orElseThrow();
+  }
+
+  private List<Object> readRows(String stream) {
+    return sink.getPublications().stream()
+        .flatMap(publication -> publication.getRows(stream).stream())
+        .map(List::getFirst)
+        .toList();
+  }
+}
