@@ -81,9 +81,11 @@ final class TableScenario {
   private SimulatedSource<TableChange<Long, Long>> createTable(int keyCount) {
     SimulatedSource<TableChange<Long, Long>> source = cluster.addSource(random.drawChance(0.15));
     int partitionCount = random.nextInt(1, 4);
+    // Only frequent changes arrive while a task runs its read-only callbacks.
+    int maxBurstCount = random.drawChance(0.2) ? 1500 : 40;
     for (int partition = 0; partition < partitionCount; partition++) {
       List<LogEntry<TableChange<Long, Long>>> entries = new ArrayList<>();
-      for (int count = random.nextInt(300); count > 0; count--) {
+      for (int count = random.nextInt(Math.max(300, maxBurstCount)); count > 0; count--) {
         long key = random.nextLong(keyCount);
         entries.add(
             key % partitionCount != partition
@@ -92,7 +94,7 @@ final class TableScenario {
                     new TableChange<>(
                         key, random.drawChance(0.2) ? null : random.nextLong(1L << 40))));
       }
-      source.addPartition(entries, settings.duration().toNanos(), random.nextInt(2, 40));
+      source.addPartition(entries, settings.duration().toNanos(), random.nextInt(2, maxBurstCount));
     }
     return source;
   }
