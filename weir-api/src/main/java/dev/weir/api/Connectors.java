@@ -1,5 +1,6 @@
 package dev.weir.api;
 
+import dev.weir.api.internal.table.TableFormats;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.KafkaOptions;
@@ -14,6 +15,8 @@ import java.util.TreeSet;
  * Creates the source or sink that a flag names, through the installed {@link ConnectorFactory}s.
  */
 public final class Connectors {
+  private static final String FILE_SCHEME = "file";
+
   private Connectors() {}
 
   /** Returns the source at the location in the flag {@code flagName}, usually {@code input}. */
@@ -33,6 +36,37 @@ public final class Connectors {
   public static <T extends Record> Source<T> createSource(
       JobArguments arguments, String flagName, Class<T> type) {
     return createSource(arguments, flagName, InputFormat.forRecord(type));
+  }
+
+  /**
+   * Returns the source of a {@link Table} whose rows have the format of {@link
+   * InputFormat#forRecord}. On Kafka, the message's key is the row's key as text, and a tombstone
+   * deletes the row. In a file, the key is the field {@code keyField}, and a record that has no
+   * other field, and is no valid row, deletes the row.
+   *
+   * @param keyType {@code Long.class} or {@code String.class}
+   */
+  public static <K, V extends Record> Source<TableChange<K, V>> createTableSource(
+      JobArguments arguments,
+      String flagName,
+      String keyField,
+      Class<K> keyType,
+      Class<V> rowType) {
+    InputFormat<V> rowFormat = InputFormat.forRecord(rowType);
+    boolean isFile = parseScheme(arguments.getRequiredSetting(flagName)).equals(FILE_SCHEME);
+    return createTableSource(
+        arguments,
+        flagName,
+        isFile
+            ? TableFormats.createFieldFormat(keyField, keyType, rowFormat)
+            : TableFormats.createMessageFormat(keyType, rowFormat));
+  }
+
+  /** Returns the source of a {@link Table}; see {@link InputFormat#mapMessages} for keys. */
+  public static <K, V> Source<TableChange<K, V>> createTableSource(
+      JobArguments arguments, String flagName, InputFormat<TableChange<K, V>> format) {
+    String location = arguments.getRequiredSetting(flagName);
+    return findFactory(flagName, location).createTableSource(location, format, arguments);
   }
 
   /** Returns the sink at the location in the flag {@code flagName}, usually {@code output}. */
@@ -58,9 +92,13 @@ public final class Connectors {
             });
   }
 
-  private static ConnectorFactory findFactory(String flagName, String location) {
+  private static String parseScheme(String location) {
     int schemeEnd = location.indexOf("://");
-    String scheme = schemeEnd < 0 ? "file" : location.substring(0, schemeEnd);
+    return schemeEnd < 0 ? FILE_SCHEME : location.substring(0, schemeEnd);
+  }
+
+  private static ConnectorFactory findFactory(String flagName, String location) {
+    String scheme = parseScheme(location);
     Set<String> knownSchemes = new TreeSet<>();
     for (ConnectorFactory factory : ServiceLoader.load(ConnectorFactory.class)) {
       if (factory.getScheme().equals(scheme)) return factory;

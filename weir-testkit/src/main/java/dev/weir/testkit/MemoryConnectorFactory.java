@@ -20,15 +20,23 @@ public final class MemoryConnectorFactory implements ConnectorFactory {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // Records of another type fail in the job's first function.
   public <T> Source<T> createSource(
       String location, InputFormat<T> format, JobArguments arguments) {
-    TestConnectors connectors = getConnectors();
-    TestInput<?> input =
-        connectors
+    return getConnectors().getSource(findInput(location));
+  }
+
+  @Override
+  public <T> Source<T> createTableSource(
+      String location, InputFormat<T> format, JobArguments arguments) {
+    return getConnectors().getTableSource(findInput(location));
+  }
+
+  @SuppressWarnings("unchecked") // Records of another type fail in the job's first function.
+  private static <T> TestInput<T> findInput(String location) {
+    return (TestInput<T>)
+        getConnectors()
             .findInput(location.substring(LOCATION_PREFIX.length()))
             .orElseThrow(() -> new ConfigurationException("The harness has no input " + location));
-    return (Source<T>) connectors.getSource(input);
   }
 
   @Override

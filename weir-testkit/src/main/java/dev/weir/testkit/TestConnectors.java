@@ -38,12 +38,21 @@ public final class TestConnectors {
   }
 
   /** Returns the source that reads {@code input}. */
-  @SuppressWarnings("unchecked") // Each source has the record type of its input.
   public <T> Source<T> getSource(TestInput<T> input) {
-    return (Source<T>) sources.computeIfAbsent(input, this::createSource);
+    return getSource(input, INPUT_DURATION);
   }
 
-  private <T> Source<T> createSource(TestInput<T> input) {
+  /** Returns a source that has all of {@code input} at the start, so that no stream waits long. */
+  public <T> Source<T> getTableSource(TestInput<T> input) {
+    return getSource(input, Duration.ZERO);
+  }
+
+  @SuppressWarnings("unchecked") // Each source has the record type of its input.
+  private <T> Source<T> getSource(TestInput<T> input, Duration arrivalDuration) {
+    return (Source<T>) sources.computeIfAbsent(input, _ -> createSource(input, arrivalDuration));
+  }
+
+  private <T> Source<T> createSource(TestInput<T> input, Duration arrivalDuration) {
     if (areSourcesFixed) {
       throw new ConfigurationException(
           "Each worker builds the pipeline anew; create the TestInput outside the builder");
@@ -52,7 +61,7 @@ public final class TestConnectors {
     for (List<LogEntry<T>> entries : input.getPartitions()) {
       source.addPartition(
           List.copyOf(entries),
-          INPUT_DURATION.toNanos(),
+          arrivalDuration.toNanos(),
           Math.min(MAX_BURST_COUNT, entries.size()));
     }
     return source;
