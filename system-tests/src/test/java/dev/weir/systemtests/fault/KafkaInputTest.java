@@ -56,6 +56,21 @@ class KafkaInputTest extends FaultTest {
   }
 
   @Test
+  void ratesReadingsWithCompactedTablesThroughWorkerLossAndRescale() throws Exception {
+    try (RatingRun run = new RatingRun(fixture)) {
+      run.writeCompactedTables();
+      run.submitJob();
+      long epoch = run.writeUntilEpochAfter(0);
+      cluster.listNodes(Role.WORKER).getFirst().process().wipe();
+      epoch = run.writeUntilEpochAfter(epoch);
+      fixture.startProcesses();
+      fixture.getClient().rescaleJob(RatingRun.JOB_NAME, 5);
+      run.writeUntilEpochAfter(epoch);
+      run.stopAndVerify();
+    }
+  }
+
+  @Test
   void skipsAbortedTransactions() throws Exception {
     MeterJob job = fixture.startMeterJob("transactional", OutputKind.KAFKA);
     KafkaLocation staging = job.input.resolveTopic("staging");
