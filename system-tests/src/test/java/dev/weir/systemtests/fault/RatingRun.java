@@ -89,7 +89,8 @@ final class RatingRun implements AutoCloseable {
   }
 
   void submitJob() throws Exception {
-    backlogChangeCount = entries.stream().filter(entry -> !entry.source().equals("readings")).count();
+    backlogChangeCount =
+        entries.stream().filter(entry -> !entry.source().equals("readings")).count();
     Path jar = Path.of(RatingJob.class.getProtectionDomain().getCodeSource().getLocation().toURI());
     fixture.runClientCommand(
         "submit",
