@@ -23,6 +23,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,27 +39,16 @@ import picocli.CommandLine.Option;
 @Command(
     name = "failure",
     description = "Hold a live load on a cluster with MinIO, and lose a worker just before a save.")
-final class FailureBenchmark extends Scenario {
+final class FailureBenchmark extends PacedScenario {
   static final String JOB_NAME = "meter";
   private static final String HISTORY_JOB_NAME = "history";
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration DOWNLOAD_IDLE_TIMEOUT = Duration.ofSeconds(30);
-  private static final long WINDOW_MILLIS = 900_000;
 
-  /**
-   * The load starts this many rounds before a window ends, so that all meters' windows close in the
-   * run.
-   */
-  private static final int ROUNDS_BEFORE_WINDOW_END = 2;
+  /** The samples that count toward a close. Its checkpoint may cover records from before it. */
+  private static final double SECONDS_BEFORE_CLOSE = 1;
 
-  @Option(names = "--meters", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-  int meterCount = 3_000_000;
-
-  @Option(
-      names = "--rate",
-      paramLabel = "N",
-      description = "Readings per second. Default: ${DEFAULT-VALUE}.")
-  int rate = 200_000;
+  private static final double SECONDS_AFTER_CLOSE = 30;
 
   @Option(
       names = "--duration",
@@ -73,13 +65,11 @@ final class FailureBenchmark extends Scenario {
   Duration warmup = Duration.ofSeconds(30);
 
   @Option(
-      names = "--cores",
-      paramLabel = "N",
-      description = "The cores of all engine processes. Default: ${DEFAULT-VALUE}.")
-  int coreCount = 16;
-
-  @Option(names = "--workers", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-  int workerCount = 4;
+      names = "--close-after",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "When all meters' windows first close; then every 60 rounds. Default: 45s.")
+  Duration closeDelay = Duration.ofSeconds(45);
 
   @Option(
       names = "--worker-memory",
@@ -131,11 +121,12 @@ final class FailureBenchmark extends Scenario {
           "Start from a copy of --save-aged. Repeat its --meters, --aged-windows and --seed.")
   @Nullable Path imageDirectory;
 
-  /** The samples of a run. {@code faultSeconds} are on their clock. */
+  /** The samples of a run. {@code faultSeconds} and {@code closeSeconds} are on their clock. */
   private record Measurement(
       List<LagMonitor.Sample> samples,
       long startEpochMillis,
       List<Double> faultSeconds,
+      List<Double> closeSeconds,
       long eventCount,
       double cpuSeconds) {
     double getFaultSeconds(int index) {
@@ -148,14 +139,15 @@ final class FailureBenchmark extends Scenario {
           .toList();
     }
 
+    boolean isInClose(LagMonitor.Sample sample) {
+      return closeSeconds.stream()
+          .map(seconds -> sample.seconds() - seconds)
+          .anyMatch(age -> age >= -SECONDS_BEFORE_CLOSE && age < SECONDS_AFTER_CLOSE);
+    }
+
     double toSeconds(long epochMillis) {
       return (epochMillis - startEpochMillis) / 1e3;
     }
-  }
-
-  @Override
-  int getEngineCoreCount() {
-    return coreCount;
   }
 
   @Override
@@ -195,14 +187,14 @@ final class FailureBenchmark extends Scenario {
       Workload workload =
           new Workload(
               fleet,
-              new Schedule(start, Duration.ofSeconds(15)),
+              new Schedule(start, ROUND_STEP),
               dirtyFraction,
               lateFraction,
               Duration.ofDays(30));
       if (agedWindowCount > 0) {
         History history =
             new History(
-                fleet, new Schedule(start, Duration.ofMillis(WINDOW_MILLIS)), agedWindowCount);
+                fleet, new Schedule(start, WINDOW), agedWindowCount);
         if (imageDirectory == null)
           jobFlags.addAll(
               List.of(
@@ -292,22 +284,7 @@ final class FailureBenchmark extends Scenario {
       KafkaLocation input,
       KafkaLocation output)
       throws Exception {
-    Schedule schedule = workload.schedule();
-    long windowEnd = (schedule.computeTimestamp(0) / WINDOW_MILLIS + 1) * WINDOW_MILLIS;
-    LoadGenerator generator =
-        new LoadGenerator(
-            workload,
-            schedule.findFirstRound(windowEnd) - ROUNDS_BEFORE_WINDOW_END,
-            Math.ceilDiv(duration.toSeconds() * rate, meterCount),
-            rate);
-    FutureTask<Long> load =
-        new FutureTask<>(
-            () ->
-                generator.writeLoad(
-                    LoadTarget.openTarget(input.toString(), null, null),
-                    0,
-                    1,
-                    Math.ceilDiv(rate, 100_000)));
+    long firstRound = findFirstRound(workload.schedule(), closeDelay);
     FaultInjector injector =
         new FaultInjector(
             testbed.getRunDirectory().resolve("fault." + faultWorkerName),
@@ -323,7 +300,12 @@ final class FailureBenchmark extends Scenario {
       long startEpochMillis =
           System.currentTimeMillis() - (long) (monitor.getElapsedSeconds() * 1e3);
       double startCpuSeconds = cluster.sampleCpuSeconds();
-      Thread.ofPlatform().daemon().name("load").start(load);
+      double loadSeconds = monitor.getElapsedSeconds();
+      List<Double> closeSeconds =
+          listCloseSeconds(workload.schedule(), firstRound, duration).stream()
+              .map(seconds -> loadSeconds + seconds)
+              .toList();
+      FutureTask<Long> load = startLoad(workload, firstRound, duration, input);
       while (true) {
         boolean isLoadWritten = load.isDone();
         LagMonitor.Sample sample = monitor.takeSample();
@@ -340,7 +322,7 @@ final class FailureBenchmark extends Scenario {
         injector.advanceTo(sample.seconds());
         if (isLoadWritten && sample.lagSeconds() == 0)
           return new Measurement(
-              samples, startEpochMillis, injector.getFaultSeconds(), load.get(), cpuSeconds);
+              samples, startEpochMillis, injector.getFaultSeconds(), closeSeconds, load.get(), cpuSeconds);
         if (sample.lagSeconds() > CATCH_UP_TIMEOUT.toSeconds()) {
           throw new IOException(
               "The lag exceeds %d s: %s"
@@ -356,8 +338,12 @@ final class FailureBenchmark extends Scenario {
       throws IOException {
     double faultSeconds = measurement.getFaultSeconds(0);
     double warmupSeconds = (double) warmup.toSeconds();
+    Map<Boolean, List<LagMonitor.Sample>> samplesByClose =
+        measurement.selectSamples(warmupSeconds, faultSeconds).stream()
+            .collect(Collectors.partitioningBy(measurement::isInClose));
     LagMonitor.Summary steady =
-        LagMonitor.Summary.fromSamples(measurement.selectSamples(warmupSeconds, faultSeconds));
+        LagMonitor.Summary.fromSamples(Objects.requireNonNull(samplesByClose.get(false)));
+    List<LagMonitor.Sample> closeSamples = Objects.requireNonNull(samplesByClose.get(true));
     report.addThroughput(
         measurement.eventCount(),
         measurement.samples().getLast().seconds(),
@@ -381,7 +367,10 @@ final class FailureBenchmark extends Scenario {
         .addValue("recoveries", recoveries.size() - plannedCount)
         .addValue("planned_restarts", plannedCount)
         .addValue("steady_lag_p50", steady.p50())
+        .addValue("steady_lag_p99", steady.p99())
         .addValue("steady_lag_max", steady.max());
+    if (!closeSamples.isEmpty())
+      report.addValue("close_lag_max", LagMonitor.Summary.fromSamples(closeSamples).max());
     for (int index = 0; index < faults.size(); index++) {
       double fromSeconds = measurement.getFaultSeconds(index);
       String name = faults.get(index).name().toLowerCase(Locale.ROOT);

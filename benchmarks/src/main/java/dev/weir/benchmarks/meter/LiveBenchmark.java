@@ -31,21 +31,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "live",
     description = "Measure the CPU time of a live load, in turns with other checkouts and engines.")
-final class LiveBenchmark extends Scenario {
+final class LiveBenchmark extends PacedScenario {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration ROUND_STEP = Duration.ofSeconds(15);
-
-  /** The first round whose readings close a window, at 16:00 plus the job's allowed delay. */
-  private static final int CLOSING_ROUND = 42;
-
-  @Option(names = "--meters", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-  int meterCount = 3_000_000;
-
-  @Option(
-      names = "--rate",
-      paramLabel = "N",
-      description = "Readings per second. Default: ${DEFAULT-VALUE}.")
-  int rate = 200_000;
 
   @Option(
       names = "--checkpoint-interval",
@@ -71,17 +58,8 @@ final class LiveBenchmark extends Scenario {
   @Option(
       names = "--window-close",
       description =
-          "Close all meters' windows in the measurement. Default: in round " + CLOSING_ROUND + ".")
+          "Close all meters' windows in the measurement. Default: after 41 rounds.")
   boolean closesWindow;
-
-  @Option(
-      names = "--cores",
-      paramLabel = "N",
-      description = "The cores of all engine processes. Default: ${DEFAULT-VALUE}.")
-  int coreCount = 16;
-
-  @Option(names = "--workers", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-  int workerCount = 4;
 
   @Option(
       names = "--repeats",
@@ -111,11 +89,6 @@ final class LiveBenchmark extends Scenario {
 
   /** The counters at one end of the measurement. */
   private record Counters(long nanos, long eventCount, long billingOffsetCount, CpuSample cpu) {}
-
-  @Override
-  int getEngineCoreCount() {
-    return coreCount;
-  }
 
   @Override
   void runScenario(Testbed testbed, KafkaLocation kafka, Report report) throws Exception {
@@ -220,23 +193,9 @@ final class LiveBenchmark extends Scenario {
             dirtyFraction,
             0,
             Duration.ZERO);
-    long roundsBeforeClose = warmup.plus(duration.dividedBy(2)).toSeconds() * rate / meterCount;
-    LoadGenerator generator =
-        new LoadGenerator(
-            workload,
-            closesWindow ? Math.max(0, CLOSING_ROUND - roundsBeforeClose) : 0,
-            Math.ceilDiv(warmup.plus(duration).toSeconds() * rate, meterCount),
-            rate);
-    FutureTask<Long> load =
-        new FutureTask<>(
-            () ->
-                generator.writeLoad(
-                    LoadTarget.openTarget(input.toString(), null, null),
-                    0,
-                    1,
-                    Math.ceilDiv(rate, 100_000)));
-    Thread.ofPlatform().daemon().name("load").start(load);
-    return load;
+    long firstRound =
+        closesWindow ? findFirstRound(workload.schedule(), warmup.plus(duration.dividedBy(2))) : 0;
+    return startLoad(workload, firstRound, warmup.plus(duration), input);
   }
 
   /** An engine that falls behind shows in {@code billing_rows_per_event}. */
