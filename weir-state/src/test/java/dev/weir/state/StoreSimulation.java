@@ -270,6 +270,13 @@ final class StoreSimulation {
       runOperation(selectKey(drawKey()));
     }
     if (random.nextInt(4) == 0) {
+      // A timer in the past may precede the start times of the runs.
+      String key = selectKey(drawKey());
+      long timer = watermark - random.nextInt(8);
+      findTask(key).store().registerTimer(timer);
+      getModel(key).timers.add(timer);
+    }
+    if (random.nextInt(4) == 0) {
       // Changes nearly everything, like a window that ends.
       for (String key : keys) {
         if (random.nextInt(16) == 0) continue;

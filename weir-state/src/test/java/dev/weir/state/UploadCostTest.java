@@ -58,6 +58,28 @@ class UploadCostTest {
   }
 
   @Test
+  void storesNoTombstonesOfFiredTimers() throws IOException {
+    restoreTasks(2);
+    for (long key = 0; key < 4000; key++) selectKey(key).store().registerTimer(5 + key % 2);
+    takeCheckpoint();
+    assertThat(fireTimers(5)).isEqualTo(2000);
+    takeCheckpoint();
+    assertThat(handles).extracting(StateHandle::changedByteCount).containsOnly(0L);
+
+    restoreTasks(3);
+    assertThat(fireTimers(5)).isZero();
+    assertThat(fireTimers(6)).isEqualTo(2000);
+  }
+
+  private int fireTimers(long watermark) {
+    int count = 0;
+    for (TestTask task : tasks) {
+      while (task.store().selectDueTimer(watermark)) count++;
+    }
+    return count;
+  }
+
+  @Test
   void compactsSmallRunsWithoutFurtherRequests() throws IOException {
     int keyCount = 600;
     int checkpointCount = 300;

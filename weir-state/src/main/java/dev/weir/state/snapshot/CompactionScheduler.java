@@ -33,8 +33,15 @@ final class CompactionScheduler {
         compaction.abandonCompaction();
         compactions.remove(compaction);
       } else if (compaction.isFinished()) {
+        // Timers that fired during the compaction have raised the start time of every input.
+        long startTime =
+            runs.stream()
+                .filter(compaction.getInputs()::contains)
+                .mapToLong(Run::getStartTime)
+                .min()
+                .orElseThrow();
         runs.removeAll(compaction.getInputs());
-        runs.addAll(compaction.takeResult(objects));
+        compaction.takeResult(objects).forEach(run -> runs.add(run.expireEntries(startTime)));
         compactions.remove(compaction);
       }
     }

@@ -7,6 +7,7 @@ import java.util.List;
  * A store at a barrier or a spill, relative to its previous snapshot.
  *
  * @param isSpill whether a later snapshot replaces this one within the same checkpoint
+ * @param timerStartTime no timer is earlier, so the earlier ones of all runs need no tombstones
  * @param isResident whether all rows of the key tree are in memory
  * @param rowCount see {@link SnapshotRoot}
  * @param rowBytes see {@link SnapshotRoot}
@@ -17,6 +18,7 @@ public record FrozenState(
     int sequence,
     List<FrozenTree> trees,
     List<StateDescriptor> states,
+    long timerStartTime,
     boolean isResident,
     long rowCount,
     long rowBytes) {
@@ -27,6 +29,10 @@ public record FrozenState(
     return StateDescriptor.NOT_EXPIRED;
   }
 
+  Run expireTimers(Run run) {
+    return run.getTreeId() == Run.TIMER_TREE ? run.expireEntries(timerStartTime) : run;
+  }
+
   /** Returns whether retirement or retention has made {@code run} unnecessary. */
   boolean isObsolete(Run run) {
     for (FrozenTree tree : trees) {
@@ -34,6 +40,7 @@ public record FrozenState(
         return true;
       }
     }
+    if (run.getTreeId() == Run.TIMER_TREE) return run.getMaxTime() < timerStartTime;
     return StateDescriptor.isExpired(run.getMaxTime(), getExpiredTime(run.getTreeId()));
   }
 }

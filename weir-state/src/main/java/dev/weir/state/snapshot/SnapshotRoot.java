@@ -33,7 +33,10 @@ public record SnapshotRoot(
     List<String> reservedNames,
     long rowCount,
     long rowBytes) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+
+  /** The runs of timers have no start time up to this version. */
+  private static final int SECOND_VERSION = 2;
 
   /** Version 1 has no inline tables, and each of its tables is a whole object. */
   private static final int FIRST_VERSION = 1;
@@ -96,7 +99,8 @@ public record SnapshotRoot(
     ByteArrayInput input = new ByteArrayInput(bytes);
     int version = input.readInt();
     boolean hasOffsets = version != FIRST_VERSION;
-    if (hasOffsets) Checksums.checkVersion(name, version, FORMAT_VERSION);
+    boolean hasStartTimes = hasOffsets && version != SECOND_VERSION;
+    if (hasStartTimes) Checksums.checkVersion(name, version, FORMAT_VERSION);
     int inlineBytes = hasOffsets ? (int) input.readVarLong() : 0;
     TableLocation inlineStart = new TableLocation(name, offset - inlineBytes);
     List<StateDescriptor> states = new ArrayList<>();
@@ -104,7 +108,7 @@ public record SnapshotRoot(
       states.add(StateDescriptor.readDescriptor(input));
     List<Run> runs = new ArrayList<>();
     for (long i = input.readVarLong(); i > 0; i--) {
-      runs.add(Run.readRun(input, hasOffsets).resolveLocations(inlineStart));
+      runs.add(Run.readRun(input, hasOffsets, hasStartTimes).resolveLocations(inlineStart));
     }
     List<String> nestedRoots = StateDescriptor.readStrings(input);
     for (String nestedRoot : nestedRoots) runs.addAll(loadRoot(objects, nestedRoot, 0, 0).runs);

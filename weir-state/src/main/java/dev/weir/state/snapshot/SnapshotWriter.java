@@ -244,6 +244,7 @@ public final class SnapshotWriter {
       compactionSteps =
           compactions.planSteps(state, budget, createName("merge"), objects.getMaxInlineBytes());
       runs.addAll(writtenRuns);
+      runs.replaceAll(state::expireTimers);
       return new RunSet(state.sequence(), runs).getAllRuns();
     }
 

@@ -65,7 +65,9 @@ record RestoredState(List<StateDescriptor> states, List<Run> runs, long rowCount
 
   /** Adds a part of a run, and joins it with the adjacent part that another task held. */
   private static void addRun(List<Run> parts, Run run) {
-    if (!parts.isEmpty() && parts.getLast().getKeyGroups().end() == run.getKeyGroups().start()) {
+    if (!parts.isEmpty()
+        && parts.getLast().getKeyGroups().end() == run.getKeyGroups().start()
+        && parts.getLast().getStartTime() == run.getStartTime()) {
       int start = parts.removeLast().getKeyGroups().start();
       parts.add(run.withKeyGroups(new KeyGroupRange(start, run.getKeyGroups().end())));
     } else {

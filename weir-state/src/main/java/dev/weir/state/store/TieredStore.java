@@ -317,7 +317,8 @@ public final class TieredStore implements KeyedStore {
               .formatted(checkpoint, isClosed, sequence, coldReader.getDurableSequence()));
     }
     reclaimMemory();
-    timers.applyRegistrations();
+    long timerStartTime = timers.findStartTime();
+    timerSet.discardTombstonesBefore(timerStartTime);
     sequence = Math.incrementExact(sequence);
     List<StateDescriptor> states = catalog.applyWatermark(isSpill ? Long.MIN_VALUE : watermark);
     keyTree.beginCopy(sequence);
@@ -334,6 +335,7 @@ public final class TieredStore implements KeyedStore {
             sequence,
             trees,
             states,
+            timerStartTime,
             isResident,
             isResident ? keyTable.getRowCount() : 0,
             isResident ? keyTable.getLiveBytes() : 0);

@@ -80,8 +80,16 @@ final class TimerQueue {
     registrations.addWrite(table, timestamp, recordKey);
   }
 
+  /** Applies all registrations, and returns a time that no timer precedes. */
+  long findStartTime() {
+    applyRegistrations();
+    long time = tree.getHorizonTimestamp();
+    if (!groups.isEmpty()) return Math.min(time, groups.firstKey());
+    return hasUnlistedTimer(time) ? unlistedTimers.getFirstTimestamp() : time;
+  }
+
   /** Must precede any read of the tree that a pending registration could change. */
-  void applyRegistrations() {
+  private void applyRegistrations() {
     registrations.applyWrites(table);
     minPendingTimestamp = Long.MAX_VALUE;
   }

@@ -7,6 +7,7 @@ import dev.weir.state.memory.RowArena;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.memory.Rows;
 import dev.weir.state.table.EntryKey;
+import dev.weir.state.table.Run;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -36,6 +37,9 @@ final class TimerTree {
   private @Nullable BackgroundRead<TimerBatch> prefetch;
 
   private int sweptSequence;
+
+  /** An upper bound of the logged tombstones' timestamps. */
+  private long maxLoggedTimestamp = Long.MIN_VALUE;
 
   TimerTree(HotTree tree, MemoryBudget.Account account, ColdReader coldReader) {
     this.tree = tree;
@@ -77,7 +81,17 @@ final class TimerTree {
       tree.writeTombstone(row, key);
     } else if (hasTimer(row)) {
       tree.removeRowAndLogTombstone(row);
+      maxLoggedTimestamp = Math.max(maxLoggedTimestamp, key.getTime());
     }
+  }
+
+  /**
+   * Empties the log if it has only timers before {@code startTime}, as it does if they all fired. A
+   * snapshot with that {@link Run#getStartTime} must follow.
+   */
+  void discardTombstonesBefore(long startTime) {
+    if (maxLoggedTimestamp < startTime) tree.takeLoggedTombstones().releaseReference();
+    maxLoggedTimestamp = Long.MIN_VALUE;
   }
 
   /** Returns the limit of the lists that order this tree's timers. */

@@ -12,12 +12,13 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tables with disjoint, ascending key ranges that belong to one tree. Immutable; compared by
- * identity. Each entry has the sequence number of the snapshot that first stored it, and among the
- * runs of a tree the highest number wins.
+ * Tables with disjoint, ascending key ranges that belong to one tree. Immutable; equal only to
+ * itself and to the results of {@link #expireEntries}. Each entry has the sequence number of the
+ * snapshot that first stored it, and among the runs of a tree the highest number wins.
  *
- * <p>Invariant: entries outside {@link #getKeyGroups} do not exist. After a change of parallelism,
- * several tasks share a run's objects, each with its own range.
+ * <p>Invariant: entries outside {@link #getKeyGroups}, or before {@link #getStartTime}, do not
+ * exist. After a change of parallelism, several tasks share a run's objects, each with its own
+ * range.
  */
 public final class Run {
   /** The tree of value and map state. A time map's tree has the identifier of its state. */
@@ -32,6 +33,7 @@ public final class Run {
   private final int minSequence;
   private final int maxSequence;
   private final long[] denseTimes;
+  private final long startTime;
 
   Run(
       int treeId,
@@ -40,7 +42,9 @@ public final class Run {
       int writtenGroupCount,
       int minSequence,
       int maxSequence,
-      long[] denseTimes) {
+      long[] denseTimes,
+      long startTime) {
+    this.startTime = startTime;
     this.treeId = treeId;
     this.tables = List.copyOf(tables);
     this.keyGroups = keyGroups;
@@ -95,8 +99,35 @@ public final class Run {
     return tables.getLast().lastKey.getTime();
   }
 
+  /** Returns the time before which all timers of this run have fired or were deleted. */
+  public long getStartTime() {
+    return startTime;
+  }
+
+  /** Returns this run of timers without its entries before {@code time}. */
+  public Run expireEntries(long time) {
+    if (time <= startTime) return this;
+    return new Run(
+        treeId, tables, keyGroups, writtenGroupCount, minSequence, maxSequence, denseTimes, time);
+  }
+
   public Run withKeyGroups(KeyGroupRange range) {
-    return new Run(treeId, tables, range, writtenGroupCount, minSequence, maxSequence, denseTimes);
+    return new Run(
+        treeId, tables, range, writtenGroupCount, minSequence, maxSequence, denseTimes, startTime);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Run run
+        && tables.getFirst() == run.tables.getFirst()
+        && tables.size() == run.tables.size()
+        && keyGroups.equals(run.keyGroups);
+  }
+
+  @Override
+  public int hashCode() {
+    return System.identityHashCode(tables.getFirst());
   }
 
   /** Returns whether the run is in the same object as its root, whose name is not known yet. */
@@ -114,7 +145,14 @@ public final class Run {
     List<Table> movedTables =
         tables.stream().map(table -> table.withLocation(mapper.apply(table.location))).toList();
     return new Run(
-        treeId, movedTables, keyGroups, writtenGroupCount, minSequence, maxSequence, denseTimes);
+        treeId,
+        movedTables,
+        keyGroups,
+        writtenGroupCount,
+        minSequence,
+        maxSequence,
+        denseTimes,
+        startTime);
   }
 
   /** Joins runs of one tree and key group range, whose key ranges are disjoint and ascending. */
@@ -127,7 +165,8 @@ public final class Run {
         first.writtenGroupCount,
         runs.stream().mapToInt(Run::getMinSequence).min().orElseThrow(),
         runs.stream().mapToInt(Run::getMaxSequence).max().orElseThrow(),
-        runs.stream().flatMapToLong(run -> Arrays.stream(run.denseTimes)).distinct().toArray());
+        runs.stream().flatMapToLong(run -> Arrays.stream(run.denseTimes)).distinct().toArray(),
+        first.startTime);
   }
 
   /** Returns the size of the tables, with the entries of other key groups. */
@@ -158,7 +197,7 @@ public final class Run {
 
   boolean ownsKey(EntryKey key) {
     long keyHash = key.getLong(treeId == KEY_TREE ? 0 : Long.BYTES);
-    return keyGroups.containsGroup(KeyGroups.getKeyGroup(keyHash));
+    return keyGroups.containsGroup(KeyGroups.getKeyGroup(keyHash)) && key.getTime() >= startTime;
   }
 
   /** Returns the only table that may have an entry for {@code key}, without I/O. */
@@ -193,9 +232,10 @@ public final class Run {
     output.writeVarLong(writtenGroupCount);
     output.writeVarLong(minSequence);
     output.writeVarLong(maxSequence);
+    if (treeId == TIMER_TREE) output.writeLong(startTime);
   }
 
-  public static Run readRun(BinaryInput input, boolean hasOffsets) {
+  public static Run readRun(BinaryInput input, boolean hasOffsets, boolean hasStartTimes) {
     int treeId = input.readInt();
     List<Table> tables = new ArrayList<>();
     for (long i = input.readVarLong(); i > 0; i--) tables.add(Table.readTable(input, hasOffsets));
@@ -210,6 +250,7 @@ public final class Run {
         (int) input.readVarLong(),
         (int) input.readVarLong(),
         (int) input.readVarLong(),
-        denseTimes);
+        denseTimes,
+        hasStartTimes && treeId == TIMER_TREE ? input.readLong() : Long.MIN_VALUE);
   }
 }

@@ -37,13 +37,14 @@ public final class RunCursor {
     remainingTables = tables.iterator();
     boolean isHashOrdered = run.getTreeId() == Run.KEY_TREE;
     int endGroup = run.getKeyGroups().end();
-    startKey = createFirstKey(isHashOrdered ? run.getKeyGroups().start() : 0);
+    startKey = createFirstKey(run.getKeyGroups().start());
+    if (!isHashOrdered) startKey.setTimeKey(run.getStartTime(), new EntryKey());
     endKey = isHashOrdered && endGroup < KeyGroups.COUNT ? createFirstKey(endGroup) : null;
   }
 
   /** Before the first entry, skips the blocks that have only keys below {@code key}. */
   void skipTo(EntryKey key) {
-    startKey = key;
+    if (key.compareKey(startKey) > 0) startKey = key;
   }
 
   /** Returns the current entry, which the next {@link #advanceEntry} overwrites. */

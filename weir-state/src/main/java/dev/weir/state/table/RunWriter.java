@@ -256,6 +256,7 @@ public final class RunWriter {
         keyGroups.getGroupCount(),
         minSequence,
         maxSequence,
-        denseTimes.build().toArray());
+        denseTimes.build().toArray(),
+        Long.MIN_VALUE);
   }
 }
