@@ -1,6 +1,6 @@
 package dev.weir.benchmarks.meter;
 
-import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.tools.io.KafkaLocation;
 import dev.weir.tools.load.LoadGenerator;
 import dev.weir.tools.load.LoadTarget;
 import dev.weir.tools.load.Schedule;
