@@ -12,7 +12,6 @@ import dev.weir.tools.io.OutputReader;
 import dev.weir.tools.lag.LagMonitor;
 import dev.weir.tools.load.Fleet;
 import dev.weir.tools.load.History;
-import dev.weir.tools.load.LoadGenerator;
 import dev.weir.tools.load.LoadTarget;
 import dev.weir.tools.load.Schedule;
 import dev.weir.tools.load.Workload;
@@ -25,8 +24,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -118,7 +117,7 @@ final class FailureBenchmark extends PacedScenario {
       names = "--from-aged",
       paramLabel = "DIR",
       description =
-          "Start from a copy of --save-aged. Repeat its --meters, --aged-windows and --seed.")
+          "Start from a copy of --save-aged. Repeat its --meters, --aged-windows, --skew and --seed.")
   @Nullable Path imageDirectory;
 
   /** The samples of a run. {@code faultSeconds} and {@code closeSeconds} are on their clock. */
@@ -192,9 +191,7 @@ final class FailureBenchmark extends PacedScenario {
               lateFraction,
               Duration.ofDays(30));
       if (agedWindowCount > 0) {
-        History history =
-            new History(
-                fleet, new Schedule(start, WINDOW), agedWindowCount);
+        History history = new History(fleet, new Schedule(start, WINDOW), agedWindowCount);
         if (imageDirectory == null)
           jobFlags.addAll(
               List.of(
@@ -322,7 +319,12 @@ final class FailureBenchmark extends PacedScenario {
         injector.advanceTo(sample.seconds());
         if (isLoadWritten && sample.lagSeconds() == 0)
           return new Measurement(
-              samples, startEpochMillis, injector.getFaultSeconds(), closeSeconds, load.get(), cpuSeconds);
+              samples,
+              startEpochMillis,
+              injector.getFaultSeconds(),
+              closeSeconds,
+              load.get(),
+              cpuSeconds);
         if (sample.lagSeconds() > CATCH_UP_TIMEOUT.toSeconds()) {
           throw new IOException(
               "The lag exceeds %d s: %s"

@@ -5,7 +5,6 @@ import dev.weir.tools.io.KafkaLocation;
 import dev.weir.tools.io.OutputReader;
 import dev.weir.tools.lag.LagMonitor;
 import dev.weir.tools.load.Fleet;
-import dev.weir.tools.load.LoadGenerator;
 import dev.weir.tools.load.LoadTarget;
 import dev.weir.tools.load.Schedule;
 import dev.weir.tools.load.Workload;
@@ -57,8 +56,7 @@ final class LiveBenchmark extends PacedScenario {
 
   @Option(
       names = "--window-close",
-      description =
-          "Close all meters' windows in the measurement. Default: after 41 rounds.")
+      description = "Close all meters' windows in the measurement. Default: after 41 rounds.")
   boolean closesWindow;
 
   @Option(
