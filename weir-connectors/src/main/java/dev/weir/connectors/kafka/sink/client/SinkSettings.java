@@ -89,7 +89,7 @@ public record SinkSettings(
   }
 
   /**
-   * With zstd, rows take half the bytes on the network and in the brokers. It is off because it
+   * With zstd, rows take 40% fewer bytes on the network and in the brokers. It is off because it
    * takes more CPU time; turn it on if those limit the publication. See journal/window-close.md.
    */
   private static Compression parseCompression(String text) {
