@@ -50,6 +50,10 @@ public final class RowArena {
       return wordsBySet[setIndex];
     }
 
+    void releaseWords(int setIndex) {
+      wordsBySet[setIndex] = NO_WORDS;
+    }
+
     /** Returns the first bit of a set from {@code bitIndex} on, or -1. */
     int findNextBit(int setIndex, int bitIndex) {
       long[] words = wordsBySet[setIndex];
@@ -106,6 +110,14 @@ public final class RowArena {
         bit >= 0 && count < scanAddresses.length;
         bit = page.findNextBit(setIndex, bit + 1))
       scanAddresses[count++] = getAddress(page.getRow(bit));
+    NativeMemory.prefetchRanges(scanAddresses, count, getPrefetchBytes());
+    return count;
+  }
+
+  /** Loads some of {@code rows} from {@code start} on into the CPU cache; returns their count. */
+  int prefetchListedRows(int[] rows, int start, int end) {
+    int count = Math.min(end - start, scanAddresses.length);
+    for (int i = 0; i < count; i++) scanAddresses[i] = getAddress(rows[start + i]);
     NativeMemory.prefetchRanges(scanAddresses, count, getPrefetchBytes());
     return count;
   }

@@ -1,17 +1,26 @@
 package dev.weir.state.memory;
 
+import java.util.Arrays;
+
 /**
- * A subset of an arena's rows.
+ * A subset of an arena's rows. The flag in a row makes the test cheap. An added row is appended to
+ * a list, which costs no cache miss. A list that has grown long moves to bits, which are smaller
+ * and make the scan sequential.
  *
- * <p>Invariant: a row has the set's flag exactly if it is pending or its bit is set in the set's
- * part of its page. The flag makes the test cheap, and the bits make the scan sequential. Bits are
- * set, and scanned rows are loaded, in batches, so that their cache misses overlap.
+ * <p>Invariant: each row that has the set's flag is listed or has its bit, and each row with a bit
+ * has the flag. The list may also hold rows that were removed, but none of a page that was freed.
  */
 final class RowSet {
   /** The number of sets of one arena. Set {@code i} has the flag {@code 1 << i}. */
   static final int COUNT = 4;
 
-  private static final int MAX_BATCH_LENGTH = 64;
+  /** The list then takes at most as much heap as the bits. */
+  private static final int ARENA_BYTES_PER_LISTED_ROW = 512;
+
+  /** The limit beside bits, at which the cache misses of setting them overlap. */
+  private static final int MIN_LIST_LIMIT = 64;
+
+  private static final int MAX_LIST_LIMIT = 1 << 18;
 
   private final RowArena arena;
   private final int setIndex;
@@ -19,8 +28,13 @@ final class RowSet {
   private long byteCount;
   private int scanPageIndex;
   private int scanBitIndex;
-  private int[] pendingRows = new int[2];
-  private int pendingCount;
+  private int[] listedRows = new int[2];
+  private int listStart;
+  private int listEnd;
+  private boolean hasBits;
+
+  /** Whether a row was removed while it may have been listed. */
+  private boolean hasStaleRows;
 
   /** The number of rows ahead of the scan that are in the CPU cache. */
   private int prefetchedCount;
@@ -43,26 +57,44 @@ final class RowSet {
   boolean addRow(int row) {
     long address = arena.getAddress(row);
     if (Rows.hasAnyFlag(address, flag)) return false;
+    if (listEnd == listedRows.length) makeRoom();
     Rows.addFlag(address, flag);
     byteCount += Rows.getRowBytes(address);
-    pendingRows[pendingCount++] = row;
-    if (pendingCount == pendingRows.length) {
-      setPendingBits();
-      if (pendingRows.length < MAX_BATCH_LENGTH) pendingRows = new int[2 * pendingRows.length];
-    }
+    listedRows[listEnd++] = row;
     return true;
   }
 
-  private void setPendingBits() {
+  private void makeRoom() {
+    long fittingCount = hasBits ? 0 : arena.getLiveBytes() / ARENA_BYTES_PER_LISTED_ROW;
+    int limit = Math.clamp(fittingCount, MIN_LIST_LIMIT, MAX_LIST_LIMIT);
+    if (listEnd < limit - limit / 4) {
+      listedRows = Arrays.copyOf(listedRows, Math.min(2 * listEnd, limit));
+    } else {
+      moveListToBits();
+    }
+  }
+
+  /** Must precede the evacuation of a page. */
+  void moveListToBits() {
     long sink = 0;
-    for (int index = 0; index < pendingCount; index++)
-      sink += getWords(pendingRows[index])[getWordIndex(pendingRows[index])];
+    for (int index = listStart; index < Math.min(listEnd, MIN_LIST_LIMIT); index++)
+      sink += getWords(listedRows[index])[getWordIndex(listedRows[index])];
     if (sink == Long.MIN_VALUE) Thread.onSpinWait(); // The compiler would remove unused loads.
-    for (int index = 0; index < pendingCount; index++) {
-      int row = pendingRows[index];
+    hasBits |= listEnd > 0;
+    for (int index = listStart; index < listEnd; index++) {
+      int row = listedRows[index];
+      if (hasStaleRows && !Rows.hasAnyFlag(arena.getAddress(row), flag)) continue;
       getWords(row)[getWordIndex(row)] |= 1L << RowArena.getBitIndex(row);
     }
-    pendingCount = 0;
+    if (listedRows.length > MIN_LIST_LIMIT) listedRows = new int[MIN_LIST_LIMIT];
+    clearList();
+  }
+
+  private void clearList() {
+    listStart = 0;
+    listEnd = 0;
+    hasStaleRows = false;
+    prefetchedCount = 0;
   }
 
   private long[] getWords(int row) {
@@ -78,10 +110,19 @@ final class RowSet {
     long address = arena.getAddress(row);
     if (!Rows.hasAnyFlag(address, flag)) return false;
     Rows.removeFlag(address, flag);
-    if (pendingCount > 0) setPendingBits();
-    getWords(row)[getWordIndex(row)] &= ~(1L << RowArena.getBitIndex(row));
+    if (hasBits) getWords(row)[getWordIndex(row)] &= ~(1L << RowArena.getBitIndex(row));
+    hasStaleRows = listEnd > 0;
     byteCount -= Rows.getRowBytes(address);
+    if (byteCount == 0) resetSet();
     return true;
+  }
+
+  private void resetSet() {
+    clearList();
+    if (hasBits) arena.getPagesByAge().forEach(page -> page.releaseWords(setIndex));
+    hasBits = false;
+    scanPageIndex = 0;
+    scanBitIndex = 0;
   }
 
   /** Moves the membership of {@code oldRow} to {@code newRow}, which is a copy with its flags. */
@@ -91,10 +132,26 @@ final class RowSet {
     addRow(newRow);
   }
 
-  /** Removes and returns the next row in address order, or returns {@link RowTable#NO_ROW}. */
+  /** Removes and returns a row, or returns {@link RowTable#NO_ROW} if the set is empty. */
   int takeNextRow() {
-    if (pendingCount > 0) setPendingBits();
-    while (byteCount > 0) {
+    if (byteCount == 0) return RowTable.NO_ROW;
+    if (!hasBits) return takeListedRow();
+    if (listEnd > 0) moveListToBits();
+    return takeRowWithBit();
+  }
+
+  private int takeListedRow() {
+    while (true) {
+      if (prefetchedCount == 0)
+        prefetchedCount = arena.prefetchListedRows(listedRows, listStart, listEnd);
+      prefetchedCount--;
+      int row = listedRows[listStart++];
+      if (removeRow(row)) return row;
+    }
+  }
+
+  private int takeRowWithBit() {
+    while (true) {
       RowArena.Page page = arena.findPage(scanPageIndex);
       int bitIndex = page == null ? -1 : page.findNextBit(setIndex, scanBitIndex);
       if (page != null && bitIndex >= 0) {
@@ -109,8 +166,5 @@ final class RowSet {
       prefetchedCount = 0;
       scanBitIndex = 0;
     }
-    scanPageIndex = 0;
-    scanBitIndex = 0;
-    return RowTable.NO_ROW;
   }
 }

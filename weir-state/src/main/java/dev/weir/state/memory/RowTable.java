@@ -8,6 +8,7 @@ import dev.weir.api.codec.LittleEndian;
 import dev.weir.state.memory.RowArena.Page;
 import dev.weir.state.table.EntryKey;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
@@ -245,7 +246,7 @@ public final class RowTable {
   }
 
   /**
-   * Unmarks and returns the next row in address order, or returns {@link #NO_ROW}. During a copy it
+   * Unmarks and returns a row, or returns {@link #NO_ROW}. During a copy it
    * takes only due marks, and the row may be frozen.
    */
   public int takeMarkedRow() {
@@ -344,6 +345,7 @@ public final class RowTable {
             moveRow(row, Rows.getRowBytes(address));
           }
         };
+    List.of(dirtyRows, frozenRows, markedRows, dueRows).forEach(RowSet::moveListToBits);
     arena.evacuatePage(page, evacuateRow);
   }
 
