@@ -2,6 +2,9 @@ package dev.weir.api.codec;
 
 /** A reusable {@link BinaryInput} over an array. */
 public final class ByteArrayInput implements BinaryInput {
+  /** The bits of a varint's bytes that are no continuation flags. */
+  static final long VALUE_BITS = 0x7F7F_7F7F_7F7F_7F7FL;
+
   private byte[] bytes;
   private int position;
 
@@ -40,6 +43,18 @@ public final class ByteArrayInput implements BinaryInput {
     long value = LittleEndian.getLong(bytes, position);
     position += Long.BYTES;
     return value;
+  }
+
+  /** Reads up to 8 bytes as one word, because a branch on their count is unpredictable. */
+  @Override
+  public long readSignedVarLong() {
+    if (position > bytes.length - Long.BYTES) return BinaryInput.super.readSignedVarLong();
+    long word = LittleEndian.getLong(bytes, position);
+    long endFlags = ~word & ~VALUE_BITS;
+    if (endFlags == 0) return BinaryInput.super.readSignedVarLong();
+    position += (Long.numberOfTrailingZeros(endFlags) + 1) / Byte.SIZE;
+    long encoded = Long.compress(word & (endFlags ^ (endFlags - 1)), VALUE_BITS);
+    return (encoded >>> 1) ^ -(encoded & 1);
   }
 
   @Override

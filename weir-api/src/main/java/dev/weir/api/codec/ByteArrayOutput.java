@@ -38,6 +38,20 @@ public final class ByteArrayOutput implements BinaryOutput {
     LittleEndian.putLong(bytes, offset, value);
   }
 
+  /** Writes up to 8 bytes as one word, because a branch on their count is unpredictable. */
+  @Override
+  public void writeSignedVarLong(long value) {
+    long encoded = (value << 1) ^ (value >> 63);
+    if (encoded >>> 56 != 0 || length > bytes.length - Long.BYTES) {
+      writeVarLong(encoded);
+      return;
+    }
+    long word = Long.expand(encoded, ByteArrayInput.VALUE_BITS);
+    int lastShift = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1)) & -Byte.SIZE;
+    LittleEndian.putLong(bytes, length, word | (~ByteArrayInput.VALUE_BITS & ~(-1L << lastShift)));
+    length += lastShift / Byte.SIZE + 1;
+  }
+
   @Override
   public void writeBytes(byte[] source, int sourceOffset, int count) {
     int offset = reserveBytes(count);

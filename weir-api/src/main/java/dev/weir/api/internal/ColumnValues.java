@@ -77,6 +77,18 @@ public final class ColumnValues {
     Arrays.fill(strings, "");
   }
 
+  /** Returns the index that a column of {@link Type#createColumn} reads, or -1 for any other. */
+  public static int findIndex(Column<?> column) {
+    Object getter =
+        switch (column) {
+          case Column.OfLong<?> longs -> longs.getter();
+          case Column.OfDouble<?> doubles -> doubles.getter();
+          case Column.OfBoolean<?> booleans -> booleans.getter();
+          case Column.OfString<?> strings -> strings.getter();
+        };
+    return getter instanceof Getter(int index) ? index : -1;
+  }
+
   /**
    * Returns the value of a column that is no string. As in state, 0.0 and -0.0 differ, and all NaNs
    * are equal.

@@ -68,7 +68,7 @@ final class RetirementScan {
   /** Makes the groups that fit dirty, and returns their highest sequence number, or 0. */
   int dirtyOldestRows() {
     if (groupCount == 0) return 0;
-    for (int index = 0; index < rowCount; index++) {
+    for (int index = 0; index < rowCount && totalBytes > 0; index++) {
       long address = arena.getAddress(rows[index]);
       if (!Rows.hasAnyFlag(address, Rows.DEAD) && isInRetiredGroup(address))
         table.setDirty(rows[index]);

@@ -124,6 +124,68 @@ class ChunkFormatTest {
     assertThat(sealAndDescribeRecords(readFirstBatch(chunks::poll))).isEqualTo(expectedRecords);
   }
 
+  /** Most chunks are large enough, and their values short enough, for direct LZ4 sequences. */
+  @Property(seed = "3", tries = 150)
+  void compressesToTheRecordsOfAnUncompressedBatch(
+      @ForAll long seed,
+      @ForAll @IntRange(max = 9) int columnCount,
+      @ForAll @IntRange(min = 20_000, max = 300_000) int maxMessageBytes)
+      throws IOException {
+    Random random = new Random(seed);
+    RowFormat<long[]> format = new RowFormat<>();
+    for (int column = 0; column < columnCount; column++) {
+      int index = column;
+      String name = column == 0 ? "" : column + "n".repeat(random.nextInt(1 << random.nextInt(9)));
+      format =
+          switch (random.nextInt(6)) {
+            case 0 -> format.withDouble(name, row -> row[index] / 8.0);
+            case 1 -> format.withBoolean(name, row -> row[index] % 2 == 0);
+            case 2 -> format.withString(name, row -> createText(row[index]));
+            default -> format.withLong(name, row -> row[index]);
+          };
+    }
+    List<Column<long[]>> keys = new ArrayList<>(format.columns());
+    keys.add(new Column.OfLong<>("key", row -> row[columnCount]));
+    int keyIndex = random.nextInt(keys.size() + 1);
+    keys = keys.subList(keyIndex, Math.min(keyIndex + 1, keys.size()));
+    ChunkEncoder<long[]> encoder =
+        StagedRowWriter.createEncoder(new OutputSchema<>("rows", format, keys, false), 42);
+    List<byte[]> chunks = new ArrayList<>();
+    long[] row = new long[columnCount + 1];
+    for (int chunkCount = 1 + random.nextInt(3); chunkCount > 0; chunkCount--) {
+      for (int rowCount = 1 + random.nextInt(1500); rowCount > 0; rowCount--) {
+        for (int count = random.nextInt(4); count > 0; count--)
+          row[random.nextInt(row.length)] = random.nextLong() >> random.nextInt(64);
+        encoder.appendRow(row);
+      }
+      chunks.add(encoder.finishChunk());
+    }
+
+    assertThat(describeBatches(chunks, maxMessageBytes, Compression.lz4().build()))
+        .isEqualTo(describeBatches(chunks, maxMessageBytes, Compression.NONE));
+  }
+
+  /** A few texts need a long literal length, or exceed the size of a record in a direct block. */
+  private static String createText(long seed) {
+    int hash = Long.hashCode(seed * 0x9E3779B97F4A7C15L) >>> 1;
+    return "t".repeat(hash % 997 == 1 ? 4100 : hash % 53 == 1 ? hash % 600 : hash % 20);
+  }
+
+  private static List<String> describeBatches(
+      List<byte[]> chunks, int maxMessageBytes, Compression compression) throws IOException {
+    BatchIterator batches =
+        new BatchIterator(
+            new ArrayDeque<>(chunks)::poll,
+            new OutputTopic("topic", 1, maxMessageBytes, false),
+            compression);
+    List<String> records = new ArrayList<>();
+    for (ByteBuffer batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
+      assertThat(batch.limit()).isLessThanOrEqualTo(maxMessageBytes);
+      records.addAll(sealAndDescribeRecords(batch));
+    }
+    return records;
+  }
+
   @Example
   void haltsOnChunkOfAnotherVersion() {
     assertThatThrownBy(() -> readFirstBatch(() -> new byte[] {'K', 2, 0, 0, 0, 0}))

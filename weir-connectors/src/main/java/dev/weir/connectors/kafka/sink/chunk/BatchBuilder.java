@@ -7,11 +7,13 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class BatchBuilder implements AutoCloseable {
   /** The varint size of a length from 64 to 8,191, which is the usual size of a row. */
   static final int USUAL_LENGTH_SIZE = 2;
+
+  /** A record's attributes and timestamp delta, which are both 0. */
+  static final int ZERO_FIELD_BYTES = 2;
+
+  /** The limit of an LZ4 frame's blocks, less a margin for data that does not compress. */
+  private static final int MAX_LZ4_BLOCK_BYTES = 63 << 10;
 
   /** Slightly below a power of two, so that a usual row does not double the buffer. */
   private static final int BLOCK_BYTES = 31 << 10;
@@ -70,6 +78,11 @@ public final class BatchBuilder implements AutoCloseable {
     }
   }
 
+  static void writeZeroFields(ByteArrayOutput output) {
+    output.writeByte(/* attributes */ 0);
+    output.writeByte(/* timestampDelta */ 0);
+  }
+
   static void writeHeaders(Header[] headers, ByteArrayOutput output) {
     Varints.writeVarint(headers.length, output);
     for (Header header : headers) {
@@ -97,8 +110,7 @@ public final class BatchBuilder implements AutoCloseable {
    */
   ByteArrayOutput beginRecord() {
     recordOffset = block.reserveBytes(USUAL_LENGTH_SIZE);
-    block.writeByte(/* attributes */ 0);
-    block.writeByte(/* timestampDelta */ 0);
+    writeZeroFields(block);
     Varints.writeVarint(/* offsetDelta */ recordCount, block);
     return block;
   }
@@ -107,6 +119,37 @@ public final class BatchBuilder implements AutoCloseable {
     Varints.fillLengthPrefix(block, recordOffset, USUAL_LENGTH_SIZE);
     recordCount++;
     if (block.getLength() >= BLOCK_BYTES) compressBlock();
+  }
+
+  boolean isLz4() {
+    return compression.type() == CompressionType.LZ4;
+  }
+
+  /** Returns the uncompressed size at which a block for {@link #appendLz4Block} must end. */
+  int getFullLz4BlockBytes() {
+    return Math.min(
+        fullBlockBytes - block.getLength(),
+        MAX_LZ4_BLOCK_BYTES - Lz4RecordEncoder.MAX_RECORD_BYTES);
+  }
+
+  /** Appends records that are compressed already. The blocks of a frame are independent. */
+  void appendLz4Block(byte[] compressed, int length, int uncompressedBytes, int blockRecordCount) {
+    compressBlock();
+    reserveBatchBytes(Integer.BYTES + length);
+    try {
+      compressor.flush();
+      ByteUtils.writeUnsignedIntLE(batch, length);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    batch.write(compressed, 0, length);
+    recordCount += blockRecordCount;
+    addCompletedBytes(uncompressedBytes);
+  }
+
+  /** Doubles the buffer, which would otherwise be copied each time that it grows by a tenth. */
+  private void reserveBatchBytes(int byteCount) {
+    if (batch.remaining() < byteCount) batch.ensureRemaining(batch.position() + byteCount);
   }
 
   boolean isFull() {
@@ -131,13 +174,18 @@ public final class BatchBuilder implements AutoCloseable {
   }
 
   private void compressBlock() {
+    reserveBatchBytes(block.getLength());
     try {
       compressor.write(block.getArray(), 0, block.getLength());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    completedByteCount += block.getLength();
+    addCompletedBytes(block.getLength());
     block.truncateTo(0);
+  }
+
+  private void addCompletedBytes(int byteCount) {
+    completedByteCount += byteCount;
     int maxBatchBytes = Math.min(completedByteCount, batch.position() + PENDING_BYTES);
     fullBlockBytes =
         Math.min(targetBytes - maxBatchBytes, targetUncompressedBytes - completedByteCount);

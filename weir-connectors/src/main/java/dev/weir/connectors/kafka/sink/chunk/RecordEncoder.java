@@ -53,11 +53,15 @@ public final class RecordEncoder<T> {
     int lengthOffset = output.reserveBytes(BatchBuilder.USUAL_LENGTH_SIZE);
     valueEncoder.writeRow(row, output);
     Varints.fillLengthPrefix(output, lengthOffset, BatchBuilder.USUAL_LENGTH_SIZE);
-    output.writeBytes(headers, 0, headers.length);
+    writeHeaders(output);
     builder.endRecord();
   }
 
-  private void writeKey(T row, ByteArrayOutput output) {
+  void writeHeaders(ByteArrayOutput output) {
+    output.writeBytes(headers, 0, headers.length);
+  }
+
+  void writeKey(T row, ByteArrayOutput output) {
     switch (keyColumn) {
       case Column.OfLong<T> column -> {
         int lengthOffset = output.reserveBytes(USUAL_KEY_LENGTH_SIZE);

@@ -8,6 +8,7 @@ import dev.weir.api.sink.OutputSchema;
 import dev.weir.connectors.chunk.CompressedChunkEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Stages rows as typed values, which take a fraction of the bytes of compressed JSON. The shard's
@@ -25,6 +26,13 @@ public final class StagedRowWriter<T> {
   private final long checkpoint;
   private final Column<T>[] columns;
   private final ByteArrayOutput schema = new ByteArrayOutput(128);
+  private final boolean[] isString;
+
+  /** Whether the rows are {@link ColumnValues}, which need no call of a getter. */
+  private final boolean takesValues;
+
+  private final int[] valueIndexes;
+  private final ColumnValues current;
   private ColumnValues previous = new ColumnValues(0);
 
   @SuppressWarnings("unchecked")
@@ -45,6 +53,13 @@ public final class StagedRowWriter<T> {
       schema.writeString(column.name());
     }
     columns = allColumns.toArray(Column[]::new);
+    isString = new boolean[columns.length];
+    for (int index = 0; index < columns.length; index++)
+      isString[index] = columns[index] instanceof Column.OfString;
+    int[] foundIndexes = allColumns.stream().mapToInt(ColumnValues::findIndex).toArray();
+    takesValues = columns.length > 0 && IntStream.of(foundIndexes).allMatch(index -> index >= 0);
+    valueIndexes = takesValues ? foundIndexes : IntStream.range(0, columns.length).toArray();
+    current = new ColumnValues(columns.length);
   }
 
   public static <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint) {
@@ -58,24 +73,44 @@ public final class StagedRowWriter<T> {
   }
 
   private void writeRow(T row, ByteArrayOutput output) {
-    if (output.getLength() == 0) beginChunk(output);
-    int maskOffset = output.getLength();
-    for (int count = countMaskBytes(columns.length); count > 0; count--) output.writeByte(0);
-    long[] numbers = previous.numbers;
+    writeValues(takesValues ? (ColumnValues) row : readValues(row), output);
+  }
+
+  private ColumnValues readValues(T row) {
     for (int index = 0; index < columns.length; index++) {
       if (columns[index] instanceof Column.OfString<T> strings) {
-        String value = strings.getter().apply(row);
+        current.strings[index] = strings.getter().apply(row);
+      } else {
+        current.numbers[index] = ColumnValues.getNumber(columns[index], row);
+      }
+    }
+    return current;
+  }
+
+  private void writeValues(ColumnValues row, ByteArrayOutput output) {
+    if (output.getLength() == 0) beginChunk(output);
+    int maskOffset = output.reserveBytes(countMaskBytes(columns.length));
+    long[] numbers = previous.numbers;
+    int mask = 0;
+    for (int index = 0; index < columns.length; index++) {
+      if (index > 0 && index % Byte.SIZE == 0) {
+        output.getArray()[maskOffset++] = (byte) mask;
+        mask = 0;
+      }
+      if (isString[index]) {
+        String value = row.strings[valueIndexes[index]];
         if (value.equals(previous.strings[index])) continue;
         output.writeString(value);
         previous.strings[index] = value;
       } else {
-        long value = ColumnValues.getNumber(columns[index], row);
+        long value = row.numbers[valueIndexes[index]];
         if (value == numbers[index]) continue;
         output.writeSignedVarLong(value - numbers[index]);
         numbers[index] = value;
       }
-      output.getArray()[maskOffset + index / Byte.SIZE] |= (byte) (1 << (index % Byte.SIZE));
+      mask |= 1 << (index % Byte.SIZE);
     }
+    output.getArray()[maskOffset] = (byte) mask;
   }
 
   private void beginChunk(ByteArrayOutput output) {

@@ -28,7 +28,7 @@ final class Varints {
     putVarint(length, output.getArray(), offset);
   }
 
-  private static int getVarintSize(int value) {
+  static int getVarintSize(int value) {
     return ByteUtils.sizeOfUnsignedVarint(value << 1);
   }
 
