@@ -56,14 +56,14 @@ final class UpsertTable {
   void putRows(ByteArrayOutput rows) {
     byte[] bytes = rows.getArray();
     for (int offset = 0; offset < rows.getLength(); ) {
-      for (int end = prefetchSlots(rows, offset);
-          offset < end;
-          offset += UpsertCodec.getRowLength(bytes, offset)) putRow(bytes, offset);
+      for (int index = 0, count = prefetchSlots(rows, offset); index < count; index++) {
+        putRow(prefetchHashes[index], bytes, offset);
+        offset += UpsertCodec.getRowLength(bytes, offset);
+      }
     }
   }
 
-  private void putRow(byte[] bytes, int offset) {
-    int hash = UpsertCodec.hashKey(bytes, offset);
+  private void putRow(int hash, byte[] bytes, int offset) {
     int slot = findSlot(hash, bytes, offset);
     int length = UpsertCodec.getRowLength(bytes, offset);
     if (slots[slot] != 0) {
@@ -123,7 +123,9 @@ final class UpsertTable {
     keyCount = 0;
     rowBytes = 0;
     replacedBytes = 0;
-    drainPages(previousPages, this::putRow);
+    drainPages(
+        previousPages,
+        (bytes, offset) -> putRow(UpsertCodec.hashKey(bytes, offset), bytes, offset));
   }
 
   private void indexDeferredRows() {
@@ -134,8 +136,10 @@ final class UpsertTable {
     for (int offset = getOffset(firstDeferredAddress); deferredCount > 0; ) {
       ByteArrayOutput page = pages.get(pageIndex);
       byte[] bytes = page.getArray();
-      for (int end = prefetchSlots(page, offset); offset < end; deferredCount--) {
-        int hash = UpsertCodec.hashKey(bytes, offset);
+      int count = prefetchSlots(page, offset);
+      deferredCount -= count;
+      for (int index = 0; index < count; index++) {
+        int hash = prefetchHashes[index];
         setSlot(findSlot(hash, bytes, offset), hash, (pageIndex << PAGE_BITS) | offset);
         offset += UpsertCodec.getRowLength(bytes, offset);
       }
@@ -148,10 +152,10 @@ final class UpsertTable {
 
   /**
    * Loads the slots of the next few of {@code rows}, and the rows that they may replace, into the
-   * CPU cache, in short loops whose misses overlap. Returns the offset behind those few.
+   * CPU cache, in short loops whose misses overlap. Returns their count; their hashes are in {@link
+   * #prefetchHashes}.
    */
   private int prefetchSlots(ByteArrayOutput rows, int startOffset) {
-    if (slots.length < MIN_PREFETCHED_SLOT_COUNT) return rows.getLength();
     int[] hashes = prefetchHashes;
     int count = 0;
     int offset = startOffset;
@@ -159,6 +163,7 @@ final class UpsertTable {
       hashes[count++] = UpsertCodec.hashKey(rows.getArray(), offset);
       offset += UpsertCodec.getRowLength(rows.getArray(), offset);
     }
+    if (slots.length < MIN_PREFETCHED_SLOT_COUNT) return count;
     int mask = slots.length - 1;
     long sink = 0;
     for (int index = 0; index < count; index++) sink += slots[hashes[index] & mask];
@@ -168,7 +173,7 @@ final class UpsertTable {
         sink += getPage(getAddress(entry))[getOffset(getAddress(entry))];
     }
     prefetchSink = sink;
-    return offset;
+    return count;
   }
 
   private int appendRow(byte[] bytes, int offset) {

@@ -246,8 +246,8 @@ public final class RowTable {
   }
 
   /**
-   * Unmarks and returns a row, or returns {@link #NO_ROW}. During a copy it
-   * takes only due marks, and the row may be frozen.
+   * Unmarks and returns a row, or returns {@link #NO_ROW}. During a copy it takes only due marks,
+   * and the row may be frozen.
    */
   public int takeMarkedRow() {
     return (copy == null ? markedRows : dueRows).takeNextRow();

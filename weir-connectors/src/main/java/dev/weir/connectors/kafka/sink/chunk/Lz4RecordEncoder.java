@@ -137,7 +137,11 @@ final class Lz4RecordEncoder {
     byte[] literals = addSpareWord(texts);
     int offset = valueOffset;
     block.writeSequence(
-        addSpareWord(head), headOffset, headBytes, offset - delimiterOffsets[0], delimiterLengths[0]);
+        addSpareWord(head),
+        headOffset,
+        headBytes,
+        offset - delimiterOffsets[0],
+        delimiterLengths[0]);
     delimiterOffsets[0] = offset;
     for (int index = 0; index < textLengths.length; index++) {
       int textLength = textLengths[index];
