@@ -84,7 +84,7 @@ public final class JsonRowEncoder<T> {
     }
     long digits = splitDigits(value < WORD_LIMIT ? value : value / WORD_LIMIT);
     // The last digit stays even if it is 0.
-    int zeroBits = Long.numberOfTrailingZeros(digits | 1L << 56) & -Byte.SIZE;
+    int zeroBits = Long.numberOfTrailingZeros(digits | (1L << 56)) & -Byte.SIZE;
     LittleEndian.putLong(bytes, offset, (digits | ASCII_ZEROS) >>> zeroBits);
     offset += Long.BYTES - zeroBits / Byte.SIZE;
     if (value >= WORD_LIMIT) {
@@ -99,11 +99,11 @@ public final class JsonRowEncoder<T> {
    * branch on their count, which would be unpredictable. The factors divide by 100 and by 10.
    */
   private static long splitDigits(long value) {
-    long halves = value / 10_000 | value % 10_000 << 32;
-    long hundreds = (halves * 10_486 >>> 20) & 0x0000_007F_0000_007FL;
-    long pairs = hundreds | (halves - 100 * hundreds) << 16;
-    long tens = (pairs * 103 >>> 10) & 0x000F_000F_000F_000FL;
-    return tens | (pairs - 10 * tens) << 8;
+    long halves = (value / 10_000) | ((value % 10_000) << 32);
+    long hundreds = ((halves * 10_486) >>> 20) & 0x0000_007F_0000_007FL;
+    long pairs = hundreds | ((halves - 100 * hundreds) << 16);
+    long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
+    return tens | ((pairs - 10 * tens) << 8);
   }
 
   private static void writeDouble(double value, ByteArrayOutput output) {

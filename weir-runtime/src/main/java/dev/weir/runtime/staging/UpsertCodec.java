@@ -83,27 +83,32 @@ final class UpsertCodec<T> {
 
   /** Overwrites {@code target} with the row at {@code offset}, and returns it. */
   ColumnValues decodeRow(byte[] bytes, int offset, ColumnValues target) {
-    ByteArrayInput input = new ByteArrayInput(bytes);
-    input.setPosition(offset + HEADER_BYTES);
+    int position = offset + HEADER_BYTES;
     for (int index = 0; index < columns.length; index++) {
       if (columns[index] instanceof Column.OfString<T>) {
-        if (!trySkipString(bytes, input, target.strings[index]))
-          target.strings[index] = input.readString();
+        position = decodeString(bytes, position, target.strings, index);
       } else {
-        target.numbers[index] = input.readLong();
+        target.numbers[index] = LittleEndian.getLong(bytes, position);
+        position += Long.BYTES;
       }
     }
     return target;
   }
 
-  /** Skips the next string if it is {@code text} in ASCII, so that a repeated value is shared. */
-  private static boolean trySkipString(byte[] bytes, ByteArrayInput input, String text) {
-    int offset = input.getPosition();
-    if (bytes[offset++] != text.length()) return false;
-    for (int index = 0; index < text.length(); index++) {
-      if (bytes[offset++] != text.charAt(index)) return false;
-    }
+  /** Returns the offset after the string. A repeated ASCII value keeps its object. */
+  private static int decodeString(byte[] bytes, int offset, String[] strings, int index) {
+    if (hasAsciiString(bytes, offset, strings[index])) return offset + 1 + bytes[offset];
+    ByteArrayInput input = new ByteArrayInput(bytes);
     input.setPosition(offset);
+    strings[index] = input.readString();
+    return input.getPosition();
+  }
+
+  private static boolean hasAsciiString(byte[] bytes, int offset, String text) {
+    if (bytes[offset] != text.length()) return false;
+    for (int index = 0; index < text.length(); index++) {
+      if (bytes[offset + 1 + index] != text.charAt(index)) return false;
+    }
     return true;
   }
 

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.weir.api.codec.LittleEndian;
 import dev.weir.api.internal.RecordReflection;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -20,6 +21,10 @@ public final class NativeMemory {
   static final int HUGE_PAGE_BYTES = 2 << 20;
 
   static final int CACHE_LINE_BYTES = 64;
+
+  /** A bulk copy's last vector may touch a further cache line, which a short row cannot afford. */
+  private static final int MAX_WORD_COPY_BYTES = 128;
+
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
@@ -167,7 +172,14 @@ public final class NativeMemory {
   }
 
   public static void readBytes(long address, byte[] target, int offset, int length) {
-    MemorySegment.copy(ALL, JAVA_BYTE, address, target, offset, length);
+    if (length < Long.BYTES || length > MAX_WORD_COPY_BYTES) {
+      MemorySegment.copy(ALL, JAVA_BYTE, address, target, offset, length);
+      return;
+    }
+    int lastIndex = length - Long.BYTES;
+    for (int index = 0; index < lastIndex; index += Long.BYTES)
+      LittleEndian.putLong(target, offset + index, getLong(address + index));
+    LittleEndian.putLong(target, offset + lastIndex, getLong(address + lastIndex));
   }
 
   public static void writeBytes(long address, byte[] source, int offset, int length) {

@@ -17,7 +17,9 @@ final class RowSet {
   /** The list then takes at most as much heap as the bits. */
   private static final int ARENA_BYTES_PER_LISTED_ROW = 512;
 
-  /** The limit beside bits, at which the cache misses of setting them overlap. */
+  /** Beside bits, the list still sets several for each of their cache lines. */
+  private static final int DIVISOR_BESIDE_BITS = 4;
+
   private static final int MIN_LIST_LIMIT = 64;
 
   private static final int MAX_LIST_LIMIT = 1 << 18;
@@ -65,8 +67,7 @@ final class RowSet {
   }
 
   private void makeRoom() {
-    long fittingCount = hasBits ? 0 : arena.getLiveBytes() / ARENA_BYTES_PER_LISTED_ROW;
-    int limit = Math.clamp(fittingCount, MIN_LIST_LIMIT, MAX_LIST_LIMIT);
+    int limit = computeListLimit();
     if (listEnd < limit - limit / 4) {
       listedRows = Arrays.copyOf(listedRows, Math.min(2 * listEnd, limit));
     } else {
@@ -74,19 +75,21 @@ final class RowSet {
     }
   }
 
+  private int computeListLimit() {
+    long rowCount = arena.getLiveBytes() / ARENA_BYTES_PER_LISTED_ROW;
+    return Math.clamp(
+        hasBits ? rowCount / DIVISOR_BESIDE_BITS : rowCount, MIN_LIST_LIMIT, MAX_LIST_LIMIT);
+  }
+
   /** Must precede the evacuation of a page. */
   void moveListToBits() {
-    long sink = 0;
-    for (int index = listStart; index < Math.min(listEnd, MIN_LIST_LIMIT); index++)
-      sink += getWords(listedRows[index])[getWordIndex(listedRows[index])];
-    if (sink == Long.MIN_VALUE) Thread.onSpinWait(); // The compiler would remove unused loads.
     hasBits |= listEnd > 0;
     for (int index = listStart; index < listEnd; index++) {
       int row = listedRows[index];
       if (hasStaleRows && !Rows.hasAnyFlag(arena.getAddress(row), flag)) continue;
       getWords(row)[getWordIndex(row)] |= 1L << RowArena.getBitIndex(row);
     }
-    if (listedRows.length > MIN_LIST_LIMIT) listedRows = new int[MIN_LIST_LIMIT];
+    if (listedRows.length > computeListLimit()) listedRows = new int[computeListLimit()];
     clearList();
   }
 

@@ -1,10 +1,6 @@
 package dev.weir.state.memory;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import dev.weir.state.table.EntryKey;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
@@ -19,24 +15,24 @@ public final class RowSorter implements AutoCloseable {
   private static final int PREFETCH_COUNT = 32;
 
   private final RowArena arena;
-  private final Arena memory = Arena.ofConfined();
-  private final MemorySegment items;
+  private final long itemBytes;
+  private final long itemsAddress;
   private final long[] buffer;
   private final long[] addresses = new long[PREFETCH_COUNT];
   private int rowCount;
 
   public RowSorter(RowArena arena) {
     this.arena = arena;
-    items = memory.allocate(JAVA_LONG, arena.getRowCount());
     buffer = new long[Math.min(arena.getRowCount(), MAX_BUFFER_LENGTH)];
+    itemBytes = (arena.getRowCount() + 1L) * Long.BYTES;
+    itemsAddress = NativeMemory.allocateBytes(itemBytes);
     arena.forEachRow(this::addRowIfDirty);
-    sortRange(0, rowCount, 0);
+    sortByDigits(0, rowCount, 0);
   }
 
   private void addRowIfDirty(int row) {
-    if (!Rows.hasAnyFlag(arena.getAddress(row), Rows.DIRTY)) return;
-
-    setItem(rowCount++, Integer.toUnsignedLong(row));
+    long address = arena.getAddress(row);
+    if (Rows.hasAnyFlag(address, Rows.DIRTY)) setItem(rowCount++, readDigit(address, 0), row);
   }
 
   public int getRowCount() {
@@ -67,21 +63,33 @@ public final class RowSorter implements AutoCloseable {
     boolean hasKeyBytes = false;
     for (int i = start; i < end; i++) {
       long address = getAddress(i);
-      int remaining = Rows.getKeyLength(address) - keyOffset;
-      int digit = 0;
-      if (remaining > 0) {
-        hasKeyBytes = true;
-        digit = Integer.reverseBytes(NativeMemory.getInt(Rows.getKeyAddress(address) + keyOffset));
-        if (remaining < Integer.BYTES) digit &= -1 << (Byte.SIZE * (Integer.BYTES - remaining));
-      }
-      setDigit(i, digit);
+      hasKeyBytes |= Rows.getKeyLength(address) > keyOffset;
+      setItem(i, readDigit(address, keyOffset), (int) getItem(i));
     }
-    if (!hasKeyBytes) {
-      // The keys differ only in the number of trailing zero bytes.
-      for (int i = start; i < end; i++) setDigit(i, Rows.getKeyLength(getAddress(i)));
+    if (hasKeyBytes) {
+      sortByDigits(start, end, keyOffset);
+      return;
     }
+    // The keys differ only in the number of trailing zero bytes.
+    for (int i = start; i < end; i++)
+      setItem(i, Rows.getKeyLength(getAddress(i)), (int) getItem(i));
     sortItems(start, end);
-    for (int first = start, next; hasKeyBytes && first < end; first = next) {
+  }
+
+  /** Returns four bytes of a row's key, which is padded with zeros. */
+  private static int readDigit(long address, int keyOffset) {
+    int remaining = Rows.getKeyLength(address) - keyOffset;
+    if (remaining <= 0) return 0;
+    int digit = Integer.reverseBytes(NativeMemory.getInt(Rows.getKeyAddress(address) + keyOffset));
+    return remaining < Integer.BYTES
+        ? digit & -1 << (Byte.SIZE * (Integer.BYTES - remaining))
+        : digit;
+  }
+
+  /** Sorts items that hold their digits at {@code keyOffset}. */
+  private void sortByDigits(int start, int end, int keyOffset) {
+    sortItems(start, end);
+    for (int first = start, next; first < end; first = next) {
       next = first + 1;
       while (next < end && (getItem(next) ^ getItem(first)) >>> Integer.SIZE == 0) next++;
       if (next - first > 1) sortRange(first, next, keyOffset + Integer.BYTES);
@@ -92,9 +100,9 @@ public final class RowSorter implements AutoCloseable {
   private void sortItems(int start, int end) {
     int count = end - start;
     if (count <= buffer.length) {
-      MemorySegment.copy(items, JAVA_LONG, (long) start * Long.BYTES, buffer, 0, count);
+      for (int index = 0; index < count; index++) buffer[index] = getItem(start + index);
       Arrays.sort(buffer, 0, count);
-      MemorySegment.copy(buffer, 0, items, JAVA_LONG, (long) start * Long.BYTES, count);
+      for (int index = 0; index < count; index++) setItem(start + index, buffer[index]);
       return;
     }
     long minimum = Long.MAX_VALUE;
@@ -116,22 +124,21 @@ public final class RowSorter implements AutoCloseable {
     sortItems(boundary, end);
   }
 
-  private void setDigit(int index, int digit) {
+  private void setItem(int index, int digit, int row) {
     setItem(
-        index,
-        ((long) (digit ^ Integer.MIN_VALUE) << Integer.SIZE) | (getItem(index) & 0xFFFF_FFFFL));
+        index, (long) (digit ^ Integer.MIN_VALUE) << Integer.SIZE | Integer.toUnsignedLong(row));
   }
 
   private long getItem(int index) {
-    return items.getAtIndex(JAVA_LONG, index);
+    return NativeMemory.getLong(itemsAddress + (long) index * Long.BYTES);
   }
 
   private void setItem(int index, long item) {
-    items.setAtIndex(JAVA_LONG, index, item);
+    NativeMemory.putLong(itemsAddress + (long) index * Long.BYTES, item);
   }
 
   @Override
   public void close() {
-    memory.close();
+    NativeMemory.freeBytes(itemsAddress, itemBytes);
   }
 }

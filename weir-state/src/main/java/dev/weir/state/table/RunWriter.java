@@ -31,6 +31,8 @@ public final class RunWriter {
   /** For how many blocks a compression is not tried after one that it did not shrink enough. */
   private static final int SKIPPED_BLOCK_COUNT = 15;
 
+  private static final int USUAL_COMPRESSION_RATIO = 4;
+
   private final int treeId;
   private final KeyGroupRange keyGroups;
   private final boolean isDense;
@@ -88,7 +90,9 @@ public final class RunWriter {
     blockBytes = isDense ? 2 * sizes.blockBytes() : sizes.blockBytes();
     tableBytes = sizes.tableBytes();
     sectionBlockCount = isDense ? Integer.MAX_VALUE : sizes.getSectionBlockCount();
-    table = new ByteArrayOutput(Math.clamp(expectedBytes, 0, tableBytes + tableBytes / 8));
+    table =
+        new ByteArrayOutput(
+            Math.clamp(expectedBytes / USUAL_COMPRESSION_RATIO, 0, tableBytes + tableBytes / 8));
   }
 
   /**
