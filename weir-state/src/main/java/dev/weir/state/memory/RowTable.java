@@ -311,8 +311,16 @@ public final class RowTable {
     copy = null;
   }
 
-  /** Frees a few of the pages with the most dead rows, if a third of the arena is dead. */
+  /** Frees some garbage, and the capacity that was reserved and not used. */
   public void collectGarbage() {
+    freeGarbagePages();
+    index.shrinkIfSparse();
+    arena.setExpectedBytes(0);
+    arena.resetGrowth();
+  }
+
+  /** Frees a few of the pages with the most dead rows, if a third of the arena is dead. */
+  public void freeGarbagePages() {
     for (int i = 0;
         i < 4 && arena.getGarbageBytes() > getLiveBytes() / 2 + MIN_GARBAGE_BYTES;
         i++) {
@@ -325,9 +333,6 @@ public final class RowTable {
       }
       if (victim != null) evacuatePage(victim, address -> false);
     }
-    index.shrinkIfSparse();
-    arena.setExpectedBytes(0);
-    arena.resetGrowth();
   }
 
   /** Frees the oldest page. It removes the rows whose address passes {@code isEvicted}. */

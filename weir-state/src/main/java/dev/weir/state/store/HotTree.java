@@ -8,7 +8,6 @@ import dev.weir.state.memory.RowCopy;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.memory.Rows;
 import dev.weir.state.snapshot.FrozenTree;
-import dev.weir.state.table.BlockCursor;
 import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.RunLookup;
@@ -74,24 +73,6 @@ final class HotTree {
 
   boolean isUploading() {
     return coldReader.getDurableSequence() < frozenSequence;
-  }
-
-  /** Applies a restored entry. A key's entries arrive from the oldest to the newest. */
-  void restoreEntry(BlockCursor entry) {
-    int row = table.findRow(entry.getKey());
-    if (entry.getValueLength() == Rows.TOMBSTONE) {
-      if (row != NO_ROW) table.removeRow(row);
-    } else {
-      markStored(
-          table.writeRow(
-              row,
-              entry.getKey(),
-              entry.getBytes(),
-              entry.getValueOffset(),
-              entry.getValueLength()),
-          entry.getSequence());
-    }
-    if (table.hasGrown()) table.collectGarbage();
   }
 
   /** Records that the clean {@code row} is an entry of the snapshot {@code sequence}. */

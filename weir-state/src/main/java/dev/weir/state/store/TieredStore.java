@@ -37,7 +37,8 @@ public final class TieredStore implements KeyedStore {
   /** The index's size for each row when it is a third full. */
   private static final int INDEX_BYTES_PER_ROW = 24;
 
-  private static final int BYTES_PER_TIMER = 32 + INDEX_BYTES_PER_ROW;
+  private static final int TIMER_ROW_BYTES = 32;
+  private static final int BYTES_PER_TIMER = TIMER_ROW_BYTES + INDEX_BYTES_PER_ROW;
 
   /** A timer's index slot, heap entry and sort item together take about as much as its row. */
   private static final int TIMER_WEIGHT = 2;
@@ -110,6 +111,7 @@ public final class TieredStore implements KeyedStore {
         timerRuns.stream().mapToLong(run -> run.estimateOwnShare(run.getEntryCount())).sum();
     if (timerRuns.isEmpty() || account.tryReserveBytes(timerCount * BYTES_PER_TIMER)) {
       runs.addAll(timerRuns);
+      timerTree.getTable().reserveCapacity(timerCount, timerCount * TIMER_ROW_BYTES);
     } else {
       timerSet.lowerHorizon(Long.MIN_VALUE);
     }

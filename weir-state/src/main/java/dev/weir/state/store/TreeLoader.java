@@ -60,14 +60,14 @@ final class TreeLoader {
                 .toList());
     ReadAhead<List<OpenTable>> results =
         new ReadAhead<>(reads, loader.limitBytes, resources.restoreExecutor());
+    RestoreBatch keyBatch = new RestoreBatch(keyTree);
+    RestoreBatch timerBatch = new RestoreBatch(timerTree);
     for (int i = 0; i < reads.size(); i++) {
-      for (OpenTable table : results.takeResult()) {
-        HotTree tree = table.treeId() == Run.KEY_TREE ? keyTree : timerTree;
-        do {
-          tree.restoreEntry(table.cursor().getEntry());
-        } while (table.cursor().advanceEntry());
-      }
+      for (OpenTable table : results.takeResult())
+        (table.treeId() == Run.KEY_TREE ? keyBatch : timerBatch).loadEntries(table.cursor());
     }
+    keyTree.getTable().collectGarbage();
+    timerTree.getTable().collectGarbage();
   }
 
   private List<SizedRead<List<OpenTable>>> planReads(List<RunTable> tables) {

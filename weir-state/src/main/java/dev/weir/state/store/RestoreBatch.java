@@ -1,0 +1,88 @@
+package dev.weir.state.store;
+
+import static dev.weir.state.memory.RowTable.NO_ROW;
+
+import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.state.memory.RowTable;
+import dev.weir.state.memory.Rows;
+import dev.weir.state.table.BlockCursor;
+import dev.weir.state.table.EntryKey;
+import dev.weir.state.table.RunCursor;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * Applies restored entries to a tree in batches, so that the cache misses of their index slots and
+ * rows overlap. A key's entries arrive from the oldest to the newest, and are applied in that
+ * order.
+ */
+final class RestoreBatch {
+  private static final int MAX_ENTRY_COUNT = 128;
+  private static final int MAX_BATCH_BYTES = 16 << 10;
+
+  private final HotTree tree;
+  private final RowTable table;
+  private final EntryKey[] keys = new EntryKey[MAX_ENTRY_COUNT];
+  private final long[] hashes = new long[MAX_ENTRY_COUNT];
+  private final int[] sequences = new int[MAX_ENTRY_COUNT];
+  private final int[] valueLengths = new int[MAX_ENTRY_COUNT];
+  private final int[] probableRows = new int[MAX_ENTRY_COUNT];
+  private final long[] addresses = new long[MAX_ENTRY_COUNT];
+  private final ByteArrayOutput values = new ByteArrayOutput(0);
+  private int entryCount;
+
+  RestoreBatch(HotTree tree) {
+    this.tree = tree;
+    table = tree.getTable();
+    Arrays.setAll(keys, _ -> new EntryKey());
+  }
+
+  /** Applies the current entry of {@code cursor} and all that follow. */
+  void loadEntries(RunCursor cursor) throws IOException {
+    boolean hasMore;
+    do {
+      hasMore = readBatch(cursor);
+      applyEntries();
+    } while (hasMore);
+  }
+
+  /** Returns whether {@code cursor} is at a further entry. */
+  private boolean readBatch(RunCursor cursor) throws IOException {
+    do {
+      addEntry(cursor.getEntry());
+      if (!cursor.advanceEntry()) return false;
+    } while (entryCount < MAX_ENTRY_COUNT && values.getLength() < MAX_BATCH_BYTES);
+    return true;
+  }
+
+  private void addEntry(BlockCursor entry) {
+    int valueLength = entry.getValueLength();
+    keys[entryCount].copyFrom(entry.getKey());
+    hashes[entryCount] = entry.getKey().computeHash();
+    sequences[entryCount] = entry.getSequence();
+    valueLengths[entryCount++] = valueLength;
+    values.writeBytes(entry.getBytes(), entry.getValueOffset(), Math.max(0, valueLength));
+  }
+
+  private void applyEntries() {
+    table.prefetchRows(hashes, probableRows, addresses, entryCount);
+    for (int index = 0, valueOffset = 0; index < entryCount; index++) {
+      applyEntry(index, valueOffset);
+      valueOffset += Math.max(0, valueLengths[index]);
+    }
+    entryCount = 0;
+    values.truncateTo(0);
+    table.freeGarbagePages();
+  }
+
+  private void applyEntry(int index, int valueOffset) {
+    int row = table.findRow(keys[index]);
+    if (valueLengths[index] != Rows.TOMBSTONE) {
+      tree.markStored(
+          table.writeRow(row, keys[index], values.getArray(), valueOffset, valueLengths[index]),
+          sequences[index]);
+    } else if (row != NO_ROW) {
+      table.removeRow(row);
+    }
+  }
+}
