@@ -20,4 +20,8 @@ public record StoreSpec(
     KeyGroupRange keyGroups,
     long epoch,
     long firstCheckpoint,
-    List<StateHandle> restoredHandles) {}
+    List<StateHandle> restoredHandles) {
+  public StoreSpec withKeyGroups(KeyGroupRange range) {
+    return new StoreSpec(jobId, objects, taskName, range, epoch, firstCheckpoint, restoredHandles);
+  }
+}

@@ -8,6 +8,7 @@ import dev.weir.state.snapshot.RootCache;
 import dev.weir.state.snapshot.RunSet;
 import dev.weir.state.snapshot.SharedResources;
 import dev.weir.state.snapshot.SnapshotRoot;
+import dev.weir.state.store.RestoreRehearsal;
 import dev.weir.state.store.TieredStore;
 import dev.weir.state.table.DiskCache;
 import dev.weir.state.table.TableCache;
@@ -65,6 +66,11 @@ public final class TieredStateBackend implements StateBackend {
     } finally {
       resources.restoringCount().decrementAndGet();
     }
+  }
+
+  @Override
+  public void rehearseRestore(StoreSpec spec) throws IOException {
+    RestoreRehearsal.loadSample(spec, resources);
   }
 
   @Override

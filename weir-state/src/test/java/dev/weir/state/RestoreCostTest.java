@@ -33,6 +33,24 @@ class RestoreCostTest {
   }
 
   @Test
+  void rehearsesWithoutRequestAndLeavesTheStateAndItsLocalFiles() throws IOException {
+    try (TestStores stores = createStores()) {
+      TestTask task = writeCheckpoints(stores);
+      long nativeBytes = stores.backend.getNativeByteCount();
+      stores.objects.readCount.set(0);
+      stores.rehearseRestore();
+      assertThat(stores.backend.getNativeByteCount()).isEqualTo(nativeBytes);
+      checkValues(task);
+      checkValues(stores.restoreTask());
+      assertThat(stores.objects.readCount).hasValue(0);
+
+      stores.backend.deleteLocalFiles("job");
+      stores.rehearseRestore();
+      assertThat(stores.objects.readCount).as("only the root").hasValue(1);
+    }
+  }
+
+  @Test
   void keepsRemoteIndexesAndBlocksThroughRollback() throws IOException {
     try (TestStores stores = new TestStores(null, 256 * MIB, 0)) {
       stores.restoreTask().writeHistory(5000, 1);

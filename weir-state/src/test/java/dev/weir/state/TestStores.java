@@ -33,6 +33,13 @@ final class TestStores implements AutoCloseable {
     return stores.getLast();
   }
 
+  void rehearseRestore() throws IOException {
+    KeyGroupRange range = KeyGroups.getRange(0, 1);
+    backend.rehearseRestore(
+        new StoreSpec(
+            "job", objects, "sample", range, stores.size(), checkpoint + 1, savedHandles));
+  }
+
   TestTask restoreTask() throws IOException {
     return TestTask.declareStates(restoreStore());
   }

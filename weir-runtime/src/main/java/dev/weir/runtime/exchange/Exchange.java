@@ -91,6 +91,27 @@ public final class Exchange {
     }
   }
 
+  /** Returns the size of each shuffle's send window. */
+  public synchronized Map<Integer, Long> getWindowBytesByStage() {
+    Map<Integer, Long> byteCounts = new TreeMap<>();
+    shufflesByStage.forEach(
+        (stage, shuffle) ->
+            byteCounts.put(stage, shuffle.getAccount().getWindow().getWindowBytes()));
+    return byteCounts;
+  }
+
+  /**
+   * Starts with the windows of an earlier attempt. From the initial size, a replay would take
+   * several round trips to be even as fast as the input.
+   */
+  public synchronized void raiseWindows(Map<Integer, Long> byteCountsByStage) {
+    shufflesByStage.forEach(
+        (stage, shuffle) -> {
+          shuffle.getAccount().getWindow().raiseWindow(byteCountsByStage.getOrDefault(stage, 0L));
+          shuffle.getAccount().updateLimits(scheduler.getNanos());
+        });
+  }
+
   /** Starts the timers that ask tasks to flush when barriers are rare. */
   public void startTimers() {
     shufflesByStage.values().forEach(this::checkFlushPeriod);

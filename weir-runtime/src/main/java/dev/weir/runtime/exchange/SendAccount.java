@@ -40,6 +40,10 @@ final class SendAccount {
     this.senderCount = senderCount;
   }
 
+  SendWindow getWindow() {
+    return window;
+  }
+
   boolean isBlocked(long checkpoint) {
     return checkpoint >= firstBlockedCheckpoint;
   }

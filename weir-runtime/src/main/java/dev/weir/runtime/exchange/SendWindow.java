@@ -4,9 +4,10 @@ import java.time.Duration;
 
 /**
  * The bytes that one worker may have in flight in one shuffle: what the slowest receiver drains in
- * the target queue time plus a round trip. It starts small, so the first barrier after a restore is
- * bounded by time too. It never exceeds what the shuffle has recently carried in that time, so no
- * unused credit floods a receiver that suddenly slows down (journal/exchange.md).
+ * the target queue time plus a round trip. It starts small, or at its size in the previous attempt,
+ * so the first barrier is bounded by time too. It never exceeds what the shuffle has recently
+ * carried in that time, so no unused credit floods a receiver that suddenly slows down
+ * (journal/exchange.md).
  */
 final class SendWindow {
   /**
@@ -44,6 +45,10 @@ final class SendWindow {
 
   long getWindowBytes() {
     return windowBytes;
+  }
+
+  void raiseWindow(long byteCount) {
+    windowBytes = Math.max(windowBytes, byteCount);
   }
 
   /** Returns the bytes after which credit is requested, so that several requests overlap. */

@@ -120,8 +120,13 @@ public sealed interface Command {
     AttemptId attempt();
   }
 
-  /** Starts the sources. Every worker has restored, so every batch has a receiver. */
-  record Start(AttemptId attempt) implements AttemptCommand {}
+  /**
+   * Starts the sources. Every worker has restored, so every batch has a receiver.
+   *
+   * @param backlogFraction the part of each partition's backlog that the first checkpoint should
+   *     cover
+   */
+  record Start(AttemptId attempt, double backlogFraction) implements AttemptCommand {}
 
   /** Starts the streams of a job with tables after the barrier of {@code checkpoint}. */
   record EndTableLoad(AttemptId attempt, long checkpoint) implements AttemptCommand {}

@@ -93,11 +93,16 @@ public sealed interface Report {
   /**
    * The progress of the worker's sources.
    *
+   * @param hasReachedReplayTarget whether they have read {@link Command.Start#backlogFraction}
    * @param requestedCheckpoint a checkpoint that should be triggered without waiting for the
    *     interval, or 0
    */
   record IntakeChanged(
-      AttemptId attempt, boolean isCaughtUp, boolean isFinished, long requestedCheckpoint)
+      AttemptId attempt,
+      boolean hasReachedReplayTarget,
+      boolean isCaughtUp,
+      boolean isFinished,
+      long requestedCheckpoint)
       implements AttemptReport {}
 
   /**

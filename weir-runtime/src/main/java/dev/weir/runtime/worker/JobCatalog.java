@@ -17,10 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the graphs of jobs from their stored definitions. Thread-safe. */
 final class JobCatalog {
-  /** A built job and the parameters that it read. */
-  record LoadedJob(String jobType, ExecutionPlan plan, Map<String, String> parameters) {}
+  /**
+   * A built job and the parameters that it read.
+   *
+   * @param windowBytesByStage the send windows that an attempt leaves to the next of its definition
+   */
+  record LoadedJob(
+      String jobType,
+      ExecutionPlan plan,
+      Map<String, String> parameters,
+      Map<Integer, Long> windowBytesByStage) {}
 
-  private record CachedDefinition(String objectName, JobDefinition definition) {}
+  private record CachedDefinition(
+      String objectName, JobDefinition definition, Map<Integer, Long> windowBytesByStage) {}
 
   private final ObjectStore objects;
   private final JobLoader loader;
@@ -56,7 +65,8 @@ final class JobCatalog {
       cached =
           new CachedDefinition(
               definitionObject,
-              JobRecord.readDefinition(objects, JobRecord.getPrefix(jobId) + definitionObject));
+              JobRecord.readDefinition(objects, JobRecord.getPrefix(jobId) + definitionObject),
+              new ConcurrentHashMap<>());
       definitionsByJobId.put(jobId, cached);
     }
     JobArguments arguments = cached.definition().createArguments();
@@ -64,7 +74,10 @@ final class JobCatalog {
     JobGraph graph = loader.loadPipeline(cached.definition(), arguments).buildGraph();
     arguments.checkAllFlagsRead();
     return new LoadedJob(
-        cached.definition().jobType(), new ExecutionPlan(graph), arguments.getParameters());
+        cached.definition().jobType(),
+        new ExecutionPlan(graph),
+        arguments.getParameters(),
+        cached.windowBytesByStage());
   }
 
   /** Makes the job's next attempt load its classes again. */

@@ -7,6 +7,7 @@ import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.task.KeyedTask;
 import dev.weir.runtime.task.Task;
 import dev.weir.runtime.task.TaskEnvironment;
@@ -32,6 +33,8 @@ record TaskRestorer(
     ObjectStore objects,
     Retrier retrier,
     RestoreMeter meter) {
+  private static final int FIRST_REHEARSAL_CHECKPOINT_COUNT = 4;
+
   Task restoreTask(int stage, int task) throws IOException {
     environment.platform().observer().observeStep(ProtocolStep.TASK_RESTORING);
     return switch (environment.plan().getStageNode(stage)) {
@@ -76,16 +79,12 @@ record TaskRestorer(
             .filter(operator -> operator.name().equals(node.name()))
             .findFirst()
             .orElseThrow();
-    KeyGroupRange keyGroups = KeyGroups.getRange(task, deployment.placement().getParallelism());
     StoreSpec spec =
-        new StoreSpec(
-            deployment.attempt().jobId(),
+        createSpec(
+            saved,
+            task,
             new RetryingReadStore(objects, retrier, meter),
-            node.name() + "." + task + "-" + environment.platform().scheduler().createNonce(),
-            keyGroups,
-            deployment.attempt().epoch(),
-            deployment.firstCheckpoint(),
-            saved.findHandles(keyGroups));
+            deployment.firstCheckpoint());
     KeyedStore store =
         retrier.callUntilSuccess(
             "restore the state of " + node.name(), () -> stateBackend.openStore(spec));
@@ -96,5 +95,37 @@ record TaskRestorer(
       store.close();
       throw exception;
     }
+  }
+
+  /**
+   * Returns whether {@link #rehearseRestore} should follow {@code checkpoint}. The gaps double, so
+   * the cost vanishes, and the compiled code still follows a state that grows or changes its shape.
+   * A job without other workers cannot lose one and continue.
+   */
+  boolean isRehearsalDue(long checkpoint) {
+    long checkpointCount = checkpoint - deployment.firstCheckpoint() + 1;
+    return deployment.placement().workers().size() > 1
+        && checkpointCount >= FIRST_REHEARSAL_CHECKPOINT_COUNT
+        && Long.bitCount(checkpointCount) == 1;
+  }
+
+  /** Restores a sample of the snapshots that this worker has just stored, and discards it. */
+  void rehearseRestore(Report.Acknowledged stored) throws IOException {
+    int task = deployment.placement().listTasks(deployment.workerIndex()).getFirst();
+    for (OperatorSnapshot operator : stored.operators())
+      stateBackend.rehearseRestore(createSpec(operator, task, objects, stored.checkpoint() + 1));
+  }
+
+  private StoreSpec createSpec(
+      OperatorSnapshot saved, int task, ObjectStore store, long firstCheckpoint) {
+    KeyGroupRange keyGroups = KeyGroups.getRange(task, deployment.placement().getParallelism());
+    return new StoreSpec(
+        deployment.attempt().jobId(),
+        store,
+        saved.name() + "." + task + "-" + environment.platform().scheduler().createNonce(),
+        keyGroups,
+        deployment.attempt().epoch(),
+        firstCheckpoint,
+        saved.findHandles(keyGroups));
   }
 }

@@ -38,6 +38,7 @@ import dev.weir.runtime.task.source.SourceTask;
 import dev.weir.runtime.task.table.WorkerTables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -61,7 +62,12 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   }
 
   /** What exists once the job's graph is built. */
-  private record Parts(TaskEnvironment environment, TaskTable tasks, SinkPublisher publisher) {}
+  private record Parts(
+      TaskEnvironment environment,
+      TaskTable tasks,
+      SinkPublisher publisher,
+      TaskRestorer restorer,
+      Map<Integer, Long> windowBytesByStage) {}
 
   private final WorkerContext context;
   private final Command.Deploy deployment;
@@ -73,6 +79,10 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private final IntakeGate gate;
   private final RestoreMeter restoreMeter;
   private final List<WorkerAddress> peers;
+
+  /** The commands that arrived before the job was loaded. */
+  private final List<Command.AttemptCommand> earlyCommands = new ArrayList<>();
+
   private volatile @Nullable Parts parts;
   private Phase phase = Phase.RESTORING;
   private @Nullable CheckpointUploader uploader;
@@ -137,11 +147,12 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
                             getId().jobId(),
                             deployment.configuration().definitionObject(),
                             Set.copyOf(deployment.parameterNames()))),
-        job -> restoreTasks(job.plan()),
+        this::restoreTasks,
         thrown -> handleFailure(Failure.classifyFailure("load the job", thrown)));
   }
 
-  private void restoreTasks(ExecutionPlan plan) {
+  private void restoreTasks(JobCatalog.LoadedJob job) {
+    ExecutionPlan plan = job.plan();
     restoreMeter.recordJobLoaded();
     ExchangeLayout layout =
         new ExchangeLayout(
@@ -152,6 +163,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             plan.getUpstreamStages());
     Exchange exchange =
         new Exchange(layout, budget, context.links(), context.platform().scheduler(), this);
+    exchange.raiseWindows(job.windowBytesByStage());
     String nonce = context.platform().scheduler().createNonce();
     SpillStore spills =
         new SpillStore(objects, retrier, budget, getId().epoch(), deployment.workerIndex(), nonce);
@@ -168,6 +180,9 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             new WorkerTables(plan.listSources()),
             this);
     TaskTable tasks = new TaskTable(plan, deployment.placement(), deployment.workerIndex());
+    TaskRestorer restorer =
+        new TaskRestorer(
+            deployment, environment, context.stateBackend(), objects, retrier, restoreMeter);
     parts =
         new Parts(
             environment,
@@ -178,11 +193,12 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
                 plan.getGraph(),
                 stagedOutput,
                 context.staleWrites(),
-                this::postReport));
+                this::postReport),
+            restorer,
+            job.windowBytesByStage());
     getParts().publisher().preparePublication();
-    TaskRestorer restorer =
-        new TaskRestorer(
-            deployment, environment, context.stateBackend(), objects, retrier, restoreMeter);
+    earlyCommands.forEach(this::handleCommand);
+    earlyCommands.clear();
     IntStream.range(0, plan.getStageCount())
         .forEach(
             stage ->
@@ -230,9 +246,13 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   void handleCommand(Command.AttemptCommand command) {
     if (phase == Phase.ENDED) return;
+    if (parts == null) {
+      earlyCommands.add(command);
+      return;
+    }
     switch (command) {
-      case Command.Start _ -> startTasks();
       case Command.EndTableLoad end -> getParts().environment().tables().endLoad(end.checkpoint());
+      case Command.Start start -> startTasks(start.backlogFraction());
       case Command.CheckOutput check -> checkOutput(check.checkpoints());
       case Command.Trigger trigger -> triggerCheckpoint(trigger);
       case Command.CheckInput check -> checkInput(check.sources());
@@ -242,8 +262,9 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     }
   }
 
-  private void startTasks() {
+  private void startTasks(double backlogFraction) {
     phase = Phase.RUNNING;
+    getParts().tasks().getSourceTasks().forEach(task -> task.setReplayTarget(backlogFraction));
     getParts().tasks().getTasks().forEach(Task::start);
     getParts().environment().exchange().startTimers();
     reportIntake();
@@ -361,6 +382,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     Parts current = parts;
     if (current == null) return;
     current.environment().exchange().stopTimers();
+    current.windowBytesByStage().putAll(current.environment().exchange().getWindowBytesByStage());
     current.tasks().getTasks().forEach(Task::cancel);
     current.publisher().close();
   }
@@ -410,6 +432,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     Report.IntakeChanged intake =
         new Report.IntakeChanged(
             getId(),
+            sources.stream().allMatch(SourceTask::hasReachedReplayTarget),
             sources.stream().allMatch(SourceTask::isCaughtUp),
             sources.stream().allMatch(SourceTask::isFinished),
             gate.getRequestedCheckpoint());
@@ -429,10 +452,23 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   private void sendReport(Report report) {
     context.reporter().accept(report);
+    if (report instanceof Report.Acknowledged stored) rehearseRestoreIfDue(stored);
     if (report instanceof Report.Failed || report instanceof Report.LinkFailed) {
       LOG.debug("Epoch {} of job {} ended: {}", getId().epoch(), deployment.jobName(), report);
       cancel();
     }
+  }
+
+  private void rehearseRestoreIfDue(Report.Acknowledged stored) {
+    TaskRestorer restorer = getParts().restorer();
+    if (!restorer.isRehearsalDue(stored.checkpoint())) return;
+    loop.runBlocking(
+        () -> {
+          restorer.rehearseRestore(stored);
+          return true;
+        },
+        _ -> {},
+        thrown -> LOG.debug("Cannot rehearse a restore of job {}", deployment.jobName(), thrown));
   }
 
   private Parts getParts() {

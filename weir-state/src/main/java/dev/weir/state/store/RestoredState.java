@@ -23,6 +23,27 @@ import java.util.Map;
 record RestoredState(List<StateDescriptor> states, List<Run> runs, long rowCount, long rowBytes) {
   private static final int ROW_OVERHEAD_BYTES = 24;
 
+  /** The index's size for each row when it is a third full. */
+  private static final int INDEX_BYTES_PER_ROW = 24;
+
+  static final int TIMER_ROW_BYTES = 32;
+
+  /** Returns the size of the key tree in memory, with its index. */
+  long estimateKeyBytes() {
+    return rowBytes + rowCount * INDEX_BYTES_PER_ROW;
+  }
+
+  long estimateTimerCount() {
+    return runs.stream()
+        .filter(run -> run.getTreeId() == Run.TIMER_TREE)
+        .mapToLong(run -> run.estimateOwnShare(run.getEntryCount()))
+        .sum();
+  }
+
+  long estimateTimerBytes() {
+    return estimateTimerCount() * (TIMER_ROW_BYTES + INDEX_BYTES_PER_ROW);
+  }
+
   static RestoredState loadRoots(StoreSpec spec, SharedResources resources) throws IOException {
     List<StateHandle> handles =
         spec.restoredHandles().stream()

@@ -34,12 +34,6 @@ import org.jspecify.annotations.Nullable;
  * arenas, so {@link #close} can free the tables at once.
  */
 public final class TieredStore implements KeyedStore {
-  /** The index's size for each row when it is a third full. */
-  private static final int INDEX_BYTES_PER_ROW = 24;
-
-  private static final int TIMER_ROW_BYTES = 32;
-  private static final int BYTES_PER_TIMER = TIMER_ROW_BYTES + INDEX_BYTES_PER_ROW;
-
   /** A timer's index slot, heap entry and sort item together take about as much as its row. */
   private static final int TIMER_WEIGHT = 2;
 
@@ -98,8 +92,7 @@ public final class TieredStore implements KeyedStore {
   private void loadHotTier(RestoredState restored, SharedResources resources) throws IOException {
     List<Run> runs = new ArrayList<>();
     List<Run> keyRuns = coldReader.getRuns(Run.KEY_TREE);
-    long expectedBytes = restored.rowBytes() + restored.rowCount() * INDEX_BYTES_PER_ROW;
-    if (keyRuns.isEmpty() || account.tryReserveBytes(expectedBytes)) {
+    if (keyRuns.isEmpty() || account.tryReserveBytes(restored.estimateKeyBytes())) {
       runs.addAll(keyRuns);
       keyTable.reserveCapacity(restored.rowCount(), restored.rowBytes());
     } else {
@@ -107,11 +100,10 @@ public final class TieredStore implements KeyedStore {
       writer.downloadTree(Run.KEY_TREE);
     }
     List<Run> timerRuns = coldReader.getRuns(Run.TIMER_TREE);
-    long timerCount =
-        timerRuns.stream().mapToLong(run -> run.estimateOwnShare(run.getEntryCount())).sum();
-    if (timerRuns.isEmpty() || account.tryReserveBytes(timerCount * BYTES_PER_TIMER)) {
+    long timerCount = restored.estimateTimerCount();
+    if (timerRuns.isEmpty() || account.tryReserveBytes(restored.estimateTimerBytes())) {
       runs.addAll(timerRuns);
-      timerTree.getTable().reserveCapacity(timerCount, timerCount * TIMER_ROW_BYTES);
+      timerTree.getTable().reserveCapacity(timerCount, timerCount * RestoredState.TIMER_ROW_BYTES);
     } else {
       timerSet.lowerHorizon(Long.MIN_VALUE);
     }
@@ -249,6 +241,11 @@ public final class TieredStore implements KeyedStore {
   @Override
   public @Nullable CompletableFuture<?> prefetchDueTimer(long dueWatermark) {
     return timerPrefetcher.prefetchDueTimer(dueWatermark);
+  }
+
+  @Override
+  public boolean mayHaveDueTimer(long dueWatermark) {
+    return timerSet.mayLackTimers(dueWatermark) || timers.peekDueKey(dueWatermark) != null;
   }
 
   @Override

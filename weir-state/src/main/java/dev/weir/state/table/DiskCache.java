@@ -144,7 +144,7 @@ public final class DiskCache {
       return getJobFiles(jobId).createKey(objectName.substring(end + 1));
     }
 
-    boolean hasFile(String objectName) {
+    public boolean hasFile(String objectName) {
       if (directory == null) return false;
       FileKey key = createKey(objectName);
       synchronized (DiskCache.this) {

@@ -54,6 +54,11 @@ final class OwningStateBackend implements StateBackend {
   }
 
   @Override
+  public void rehearseRestore(StoreSpec spec) throws IOException {
+    backend.rehearseRestore(spec);
+  }
+
+  @Override
   public void deleteLocalFiles(String jobId) {
     backend.deleteLocalFiles(jobId);
   }

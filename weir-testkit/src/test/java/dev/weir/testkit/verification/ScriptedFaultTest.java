@@ -118,7 +118,8 @@ final class ScriptedFaultTest {
               client.sendRequest(control -> control.stopJob(job.getName()), TIMEOUT).orElseThrow();
           invertState(damagesTables);
 
-          operator.resumeJob();
+          // With another parallelism, a task may need a root that its worker has never had.
+          operator.resumeJob(SETTINGS.parallelism());
           loop.waitUntil(() -> !getStatus().state().isActive(), TIMEOUT);
 
           if (damagesTables) {

@@ -84,6 +84,8 @@ public final class AttemptController {
     schedule =
         new CheckpointSchedule(
             Duration.ofMillis(job.getConfiguration().settings().checkpointIntervalMillis()),
+            job.history().estimateCheckpointLatency(),
+            id.epoch() > 1,
             workers.size());
     trace = new RecoveryTrace(job);
     publication =
@@ -127,6 +129,11 @@ public final class AttemptController {
                     .sendCommand(
                         DeploymentBuilder.buildDeployment(record, placement, manifest, index));
               trace.recordDeployment();
+              if (!isOutputChecked)
+                workers
+                    .getFirst()
+                    .sendCommand(new Command.CheckOutput(id, job.getRecord().checkpoints()));
+              loop.execute(this::advanceProtocol);
             },
             listener::handleFailure);
   }
@@ -166,15 +173,15 @@ public final class AttemptController {
   private void recordRestored(int workerIndex, RestoreTimings timings) {
     restoredWorkers.set(workerIndex);
     trace.recordRestored(workers.get(workerIndex).getName(), timings, isRunning());
-    if (workerIndex == 0 && !isOutputChecked)
-      workers.getFirst().sendCommand(new Command.CheckOutput(id, job.getRecord().checkpoints()));
     if (!isRunning()) return;
-    broadcastCommand(new Command.Start(id));
+    Duration backlogAge =
+        Duration.ofMillis(
+            job.leader().platform().scheduler().getEpochMillis()
+                - Objects.requireNonNull(job.getRecord().checkpoints().saved())
+                    .triggerEpochMillis());
+    broadcastCommand(new Command.Start(id, schedule.computeBacklogFraction(backlogAge)));
     job.history().recordRunning();
-    loop.scheduleEvent(
-        schedule.recordStart(
-            job.leader().getNanos(), id.epoch() > 1, job.history().estimateCheckpointLatency()),
-        this::advanceProtocol);
+    loop.scheduleEvent(schedule.recordStart(job.leader().getNanos()), this::advanceProtocol);
   }
 
   private void recordTablesLoaded(int workerIndex) {
@@ -196,12 +203,15 @@ public final class AttemptController {
     advanceProtocol();
   }
 
-  /** Starts the publication and the checkpoint that are due, if any. */
+  /**
+   * Starts the publication and the checkpoint that are due. A publication needs no restored task.
+   */
   public void advanceProtocol() {
-    if (!isRunning() || !isOutputChecked) return;
+    if (savedManifest == null || !isOutputChecked) return;
     publication.publishNext();
     JobRecord record = job.getRecord();
-    if (pending != null
+    if (!isRunning()
+        || pending != null
         || !record.goal().state().isActive()
         || listener.isLastCheckpointSaved()
         || record.checkpoints().unpublished().size() >= MAX_UNPUBLISHED_COUNT

@@ -5,61 +5,60 @@ import java.time.Duration;
 import java.util.BitSet;
 
 /**
- * Decides when one attempt's next checkpoint is due: after the interval, when replay has caught up,
- * at the end of input, or on a worker's request.
+ * Decides when one attempt's next checkpoint is due: after the interval, during a replay, at the
+ * end of input, or on a worker's request.
+ *
+ * <p>After a recovery, the lag peaks before the first publications. A checkpoint that covers less
+ * input than arrives while it is saved and published only postpones that peak, and one that waits
+ * for more raises it. So the first is due when replay has covered that <em>latency</em>, or has
+ * lasted as long. Each later interval is as long as the replay so far (journal/rollback.md).
  */
 final class CheckpointSchedule {
-  /**
-   * After a recovery, output is already late. Replay is many times faster than the input, so a
-   * short first interval covers the oldest seconds of the backlog. Intervals then double until
-   * replay has caught up. See journal/recovery-lag.md.
-   */
-  private static final int RECOVERY_INTERVAL_DIVISOR = 20;
-
-  /** Limits that fraction, so that a job with a long interval publishes between frequent faults. */
-  private static final Duration MAX_RECOVERY_INTERVAL = Duration.ofMillis(500);
-
-  /**
-   * A checkpoint that follows too little replay covers almost nothing, and delays the next one by
-   * its own duration. So the first interval is at least this fraction of a recent checkpoint's time
-   * from trigger to publication. See journal/scale.md.
-   */
-  private static final int RECOVERY_LATENCY_DIVISOR = 3;
+  /** The latency of a job of which this leader has published no checkpoint. */
+  private static final Duration DEFAULT_LATENCY = Duration.ofSeconds(1);
 
   private final long intervalNanos;
+  private final long latencyNanos;
   private final int workerCount;
+  private final BitSet workersAtReplayTarget = new BitSet();
   private final BitSet caughtUpWorkers = new BitSet();
   private final BitSet finishedWorkers = new BitSet();
+  private final boolean isRecovery;
   private long requestedCheckpoint;
+  private boolean hasTriggered;
   private boolean hasTriggeredCaughtUp;
-  private long currentIntervalNanos;
+  private long startNanos;
   private long dueNanos;
 
-  CheckpointSchedule(Duration interval, int workerCount) {
+  /** {@code latency} is a recent checkpoint's time from trigger to publication, or zero. */
+  CheckpointSchedule(Duration interval, Duration latency, boolean isRecovery, int workerCount) {
     intervalNanos = interval.toNanos();
+    latencyNanos = (latency.isZero() ? DEFAULT_LATENCY : latency).toNanos();
+    this.isRecovery = isRecovery;
     this.workerCount = workerCount;
   }
 
+  /** Returns the part of a backlog of {@code backlogAge} that arrived within the latency. */
+  double computeBacklogFraction(Duration backlogAge) {
+    return (double) latencyNanos / (double) Math.max(latencyNanos, backlogAge.toNanos());
+  }
+
   /** Starts the first interval, and returns its length. */
-  Duration recordStart(long nowNanos, boolean isRecovery, Duration checkpointLatency) {
-    if (!isRecovery) return startInterval(nowNanos, intervalNanos);
-    return startInterval(
-        nowNanos,
-        Math.clamp(
-            checkpointLatency.toNanos() / RECOVERY_LATENCY_DIVISOR,
-            Math.min(intervalNanos / RECOVERY_INTERVAL_DIVISOR, MAX_RECOVERY_INTERVAL.toNanos()),
-            intervalNanos));
+  Duration recordStart(long nowNanos) {
+    startNanos = nowNanos;
+    return startInterval(nowNanos, isRecovery ? latencyNanos : intervalNanos);
   }
 
   /** Starts the next interval, and returns its length. */
   Duration recordTrigger(long nowNanos) {
+    hasTriggered = true;
     hasTriggeredCaughtUp = isCaughtUp();
     return startInterval(
-        nowNanos,
-        hasTriggeredCaughtUp ? intervalNanos : Math.min(intervalNanos, 2 * currentIntervalNanos));
+        nowNanos, isRecovery && !hasTriggeredCaughtUp ? nowNanos - startNanos : intervalNanos);
   }
 
   void recordIntake(int workerIndex, Report.IntakeChanged intake) {
+    workersAtReplayTarget.set(workerIndex, intake.hasReachedReplayTarget());
     caughtUpWorkers.set(workerIndex, intake.isCaughtUp());
     finishedWorkers.set(workerIndex, intake.isFinished());
     requestCheckpoint(intake.requestedCheckpoint());
@@ -77,11 +76,12 @@ final class CheckpointSchedule {
     return nowNanos - dueNanos >= 0
         || requestedCheckpoint >= checkpoint
         || finishedWorkers.cardinality() == workerCount
+        || (isRecovery && !hasTriggered && workersAtReplayTarget.cardinality() == workerCount)
         || (!hasTriggeredCaughtUp && isCaughtUp());
   }
 
-  private Duration startInterval(long nowNanos, long lengthNanos) {
-    currentIntervalNanos = lengthNanos;
+  private Duration startInterval(long nowNanos, long maxLengthNanos) {
+    long lengthNanos = Math.min(maxLengthNanos, intervalNanos);
     dueNanos = nowNanos + lengthNanos;
     return Duration.ofNanos(lengthNanos);
   }

@@ -1,6 +1,7 @@
 package dev.weir.runtime.task.source;
 
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.InvalidRecord;
 import dev.weir.api.source.PartitionPosition;
@@ -13,6 +14,7 @@ import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.operator.Operator;
 import dev.weir.runtime.task.OperatorOutputs;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -165,6 +167,20 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   /** Returns whether the partition has been read to its end at some time in this attempt. */
   boolean hasReachedEnd() {
     return hasCaughtUp && haltMessage == null;
+  }
+
+  /**
+   * Returns whether {@code fraction} of the records up to its end in {@code ends} are read, or none
+   * is left.
+   */
+  boolean hasReadFraction(double fraction, List<EndOffset> ends) {
+    if (hasCaughtUp) return true;
+    long backlogCount =
+        ends.stream()
+            .filter(end -> end.partition() == partition)
+            .mapToLong(end -> end.offset() - restoredPosition.offset())
+            .sum();
+    return recordCount > 0 && recordCount >= fraction * (double) backlogCount;
   }
 
   boolean isReadable() {

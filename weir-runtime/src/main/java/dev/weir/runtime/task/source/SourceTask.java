@@ -46,6 +46,8 @@ public final class SourceTask<T> extends Task {
   private volatile boolean isFinished;
   private volatile boolean isTableLoaded;
   private boolean isTableStartDue;
+  private volatile boolean hasReachedReplayTarget;
+  private double backlogFraction;
   private int nextCursorIndex;
   private int readRecordCount = 16;
   private long sentPaceWatermark = Long.MAX_VALUE;
@@ -85,6 +87,7 @@ public final class SourceTask<T> extends Task {
     isFinished = cursors.stream().allMatch(PartitionCursor::isFinished);
     isCaughtUp = isFinished;
     isTableLoaded = !isTable || isFinished;
+    hasReachedReplayTarget = isFinished;
     catchUp = new CatchUpTracker(cursors.size(), REPLAY_TOLERANCE.toNanos(), getNanos());
     for (int index = 0; index < cursors.size(); index++) {
       if (cursors.get(index).isFinished()) catchUp.recordEnd(index);
@@ -101,6 +104,18 @@ public final class SourceTask<T> extends Task {
             .toList();
     if (!positions.isEmpty()) reader = source.openReader(positions, this::wakeUp);
     return this;
+  }
+
+  /**
+   * Sets the part of each partition's backlog that the first checkpoint should cover, before {@link
+   * #start}.
+   */
+  public void setReplayTarget(double fraction) {
+    backlogFraction = fraction;
+  }
+
+  public boolean hasReachedReplayTarget() {
+    return hasReachedReplayTarget;
   }
 
   /** Returns whether each partition has recently had nothing to read. */
@@ -158,7 +173,16 @@ public final class SourceTask<T> extends Task {
         hasProgress = readPartition(openReader, index);
     }
     publishPace();
+    if (!hasReachedReplayTarget) checkReplayTarget();
     return hasProgress;
+  }
+
+  private void checkReplayTarget() {
+    List<EndOffset> ends = listEndOffsets();
+    hasReachedReplayTarget =
+        checkpoint > environment.layout().firstCheckpoint()
+            || cursors.stream().allMatch(cursor -> cursor.hasReadFraction(backlogFraction, ends));
+    if (hasReachedReplayTarget) environment.listener().handleIntakeChange();
   }
 
   /** Returns whether anything changed, so that another step is worthwhile. */

@@ -5,46 +5,75 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.Report;
 import java.time.Duration;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CheckpointScheduleTest {
   private static final Duration INTERVAL = Duration.ofSeconds(10);
+  private static final Duration LATENCY = Duration.ofMillis(400);
+  private static final AttemptId ATTEMPT = new AttemptId("job", 2);
+  private static final Report.IntakeChanged AT_TARGET =
+      new Report.IntakeChanged(ATTEMPT, true, false, false, 0);
   private static final Report.IntakeChanged CAUGHT_UP =
-      new Report.IntakeChanged(new AttemptId("job", 2), true, false, 0);
+      new Report.IntakeChanged(ATTEMPT, true, true, false, 0);
 
-  private final CheckpointSchedule schedule = new CheckpointSchedule(INTERVAL, 2);
+  private final CheckpointSchedule schedule = new CheckpointSchedule(INTERVAL, LATENCY, true, 2);
 
   @Test
   void firstAttemptUsesTheWholeInterval() {
-    assertThat(schedule.recordStart(0, false, Duration.ZERO)).isEqualTo(INTERVAL);
-    assertThat(schedule.recordTrigger(0)).isEqualTo(INTERVAL);
+    CheckpointSchedule first = new CheckpointSchedule(INTERVAL, Duration.ZERO, false, 1);
+    assertThat(first.recordStart(0)).isEqualTo(INTERVAL);
+    first.recordIntake(0, AT_TARGET);
+    assertThat(first.isDue(1, 0)).isFalse();
+    assertThat(first.recordTrigger(0)).isEqualTo(INTERVAL);
+  }
+
+  @Test
+  void firstCheckpointIsDueOnceAllWorkersHaveReplayedOneLatency() {
+    assertThat(schedule.computeBacklogFraction(LATENCY.multipliedBy(4))).isEqualTo(0.25);
+    assertThat(schedule.computeBacklogFraction(Duration.ofSeconds(-5))).isEqualTo(1);
+    schedule.recordStart(0);
+    schedule.recordIntake(0, AT_TARGET);
+    assertThat(schedule.isDue(1, 10)).isFalse();
+
+    schedule.recordIntake(1, AT_TARGET);
+    assertThat(schedule.isDue(1, 10)).isTrue();
+    schedule.recordTrigger(10);
+    assertThat(schedule.isDue(2, 10)).isFalse();
+  }
+
+  @Test
+  void slowReplayDelaysTheFirstCheckpointByAtMostOneLatency() {
+    assertThat(schedule.recordStart(0)).isEqualTo(LATENCY);
+    assertThat(schedule.isDue(1, LATENCY.toNanos() - 1)).isFalse();
+    assertThat(schedule.isDue(1, LATENCY.toNanos())).isTrue();
+    assertThat(new CheckpointSchedule(INTERVAL, Duration.ofMinutes(5), true, 2).recordStart(0))
+        .isEqualTo(INTERVAL);
+  }
+
+  @Test
+  void longIntervalDoesNotDelayTheFirstCheckpointOfANewLeader() {
+    assertThat(new CheckpointSchedule(Duration.ofHours(1), Duration.ZERO, true, 2).recordStart(0))
+        .hasSeconds(1);
   }
 
   @Test
   void intervalsDoubleWhileReplayIsBehind() {
-    assertThat(schedule.recordStart(0, true, Duration.ZERO)).hasMillis(500);
-    assertThat(Stream.generate(() -> schedule.recordTrigger(0).toSeconds()).limit(6))
-        .containsExactly(1L, 2L, 4L, 8L, 10L, 10L);
-  }
-
-  @Test
-  void longIntervalDoesNotDelayTheFirstCheckpointOfARecovery() {
-    assertThat(new CheckpointSchedule(Duration.ofHours(1), 2).recordStart(0, true, Duration.ZERO))
-        .hasMillis(500);
-  }
-
-  @Test
-  void slowCheckpointsLengthenTheFirstIntervalOfARecovery() {
-    assertThat(schedule.recordStart(0, true, Duration.ofMillis(1_200))).hasMillis(500);
-    assertThat(schedule.recordStart(0, true, Duration.ofSeconds(6))).hasSeconds(2);
-    assertThat(schedule.recordTrigger(0)).hasSeconds(4);
-    assertThat(schedule.recordStart(0, true, Duration.ofMinutes(5))).isEqualTo(INTERVAL);
+    schedule.recordStart(0);
+    List<Long> intervalSeconds = new ArrayList<>();
+    for (Duration now = Duration.ofSeconds(1); intervalSeconds.size() < 6; ) {
+      Duration interval = schedule.recordTrigger(now.toNanos());
+      intervalSeconds.add(interval.toSeconds());
+      now = now.plus(interval);
+    }
+    assertThat(intervalSeconds).containsExactly(1L, 2L, 4L, 8L, 10L, 10L);
   }
 
   @Test
   void catchingUpTriggersOnceAndRestoresTheInterval() {
-    schedule.recordStart(0, true, Duration.ZERO);
+    schedule.recordStart(-INTERVAL.toNanos());
+    schedule.recordTrigger(-1);
     schedule.recordIntake(0, CAUGHT_UP);
     assertThat(schedule.isDue(1, 0)).isFalse();
 
