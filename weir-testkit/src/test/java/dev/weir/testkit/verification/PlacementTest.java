@@ -71,6 +71,22 @@ final class PlacementTest {
         });
   }
 
+  @Test
+  void placesJobFromSavepointOnTheCachesOfItsOrigin() {
+    runSeeds(
+        run -> {
+          MonitoredJob fork =
+              new MonitoredJob("fork", run.cluster, run.settings, run.input.getSources(), run.job);
+          run.otherJobsByName.put(fork.getName(), fork);
+          // The fork's checker learns the leader from a renewal of its record.
+          run.loop.sleepFor(Duration.ofSeconds(1).toNanos());
+          new Operator(run.cluster, run.settings, fork).superviseJob();
+          run.waitUntil("output of the fork", () -> fork.findLastCommit().isPresent());
+
+          assertThat(ScriptedRun.listTaskOwners(fork)).isEqualTo(run.listTaskOwners());
+        });
+  }
+
   private static void rescaleJob(ScriptedRun run, int parallelism) {
     long epoch = run.getJobStatus().epoch();
     run.client.sendRequest(control -> control.rescaleJob("ledger", parallelism), REQUEST_TIMEOUT);

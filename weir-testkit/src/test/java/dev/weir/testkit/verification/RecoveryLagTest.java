@@ -55,6 +55,25 @@ final class RecoveryLagTest {
         });
   }
 
+  /** Each cut begins as soon as both ends have tasks again. */
+  @Test
+  void excludesWorkerForLongerWhenItsLinkIsCutRepeatedly() {
+    runSeeds(
+        run -> {
+          int cutCount = 0;
+          for (int second = 0; second < 100; second++) {
+            if (run.countTasks("worker1") > 0 && run.countTasks("worker2") > 0) {
+              cutCount++;
+              run.cluster.cutRoute("worker1", "worker2", Duration.ofSeconds(6).toNanos());
+              run.loop.sleepFor(Duration.ofSeconds(6).toNanos());
+              second += 6;
+            }
+            run.loop.sleepFor(Duration.ofSeconds(1).toNanos());
+          }
+          assertThat(cutCount).isBetween(3, 5);
+        });
+  }
+
   /** The workers become silent over more than one tick. */
   @Test
   void restoresOnceAfterSilenceOfSeveralWorkers() {

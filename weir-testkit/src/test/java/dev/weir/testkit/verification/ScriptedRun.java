@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -32,6 +33,7 @@ final class ScriptedRun {
   final PaymentInput input;
   final MonitoredJob job;
   final Operator operator;
+  final Map<String, MonitoredJob> otherJobsByName = new TreeMap<>();
 
   private ScriptedRun(SimulatedCluster cluster, ScenarioSettings settings) {
     this.cluster = cluster;
@@ -120,8 +122,8 @@ final class ScriptedRun {
   void startJob() {
     cluster.startNodes(
         (_, arguments) -> {
-          arguments.getRequiredSetting(Scenario.JOB_FLAG);
-          return job.buildPipeline();
+          String name = arguments.getRequiredSetting(Scenario.JOB_FLAG);
+          return otherJobsByName.getOrDefault(name, job).buildPipeline();
         });
     waitForOutputOfAllWorkers();
   }
@@ -179,6 +181,10 @@ final class ScriptedRun {
 
   /** Returns the name of each task's worker in the latest deployment. */
   List<String> listTaskOwners() {
+    return listTaskOwners(job);
+  }
+
+  static List<String> listTaskOwners(MonitoredJob job) {
     Placement placement = job.getProtocolChecker().getPlacement();
     return placement.taskOwners().stream()
         .map(index -> placement.workers().get(index).name())

@@ -31,8 +31,8 @@ public final class LinkCheck {
   }
 
   /**
-   * Returns a link that is cut. The end that has more such links counts as having been silent, so
-   * it gets tasks again only when it reaches all of its peers.
+   * Returns a link that is cut. The end that has more such links is quarantined. Like any worker
+   * that joins, it then gets tasks only when it reaches all of its peers.
    */
   public Optional<Link> handleTick(List<WorkerSession> runningWorkers) {
     Map<Link, Integer> tickCounts = new LinkedHashMap<>();
@@ -51,7 +51,7 @@ public final class LinkCheck {
             .filter(entry -> entry.getValue() > workers.getTimeoutTickCount())
             .map(Map.Entry::getKey)
             .findFirst();
-    cut.ifPresent(link -> selectEnd(link).markUnstable());
+    cut.ifPresent(link -> selectEnd(link).recordCutLink());
     return cut;
   }
 
@@ -63,7 +63,7 @@ public final class LinkCheck {
   private WorkerSession selectEnd(Link link) {
     return Collections.max(
         List.of(link.peer(), link.reporter()),
-        Comparator.comparing(WorkerSession::isUnstable).thenComparingLong(this::countLinks));
+        Comparator.comparing(WorkerSession::isQuarantined).thenComparingLong(this::countLinks));
   }
 
   private long countLinks(WorkerSession worker) {

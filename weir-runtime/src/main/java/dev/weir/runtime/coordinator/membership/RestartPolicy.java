@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 public final class RestartPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(RestartPolicy.class);
   private static final Duration MAX_DELAY = Duration.ofSeconds(10);
-  private static final Duration QUARANTINE = Duration.ofMinutes(5);
+  static final Duration QUARANTINE = Duration.ofMinutes(5);
   private static final int MAX_HISTORY_SIZE = 100;
 
   private final Deque<String> failureMessages = new ArrayDeque<>();

@@ -41,6 +41,7 @@ public final class WorkerSession {
   private int silentTickCount;
   private int responsiveTickCount;
   private int quarantineTickCount;
+  private int cutQuarantineTickCount = SETTLING_TICKS;
   private int impairedTickCount;
   private int heartbeatAgeTickCount;
   private long failedPreparationNanos = Long.MIN_VALUE;
@@ -201,9 +202,15 @@ public final class WorkerSession {
     wasLost = true;
   }
 
-  void markUnstable() {
-    wasLost = true;
-    responsiveTickCount = 0;
+  /**
+   * Starts a quarantine, unless there is one. Its length doubles each time, since a link that
+   * passes a handshake may still lose larger frames.
+   */
+  void recordCutLink() {
+    if (isQuarantined()) return;
+    quarantineTickCount = cutQuarantineTickCount;
+    cutQuarantineTickCount =
+        Math.min(2 * cutQuarantineTickCount, Timeouts.countTicks(RestartPolicy.QUARANTINE));
   }
 
   public void markDraining() {
