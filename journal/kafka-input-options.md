@@ -13,6 +13,9 @@ The usual record is located in a loop that never looks at a key's bytes (`throug
 | Bind keys and headers to field names (`withKeyField`) | Cannot express binary keys, repeated headers or tombstones. Not built. |
 | A mapper over a lazy `Message` | Chosen. For such a job the located range is the key, the value and the headers together, and the decoder splits it. Other jobs pay one branch for each group of 64 records. |
 
+`KafkaReaderBenchmark` without a mapper (20 million binary records, 8 partitions, the fourth pass, old and new alternately on a loaded machine) took 51.0, 54.5 and 53.5 ns of CPU
+for a record before, and 48.5, 54.5 and 51.0 ns after.
+
 The consumer reader encodes its parsed records back into that layout, so one class decodes for both readers. It copies each record once more, in the reader that is slow anyway.
 
 ## Compacted topics

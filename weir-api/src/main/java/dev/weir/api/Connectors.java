@@ -65,7 +65,16 @@ public final class Connectors {
   /** Returns the source of a {@link Table}; see {@link InputFormat#mapMessages} for keys. */
   public static <K, V> Source<TableChange<K, V>> createTableSource(
       JobArguments arguments, String flagName, InputFormat<TableChange<K, V>> format) {
-    String location = arguments.getRequiredSetting(flagName);
+    return createTableSource(arguments, flagName, format, new KafkaOptions());
+  }
+
+  /** Returns the source of a {@link Table}, with defaults for its options. */
+  public static <K, V> Source<TableChange<K, V>> createTableSource(
+      JobArguments arguments,
+      String flagName,
+      InputFormat<TableChange<K, V>> format,
+      KafkaOptions defaults) {
+    String location = defaults.applyToLocation(arguments.getRequiredSetting(flagName));
     return findFactory(flagName, location).createTableSource(location, format, arguments);
   }
 

@@ -114,6 +114,10 @@ final class FaultTestCluster implements AutoCloseable {
     final String name;
     final KafkaLocation input;
     final String output;
+
+    /** What follows the topic in the job's {@code --input}. */
+    String inputOptions = "";
+
     private int roundCount;
 
     MeterJob(String name, OutputKind outputKind) throws IOException {
@@ -130,7 +134,7 @@ final class FaultTestCluster implements AutoCloseable {
                   "submit",
                   "meter",
                   "--name=" + name,
-                  "--input=" + input,
+                  "--input=" + input + inputOptions,
                   "--output=" + output,
                   "--input-format=json",
                   "--checkpoint-interval=300ms"));

@@ -9,6 +9,7 @@ import dev.weir.systemtests.fault.FaultTestCluster.MeterJob;
 import dev.weir.tools.io.KafkaLocation;
 import dev.weir.tools.load.Schedule;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +17,11 @@ import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +56,44 @@ class KafkaInputTest extends FaultTest {
     cluster.listNodes(Role.WORKER).getFirst().process().wipe();
     job.stopAndVerify();
     assertThat(job.readCommits().getLast().getOffset(newPartition)).isEqualTo(140);
+  }
+
+  @Test
+  void keepsItsStartThroughFailuresAndCommitsToAGroup() throws Exception {
+    MeterJob job = fixture.new MeterJob("latest", OutputKind.DIRECTORY);
+    job.generateLoad();
+    long startOffsetSum = job.input.sumEndOffsets();
+    job.inputOptions = "?start=latest&group=latest";
+    try (KafkaConsumer<byte[], byte[]> groupMember =
+        new KafkaConsumer<>(
+            job.input.createConfig(Map.of("group.id", "latest", "enable.auto.commit", false)),
+            new ByteArrayDeserializer(),
+            new ByteArrayDeserializer())) {
+      groupMember.subscribe(List.of(job.input.topic()));
+      FaultTestCluster.waitUntil(
+          () -> groupMember.poll(Duration.ofMillis(100)), _ -> !groupMember.assignment().isEmpty());
+      job.submitJob();
+      fixture.killNodes(Role.WORKER);
+      job.generateLoad();
+      fixture.startProcesses();
+      job.waitUntilCaughtUp();
+      job.waitWhileActive(status -> status.message().contains("it has active consumers"));
+    }
+    job.stopAndVerify();
+
+    assertThat(job.readCommits())
+        .allSatisfy(
+            commit ->
+                assertThat(
+                        commit.startOffsets().values().stream().mapToLong(offset -> offset).sum())
+                    .isEqualTo(startOffsetSum));
+    long endOffsetSum = job.input.sumEndOffsets();
+    try (Admin admin = fixture.connectAdmin()) {
+      FaultTestCluster.waitUntil(
+          () -> admin.listConsumerGroupOffsets("latest").partitionsToOffsetAndMetadata().get(),
+          offsets ->
+              offsets.values().stream().mapToLong(each -> each.offset()).sum() == endOffsetSum);
+    }
   }
 
   @Test

@@ -21,6 +21,7 @@ import dev.weir.tools.io.RowStream;
 import dev.weir.tools.load.History;
 import dev.weir.tools.load.RecordEncoding;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -29,8 +30,10 @@ import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -109,6 +112,36 @@ class MeterEndToEndTest {
         "--bounded",
         "--parallelism",
         parallelism);
+  }
+
+  @Test
+  void readsFramedValuesFromAnOffsetAndCommitsTheEndToAGroup() throws Exception {
+    KafkaLocation plain = KafkaLocation.parseLocation(resolveTopic("protobuf"), null);
+    KafkaLocation framed = plain.resolveTopic("framed");
+    try (Admin admin = Admin.create(plain.createConfig(Map.of()));
+        KafkaProducer<byte[], byte[]> producer =
+            new KafkaProducer<>(
+                plain.createConfig(Map.of("max.in.flight.requests.per.connection", 1)),
+                new ByteArraySerializer(),
+                new ByteArraySerializer())) {
+      admin.createTopics(List.of(new NewTopic(framed.topic(), 1, (short) 1))).all().get();
+      plain.scanPartition(
+          0,
+          record -> {
+            ByteBuffer value = ByteBuffer.allocate(6 + record.value().length);
+            value.put(new byte[] {0, 0, 0, 0, 7, 0}).put(record.value());
+            var _ = producer.send(new ProducerRecord<>(framed.topic(), value.array()));
+          });
+      producer.send(new ProducerRecord<>(framed.topic(), new byte[] {8, 1})).get();
+      Path output = directory.resolve("output");
+      String input = framed + "?format=confluent-protobuf&start=0:1000&group=framed";
+      runAndVerifyJob(List.of("--input", input, "--output", output), "--bounded");
+
+      assertThat(readRows(output, RowStream.BILLING)).isNotEmpty();
+      assertThat(admin.listConsumerGroupOffsets("framed").partitionsToOffsetAndMetadata().get())
+          .extractingByKey(new TopicPartition(framed.topic(), 0))
+          .returns(framed.sumEndOffsets(), committed -> committed.offset());
+    }
   }
 
   @Test

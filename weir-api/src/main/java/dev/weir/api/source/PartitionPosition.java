@@ -7,5 +7,17 @@ package dev.weir.api.source;
  * @param isFinished whether bounded input was read to its end
  * @param details what else the source needs to resume and to recognize its input; versioned by the
  *     source
+ * @param startOffset the offset at which the job started, for the commit record; a source sets it
+ *     when it discovers the partition, and the engine keeps it
  */
-public record PartitionPosition(int partition, long offset, boolean isFinished, String details) {}
+public record PartitionPosition(
+    int partition, long offset, boolean isFinished, String details, long startOffset) {
+  public PartitionPosition(int partition, long offset, boolean isFinished, String details) {
+    this(partition, offset, isFinished, details, 0);
+  }
+
+  /** Returns this position as the first one of its partition. */
+  public PartitionPosition markAsStart() {
+    return new PartitionPosition(partition, offset, isFinished, details, offset);
+  }
+}

@@ -53,12 +53,13 @@ public record CheckpointManifest(
 
   public CommitRecord createCommitRecord(long epoch) {
     Map<String, Long> offsets = new LinkedHashMap<>();
+    Map<String, Long> startOffsets = new LinkedHashMap<>();
     for (int index = 0; index < sources.size(); index++) {
       SourceSnapshot source = sources.get(index);
       for (PartitionPosition position : source.listPositions()) {
-        offsets.put(
-            PartitionState.formatName(index, source.name(), position.partition()),
-            position.offset());
+        String name = PartitionState.formatName(index, source.name(), position.partition());
+        offsets.put(name, position.offset());
+        if (position.startOffset() != 0) startOffsets.put(name, position.startOffset());
       }
     }
     List<Integer> finished =
@@ -66,6 +67,7 @@ public record CheckpointManifest(
             .filter(PartitionPosition::isFinished)
             .map(PartitionPosition::partition)
             .toList();
-    return new CommitRecord(checkpoint, offsets, finished, jobId, checkpointId, epoch);
+    return new CommitRecord(
+        checkpoint, offsets, startOffsets, finished, jobId, checkpointId, epoch);
   }
 }

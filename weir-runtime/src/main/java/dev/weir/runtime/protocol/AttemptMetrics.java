@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One worker's part of an attempt since its previous heartbeat.
  *
  * @param outage why the worker waits for a store or an input, or null
+ * @param warning a failure for which the worker does not wait, or null
  * @param blockedChannel the channel that was last out of credit in the most back-pressured task, or
  *     empty
  * @param input null until the worker has created its tasks
@@ -18,6 +19,7 @@ public record AttemptMetrics(
     AttemptId attempt,
     List<JobStatus.StageStatus> stages,
     @Nullable String outage,
+    @Nullable String warning,
     String blockedChannel,
     boolean awaitsCheckpoint,
     @Nullable InputSample input) {

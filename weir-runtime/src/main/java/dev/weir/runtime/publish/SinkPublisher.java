@@ -1,6 +1,7 @@
 package dev.weir.runtime.publish;
 
 import dev.weir.api.graph.JobGraph;
+import dev.weir.api.graph.SourceNode;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.FencedException;
 import dev.weir.api.sink.OutputSchema;
@@ -48,6 +49,7 @@ public final class SinkPublisher implements SessionContext {
   private final StagedOutput stagedOutput;
   private final StaleWriteCounter staleWrites;
   private final Consumer<Report> reporter;
+  private final OffsetReporter offsetReporter;
   private final EventLoop loop;
   private volatile boolean isClosed;
   private @Nullable SinkSession session;
@@ -76,6 +78,7 @@ public final class SinkPublisher implements SessionContext {
       Platform platform,
       Command.Deploy deployment,
       JobGraph graph,
+      List<SourceNode<?>> sources,
       StagedOutput stagedOutput,
       StaleWriteCounter staleWrites,
       Consumer<Report> reporter) {
@@ -85,6 +88,9 @@ public final class SinkPublisher implements SessionContext {
     this.stagedOutput = stagedOutput;
     this.staleWrites = staleWrites;
     this.reporter = reporter;
+    offsetReporter =
+        new OffsetReporter(
+            deployment.workerIndex() == 0 ? sources : List.of(), platform.scheduler());
     lastUncertainCheckpoint = deployment.firstCheckpoint() - 1;
     loop = new EventLoop(platform.scheduler(), platform.scheduler().getBlockingExecutor());
   }
@@ -123,6 +129,7 @@ public final class SinkPublisher implements SessionContext {
                       graph.sink(), lastCommit, getJobId(), command.checkpoints())
                   == checkpoint
               && !current.isLastCommitPartial()) {
+            offsetReporter.recordPublication(command.commit());
             reporter.accept(new Report.Published(deployment.attempt(), command.tryNumber()));
             return;
           }
@@ -176,13 +183,20 @@ public final class SinkPublisher implements SessionContext {
           platform.observer().observeStep(ProtocolStep.TRANSACTION_COMMITTED);
           lastCommit = Optional.of(current.commit());
           open = null;
+          offsetReporter.recordPublication(current.commit());
           reporter.accept(new Report.Published(deployment.attempt(), command.tryNumber()));
           current.transaction().close();
         });
   }
 
+  /** Returns a failure that affects neither the job nor its output. */
+  public Optional<String> findWarning() {
+    return offsetReporter.findFailure();
+  }
+
   public void close() {
     isClosed = true;
+    loop.execute(offsetReporter::close);
     loop.execute(this::closeSession);
     loop.execute(this::closeIdleWriter);
   }

@@ -73,7 +73,11 @@ final class TaskTable {
 
   /** Measures each stage since the previous call. */
   AttemptMetrics measureTasks(
-      AttemptId attempt, long nowNanos, @Nullable String outage, boolean awaitsCheckpoint) {
+      AttemptId attempt,
+      long nowNanos,
+      @Nullable String outage,
+      @Nullable String warning,
+      boolean awaitsCheckpoint) {
     List<JobStatus.StageStatus> stages = new ArrayList<>();
     String blockedChannel = "";
     for (int stage = 0; stage < plan.getStageCount() && isComplete(); stage++) {
@@ -109,7 +113,7 @@ final class TaskTable {
       stages.add(merged);
     }
     return new AttemptMetrics(
-        attempt, stages, outage, blockedChannel, awaitsCheckpoint, sampleInput(nowNanos));
+        attempt, stages, outage, warning, blockedChannel, awaitsCheckpoint, sampleInput(nowNanos));
   }
 
   private AttemptMetrics.InputSample sampleInput(long nowNanos) {

@@ -191,6 +191,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
                 context.platform(),
                 deployment,
                 plan.getGraph(),
+                plan.listSources(),
                 stagedOutput,
                 context.staleWrites(),
                 this::postReport),
@@ -358,7 +359,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             .or(() -> Optional.ofNullable(inputCheckOutage))
             .or(context.platform().objects()::findOutage);
     if (current == null)
-      return new AttemptMetrics(getId(), List.of(), outage.orElse(null), "", false, null);
+      return new AttemptMetrics(getId(), List.of(), outage.orElse(null), null, "", false, null);
     outage =
         outage.or(
             () ->
@@ -371,6 +372,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             getId(),
             context.platform().scheduler().getNanos(),
             outage.orElse(null),
+            current.publisher().findWarning().orElse(null),
             gate.awaitsCheckpoint());
   }
 

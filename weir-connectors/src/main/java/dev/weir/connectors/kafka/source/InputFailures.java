@@ -19,8 +19,8 @@ final class InputFailures {
       return new JobHaltedException(
           ("Kafka topic %s partition=%d: compaction has removed offset=%d, which may have been a"
                   + " delete, because the table has not caught up for half of the topic's"
-                  + " delete.retention.ms; raise delete.retention.ms and load the table anew, in a"
-                  + " new job")
+                  + " delete.retention.ms; raise delete.retention.ms, and resume with a job that"
+                  + " gives the table a new name, which loads it again")
               .formatted(position.getTopicName(), position.getPartition(), offset));
     }
     return new JobHaltedException(

@@ -205,7 +205,7 @@ public final class KafkaSource<T> implements Source<T> {
               NO_EPOCH,
               isBounded ? getOffset(endOffsets, partition) : NO_END,
               isBounded ? inspector.getLeader(metadata, partition).epoch() : NO_EPOCH);
-      positions.add(position.encodePosition(false));
+      positions.add(position.encodePosition(false).markAsStart());
     }
     return positions;
   }

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a job's status, with one sentence on what holds the job up. */
@@ -118,7 +119,12 @@ public record JobStatusBuilder(
                 StageWatermarks.findLaggingPartition(watermarks)
                     .filter(_ -> monitor.findBottleneck().isEmpty()))
         .or(() -> collector.findFailure().map("The snapshot store is growing. "::concat))
-        .or(this::findRepeatedRecovery);
+        .or(this::findRepeatedRecovery)
+        .or(
+            () ->
+                current.listMetrics().stream()
+                    .flatMap(metrics -> Stream.ofNullable(metrics.warning()))
+                    .findFirst());
   }
 
   /** Between its restarts, such a job shows no other symptom. */

@@ -137,7 +137,12 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
             ? restoredPosition
             : reader.getPosition(partition);
     return clock.captureState(
-        new PartitionPosition(partition, current.offset(), isFinished(), current.details()));
+        new PartitionPosition(
+            partition,
+            current.offset(),
+            isFinished(),
+            current.details(),
+            restoredPosition.startOffset()));
   }
 
   /** Returns this partition's share in the job watermark. */
