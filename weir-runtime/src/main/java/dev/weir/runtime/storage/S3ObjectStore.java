@@ -33,7 +33,6 @@ import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
 import software.amazon.awssdk.services.s3.model.CopyObjectResult;
 import software.amazon.awssdk.services.s3.model.Delete;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
-import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
@@ -211,8 +210,10 @@ final class S3ObjectStore implements ObjectStore {
     }
   }
 
+  /** S3 reports the failure of single keys inside a successful response. They stop no batch. */
   @Override
   public void deleteObjects(Collection<String> names) throws IOException {
+    List<S3Error> errors = new ArrayList<>();
     for (List<ObjectIdentifier> batch :
         names.stream()
             .map(name -> ObjectIdentifier.builder().key(resolveName(name)).build())
@@ -222,12 +223,19 @@ final class S3ObjectStore implements ObjectStore {
           DeleteObjectsRequest.builder()
               .bucket(bucket)
               .delete(Delete.builder().objects(batch).quiet(true).build());
-      requester.sendRequest(
-          describeRequest("delete objects in", ""),
-          attempt -> {
-            request.overrideConfiguration(attempt.limitTime(batch.size() * BYTES_PER_KEY));
-            return checkDeletions(attempt.client().deleteObjects(request.build()));
-          });
+      errors.addAll(
+          requester.sendRequest(
+              describeRequest("delete objects in", ""),
+              attempt -> {
+                request.overrideConfiguration(attempt.limitTime(batch.size() * BYTES_PER_KEY));
+                return attempt.client().deleteObjects(request.build()).errors();
+              }));
+    }
+    errors.removeIf(error -> "NoSuchKey".equals(error.code()));
+    if (!errors.isEmpty()) {
+      throw new IOException(
+          "Cannot delete %d objects in s3://%s: %s for the key %s"
+              .formatted(errors.size(), bucket, errors.getFirst().code(), errors.getFirst().key()));
     }
   }
 
@@ -263,23 +271,12 @@ final class S3ObjectStore implements ObjectStore {
               }
               return targetName;
             } catch (NoSuchKeyException e) {
-              throw new ObjectNotFoundException(sourceName);
+              throw confirmAbsence(attempt, sourceName);
             }
           });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** S3 reports the failure of single keys inside a successful response. */
-  private static DeleteObjectsResponse checkDeletions(DeleteObjectsResponse response)
-      throws IOException {
-    for (S3Error error : response.errors()) {
-      if (!"NoSuchKey".equals(error.code())) {
-        throw new IOException(error.code() + " for the key " + error.key());
-      }
-    }
-    return response;
   }
 
   /** The SDK returns null if the reply omits the flag. */
@@ -334,7 +331,7 @@ final class S3ObjectStore implements ObjectStore {
               length,
               attempt.computeTimeout(Objects.requireNonNullElse(length, ASSUMED_BODY_BYTES)));
         } catch (NoSuchKeyException e) {
-          throw new ObjectNotFoundException(name);
+          throw confirmAbsence(attempt, name);
         } catch (S3Exception e) {
           if (e.statusCode() == HTTP_RANGE_NOT_SATISFIABLE) {
             return new byte[0];
@@ -343,6 +340,28 @@ final class S3ObjectStore implements ObjectStore {
         }
       }
     };
+  }
+
+  /**
+   * Returns the failure for a 404, which is transient if a listing has the object. MinIO answers a
+   * read as soon as enough drives lack the object, and in a mirrored pair one replaced drive is
+   * enough. A listing waits for all drives, which a probe must not.
+   */
+  private IOException confirmAbsence(S3Requester.Attempt attempt, String name) {
+    if (name.equals(StoreProbe.ABSENT_OBJECT)) return new ObjectNotFoundException(name);
+    String key = resolveName(name);
+    ListObjectsV2Response page =
+        attempt
+            .client()
+            .listObjectsV2(
+                list ->
+                    list.bucket(bucket)
+                        .prefix(key)
+                        .maxKeys(1)
+                        .overrideConfiguration(attempt.limitTime(0)));
+    return page.contents().stream().anyMatch(object -> key.equals(object.key()))
+        ? new IOException("The server answered 404 for an object that it lists")
+        : new ObjectNotFoundException(name);
   }
 
   private static byte[] readBody(

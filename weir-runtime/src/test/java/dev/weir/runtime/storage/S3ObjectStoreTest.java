@@ -13,6 +13,7 @@ import dev.weir.servers.MinioServer;
 import dev.weir.servers.Ports;
 import dev.weir.state.storage.ObjectCopy;
 import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
@@ -25,12 +26,14 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class S3ObjectStoreTest extends ObjectStoreContract {
+  private static final String LISTED_KEY = "object-listed";
   private static final String COPY_RESULT = "<CopyObjectResult><ETag>1</ETag></CopyObjectResult>";
   private static MinioServer minio;
 
@@ -186,6 +189,34 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void repeatsReadOfListedObjectAfterNotFound() throws IOException {
+    AtomicInteger attemptCount = new AtomicInteger();
+    runWithMockServer(
+        exchange -> {
+          if (attemptCount.incrementAndGet() == 2) sendResponse(exchange, 200, "x");
+          else sendResponse(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
+        },
+        mocked -> {
+          assertThat(mocked.getObject(LISTED_KEY)).asString(UTF_8).isEqualTo("x");
+          assertThatThrownBy(() -> mocked.getObject(LISTED_KEY))
+              .isNotInstanceOf(ObjectNotFoundException.class)
+              .hasMessageContaining("404 for an object that it lists");
+          assertThatThrownBy(() -> mocked.getObject("object"))
+              .isInstanceOf(ObjectNotFoundException.class);
+        });
+  }
+
+  @Test
+  void deletesLaterBatchesAfterErrorsOfSingleKeys() throws IOException {
+    List<String> names = IntStream.range(0, 2001).mapToObj(index -> "object-" + index).toList();
+    runWithMockServer(
+        HttpExchange::close,
+        mocked ->
+            assertThatThrownBy(() -> mocked.deleteObjects(names))
+                .hasMessageContainingAll("Cannot delete 3 objects", "SlowDownWrite"));
+  }
+
+  @Test
   void readsResponseWithoutContentLength() throws IOException {
     runWithMockServer(
         exchange -> sendResponse(exchange, 200, "chunked"),
@@ -265,7 +296,10 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     void useStore(ObjectStore store) throws IOException;
   }
 
-  /** Serves the key "object" with {@code objectHandler}, in a bucket whose list pages are empty. */
+  /**
+   * Serves the key "object" with {@code objectHandler}. The bucket lists only {@link #LISTED_KEY},
+   * for a prefix of that key in "object", and fails one key of each deletion.
+   */
   private static void runWithMockServer(HttpHandler objectHandler, StoreAction action)
       throws IOException {
     HttpServer server =
@@ -275,10 +309,24 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         "/weir",
         exchange -> {
           String query = String.valueOf(exchange.getRequestURI().getQuery());
+          if (exchange.getRequestMethod().equals("POST")) {
+            exchange.getRequestBody().readAllBytes();
+            sendResponse(
+                exchange,
+                200,
+                "<DeleteResult><Error><Key>a</Key><Code>SlowDownWrite</Code></Error></DeleteResult>");
+            return;
+          }
+          String contents =
+              query.contains("prefix=object")
+                  ? "<Contents><Key>" + LISTED_KEY + "</Key></Contents>"
+                  : "";
           String page =
               "<ListBucketResult><Name>weir</Name>%s</ListBucketResult>"
                   .formatted(
-                      query.contains("prefix=truncated/") ? "<IsTruncated>true</IsTruncated>" : "");
+                      query.contains("prefix=truncated/")
+                          ? "<IsTruncated>true</IsTruncated>"
+                          : contents);
           sendResponse(exchange, 200, query.contains("prefix=no-body/") ? "" : page);
         });
     server.start();

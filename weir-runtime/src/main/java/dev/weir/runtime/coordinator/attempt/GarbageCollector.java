@@ -5,6 +5,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.collection.GarbageFinder;
 import dev.weir.runtime.collection.SavedChanges;
 import dev.weir.runtime.collection.SweepSchedule;
+import dev.weir.runtime.concurrent.Backoff;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.Failure;
@@ -26,6 +27,9 @@ public final class GarbageCollector {
   private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+  /** Each retry lists the job's objects, and a part of a store may refuse deletions for hours. */
+  private static final Duration MAX_BACKOFF = Duration.ofMinutes(1);
+
   private final JobContext job;
   private final GarbageFinder finder;
   private final SweepSchedule sweeps = new SweepSchedule();
@@ -34,6 +38,7 @@ public final class GarbageCollector {
   private boolean wasActive;
   private boolean needsSweep;
   private boolean isRunning;
+  private int failureCount;
   private @Nullable String failureMessage;
 
   public GarbageCollector(JobContext job) {
@@ -79,6 +84,7 @@ public final class GarbageCollector {
             _ -> {
               collectedLog = log;
               failureMessage = null;
+              failureCount = 0;
               needsSweep = false;
               isRunning = false;
             },
@@ -87,7 +93,8 @@ public final class GarbageCollector {
               if (failureMessage == null) LOG.warn("Job {}: {}", job.getRecord().name(), message);
               failureMessage = message;
               needsSweep = true; // The finder has forgotten the names that were not deleted.
-              job.leader().loop().scheduleEvent(RETRY_DELAY, () -> isRunning = false);
+              Duration delay = RETRY_DELAY.plus(Backoff.computeDelay(++failureCount, MAX_BACKOFF));
+              job.leader().loop().scheduleEvent(delay, () -> isRunning = false);
             });
   }
 
