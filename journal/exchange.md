@@ -73,6 +73,4 @@ With the 100 ms target, `skewed-meters` took 881 ms, `lagging-partition` 500 and
 
 ## Input that is partitioned by key already
 
-Not built. Kafka's default partitioner takes murmur2 of the key's bytes modulo the partition count, and key groups are ranges of another hash, by which the stored tables are sorted.
-So every partition has keys of every key group, and no placement of tasks makes the shuffle local. The state would need a second hash order that depends on the partition count, and a
-restore that re-sorts the saved tables. Records could still be routed by key, which keeps a moved meter exact. In the drain on one machine, no byte crosses a network in either case.
+Not built; [partitioned-input.md](partitioned-input.md) has the measured bound of its gain.
