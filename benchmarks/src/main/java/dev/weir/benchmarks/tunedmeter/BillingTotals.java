@@ -5,6 +5,8 @@ import dev.weir.api.codec.BinaryOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.state.EncodedValue;
+import dev.weir.meter.BillingPeriod;
+import dev.weir.meter.BillingRow;
 
 /** One meter's running totals in one billing period. */
 final class BillingTotals {

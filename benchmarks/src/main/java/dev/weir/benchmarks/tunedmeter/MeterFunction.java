@@ -6,6 +6,14 @@ import dev.weir.api.state.EncodedValue;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
+import dev.weir.meter.BillingPeriod;
+import dev.weir.meter.BillingRow;
+import dev.weir.meter.FeederEnergy;
+import dev.weir.meter.Intervals;
+import dev.weir.meter.MeterParameters;
+import dev.weir.meter.RejectedRow;
+import dev.weir.meter.TariffCalendar;
+import dev.weir.meter.UsageRow;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +33,6 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   private final TariffCalendar calendar;
 
   /** Emitted for every reading; a summation keeps no record. */
-  private final FeederEnergy feederEnergy = new FeederEnergy();
-
   MeterFunction(StateRegistry registry, MeterParameters parameters) {
     meterState = registry.declareValueState("meter", MeterState.createReusingCodec());
     archivedWindows =
@@ -49,13 +55,13 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   @Override
   public void processRecord(Reading reading, KeyedContext<Long, FeederEnergy> context) {
     if (!tryAddInPlace(reading, context) && !tryAddDecoded(reading, context)) {
-      RejectedRow.rejectReading(reading, RejectedRow.Reason.DUPLICATE, context);
+      RejectedRow.rejectFields(reading.describeFields(), RejectedRow.Reason.DUPLICATE, context);
       return;
     }
     long minuteEnd = Intervals.computeMinuteEnd(reading.getTimestamp());
     if (minuteEnd > context.getRecordWatermark()) {
       context.emitRecord(
-          feederEnergy.setFields(reading.getFeederId(), minuteEnd, reading.getEnergyMilliwh()));
+          new FeederEnergy(reading.getFeederId(), minuteEnd, reading.getEnergyMilliwh()));
     } else {
       context.countEvent("reading_left_out_of_alarms");
     }

@@ -7,7 +7,15 @@ import dev.weir.api.Job;
 import dev.weir.api.JobArguments;
 import dev.weir.api.Pipeline;
 import dev.weir.api.SourceStream;
+import dev.weir.api.codec.Codecs;
 import dev.weir.api.source.EventTime;
+import dev.weir.meter.AlarmRow;
+import dev.weir.meter.BillingRow;
+import dev.weir.meter.FeederEnergy;
+import dev.weir.meter.FeederFunction;
+import dev.weir.meter.MeterParameters;
+import dev.weir.meter.RejectedRow;
+import dev.weir.meter.UsageRow;
 
 /**
  * The job of docs/meter-job.md, with its own decoder and codecs, reused records and updates at byte
@@ -53,7 +61,7 @@ public final class MeterJob implements Job {
 
     meters
         .sumRecords(FeederEnergy.SUMMATION)
-        .partitionByLongKey(FeederEnergy::getFeederId, FeederEnergy.CODEC)
+        .partitionByLongKey(FeederEnergy::feederId, Codecs.forRecord(FeederEnergy.class))
         .<AlarmRow>applyFunction(
             "feeders", registry -> new FeederFunction(registry, parameters.feederLimits()))
         .writeAppends("alarms", AlarmRow.FORMAT, "feeder_id");

@@ -4,6 +4,8 @@ import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.BinaryOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.state.EncodedValue;
+import dev.weir.meter.Intervals;
+import dev.weir.meter.TariffCalendar;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -115,14 +117,14 @@ final class MeterState {
 
   private void writeTo(BinaryOutput output) {
     billing.writeTo(output);
-    Intervals.writeWindowEnd(maxArchivedWindowEnd, output);
+    output.writeInt(Intervals.computeWindowIndex(maxArchivedWindowEnd));
     output.writeByte(windowCount);
     for (int index = 0; index < windowCount; index++) getWindow(index).writeOpenWindow(output);
   }
 
   private void readFrom(BinaryInput input) {
     billing.readFrom(input);
-    maxArchivedWindowEnd = Intervals.readWindowEnd(input);
+    maxArchivedWindowEnd = input.readInt() * Intervals.WINDOW_MILLIS;
     windowCount = input.readByte();
     for (int index = 0; index < windowCount; index++) {
       if (windows[index] == null) windows[index] = new Window(0);

@@ -3,6 +3,7 @@ package dev.weir.benchmarks.tunedmeter;
 import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.BinaryOutput;
 import dev.weir.api.codec.Codec;
+import dev.weir.meter.Intervals;
 
 /**
  * A valid input record: the energy that one meter measured in 15 seconds, or a heartbeat, in which
@@ -91,7 +92,7 @@ final class Reading {
   }
 
   long computeWindowEnd() {
-    return Intervals.computeWindowEnd(timestamp);
+    return Intervals.computeWindowEnd(Intervals.computeWindowIndex(timestamp));
   }
 
   /** Returns the fields under their names in the input. */

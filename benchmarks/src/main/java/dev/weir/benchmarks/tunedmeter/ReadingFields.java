@@ -1,6 +1,7 @@
 package dev.weir.benchmarks.tunedmeter;
 
 import dev.weir.api.source.InvalidRecordException;
+import dev.weir.meter.Intervals;
 import java.time.Instant;
 import java.util.List;
 import java.util.StringJoiner;

@@ -7,6 +7,7 @@ import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
+import dev.weir.meter.Intervals;
 import dev.weir.state.KeyGroups;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -160,7 +161,7 @@ public final class RooflineBenchmark implements RecordConsumer<Reading> {
     for (int index = 0; index < runLength; index++) {
       int row = runRows[index];
       long timestamp = timestamps[index];
-      long windowEnd = Intervals.computeWindowEnd(timestamp);
+      long windowEnd = Intervals.computeWindowEnd(Intervals.computeWindowIndex(timestamp));
       if (rows[row] != windowEnd) {
         rows[row] = windowEnd;
         Arrays.fill(rows, row + 1, row + 4, 0);

@@ -2,6 +2,7 @@ package dev.weir.benchmarks.tunedmeter;
 
 import dev.weir.api.RecordContext;
 import dev.weir.api.RecordFunction;
+import dev.weir.meter.RejectedRow;
 import java.time.Duration;
 
 /** Drops heartbeats, and rejects the readings that need no state to reject (rules 3 and 4). */
@@ -14,9 +15,9 @@ final class ScreenFunction implements RecordFunction<Reading, Reading> {
   public void processRecord(Reading reading, RecordContext<Reading> context) {
     if (reading.isHeartbeat()) return;
     if (reading.getTimestamp() > reading.getReceivedAt() + MAX_FUTURE_MILLIS) {
-      RejectedRow.rejectReading(reading, RejectedRow.Reason.FUTURE, context);
+      RejectedRow.rejectFields(reading.describeFields(), RejectedRow.Reason.FUTURE, context);
     } else if (reading.computeWindowEnd() <= context.getExpiryLimit()) {
-      RejectedRow.rejectReading(reading, RejectedRow.Reason.EXPIRED, context);
+      RejectedRow.rejectFields(reading.describeFields(), RejectedRow.Reason.EXPIRED, context);
     } else {
       context.emitRecord(reading);
     }

@@ -5,6 +5,8 @@ import dev.weir.api.codec.BinaryOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.state.EncodedValue;
+import dev.weir.meter.Intervals;
+import dev.weir.meter.UsageRow;
 
 /** One meter's usage in 15 minutes. It is open until its revision 0 is emitted or skipped. */
 final class Window {
@@ -108,7 +110,7 @@ final class Window {
 
   /** Writes a fixed width, so that the store can update the row in place. */
   void writeOpenWindow(BinaryOutput output) {
-    Intervals.writeWindowEnd(end, output);
+    output.writeInt(Intervals.computeWindowIndex(end));
     output.writeLong(readingMask);
     output.writeLong(importMilliwh);
     output.writeLong(exportMilliwh);
@@ -116,7 +118,7 @@ final class Window {
 
   /** Overwrites this window. */
   void readOpenWindow(BinaryInput input) {
-    end = Intervals.readWindowEnd(input);
+    end = input.readInt() * Intervals.WINDOW_MILLIS;
     readingMask = input.readLong();
     importMilliwh = input.readLong();
     exportMilliwh = input.readLong();

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * @param archiveTime a time after the end of the month's last window in every time zone, so that
  *     the totals outlive every window of the month
  */
-record BillingPeriod(int index, String name, long archiveTime) {
+public record BillingPeriod(int index, String name, long archiveTime) {
   private static final YearMonth FIRST_MONTH = YearMonth.of(1999, 12);
   private static final YearMonth LAST_MONTH = YearMonth.of(2100, 1);
   private static final BillingPeriod[] PERIODS =
@@ -22,7 +22,7 @@ record BillingPeriod(int index, String name, long archiveTime) {
           .mapToObj(BillingPeriod::createPeriod)
           .toArray(BillingPeriod[]::new);
 
-  static BillingPeriod fromIndex(int index) {
+  public static BillingPeriod fromIndex(int index) {
     return PERIODS[index];
   }
 

@@ -3,9 +3,9 @@ package dev.weir.meter;
 import dev.weir.api.Summation;
 
 /** Energy that counts toward one feeder's load in one minute: one reading's, or a partial sum. */
-record FeederEnergy(long feederId, long minuteEnd, long energyMilliwh) {
+public record FeederEnergy(long feederId, long minuteEnd, long energyMilliwh) {
   /** Sums a feeder's minute before the shuffle, so that a large feeder is no hot key. */
-  static final Summation<FeederEnergy> SUMMATION =
+  public static final Summation<FeederEnergy> SUMMATION =
       new Summation<>() {
         @Override
         public long getKey(FeederEnergy energy) {

@@ -11,12 +11,12 @@ import java.util.Objects;
 /**
  * Sums a feeder's minutes, and raises or clears its alarm when the job watermark passes each one.
  */
-final class FeederFunction implements KeyedFunction<Long, FeederEnergy, AlarmRow> {
+public final class FeederFunction implements KeyedFunction<Long, FeederEnergy, AlarmRow> {
   private final MapState<Long, Long> energyByMinuteEnd;
   private final ValueState<Long> raisedMinuteStart; // Absent while the feeder is clear.
   private final FeederLimits limits;
 
-  FeederFunction(StateRegistry registry, FeederLimits limits) {
+  public FeederFunction(StateRegistry registry, FeederLimits limits) {
     energyByMinuteEnd = registry.declareMapState("minutes", Codecs.LONG, Codecs.LONG);
     raisedMinuteStart = registry.declareValueState("raised", Codecs.LONG);
     this.limits = limits;

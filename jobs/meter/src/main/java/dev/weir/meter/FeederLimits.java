@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The load limit of each feeder, in watts. */
-record FeederLimits(long defaultLimitW, Map<Long, Long> limitsByFeederId) {
+public record FeederLimits(long defaultLimitW, Map<Long, Long> limitsByFeederId) {
   /** Keeps {@code 9 * limit} within a {@code long}. */
   private static final long MAX_LIMIT_W = 999_999_999_999_999_999L;
 

@@ -6,10 +6,10 @@ import java.time.Instant;
  * The UTC-aligned periods of the job. All times are non-negative epoch milliseconds, and a window's
  * index is the number of windows before it since the epoch.
  */
-final class Intervals {
-  static final long READING_MILLIS = 15_000;
-  static final long MINUTE_MILLIS = 60_000;
-  static final long WINDOW_MILLIS = 900_000;
+public final class Intervals {
+  public static final long READING_MILLIS = 15_000;
+  public static final long MINUTE_MILLIS = 60_000;
+  public static final long WINDOW_MILLIS = 900_000;
 
   private static final long MIN_TIME = Instant.parse("2000-01-01T00:00:00Z").toEpochMilli();
   private static final long END_TIME = Instant.parse("2100-01-01T00:00:00Z").toEpochMilli();
@@ -22,15 +22,15 @@ final class Intervals {
           fieldName + " is absent or outside the years 2000 to 2099");
   }
 
-  static long computeMinuteEnd(long timestamp) {
+  public static long computeMinuteEnd(long timestamp) {
     return (timestamp / MINUTE_MILLIS + 1) * MINUTE_MILLIS;
   }
 
-  static int computeWindowIndex(long timestamp) {
+  public static int computeWindowIndex(long timestamp) {
     return (int) (timestamp / WINDOW_MILLIS);
   }
 
-  static long computeWindowEnd(int windowIndex) {
+  public static long computeWindowEnd(int windowIndex) {
     return (windowIndex + 1) * WINDOW_MILLIS;
   }
 }

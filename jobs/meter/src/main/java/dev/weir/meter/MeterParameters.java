@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.time.ZoneId;
 
 /** The flags that affect the job's results. */
-record MeterParameters(
+public record MeterParameters(
     ZoneId timeZone,
     Duration allowedDelay,
     Duration retention,
@@ -15,7 +15,7 @@ record MeterParameters(
     Duration maxClockJump,
     FeederLimits feederLimits) {
 
-  static MeterParameters parseArguments(JobArguments arguments) {
+  public static MeterParameters parseArguments(JobArguments arguments) {
     Duration maxClockJump = arguments.getDuration("max-clock-jump", Duration.ofHours(1));
     if (maxClockJump.isZero()) {
       throw new ConfigurationException(

@@ -6,12 +6,12 @@ import dev.weir.api.sink.RowFormat;
 import dev.weir.api.source.InvalidRecord;
 
 /** A row of the {@code rejected} stream. */
-record RejectedRow(int partition, long offset, String reason, String detail) {
-  static final OutputTag<RejectedRow> TAG = new OutputTag<>("rejected");
-  static final RowFormat<RejectedRow> FORMAT = RowFormat.forRecord(RejectedRow.class);
+public record RejectedRow(int partition, long offset, String reason, String detail) {
+  public static final OutputTag<RejectedRow> TAG = new OutputTag<>("rejected");
+  public static final RowFormat<RejectedRow> FORMAT = RowFormat.forRecord(RejectedRow.class);
 
   /** Why a valid reading is rejected. */
-  enum Reason {
+  public enum Reason {
     FUTURE("future", "timestamp is more than 5 minutes after received_at"),
     EXPIRED("expired", "the window is older than the retention"),
     DUPLICATE("duplicate", "the meter already has a reading with this timestamp");
@@ -25,13 +25,18 @@ record RejectedRow(int partition, long offset, String reason, String detail) {
     }
   }
 
-  static RejectedRow fromInvalidRecord(InvalidRecord record) {
+  public static RejectedRow fromInvalidRecord(InvalidRecord record) {
     return new RejectedRow(record.partition(), record.offset(), "invalid", record.detail());
   }
 
   /** Emits the row for the current record of {@code context}. */
   static void rejectReading(Reading reading, Reason reason, RecordContext<?> context) {
-    String detail = reason.cause + ": " + reading.describeFields();
+    rejectFields(reading.describeFields(), reason, context);
+  }
+
+  /** Like {@link #rejectReading}, for a reading whose fields are given as text. */
+  public static void rejectFields(String fields, Reason reason, RecordContext<?> context) {
+    String detail = reason.cause + ": " + fields;
     context.emitRecord(
         TAG, new RejectedRow(context.getPartition(), context.getOffset(), reason.label, detail));
   }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the billing period and the peak status of a timestamp. All meters share few timestamps, so
  * a direct-mapped cache avoids calendar arithmetic for nearly every reading. Not thread-safe.
  */
-final class TariffCalendar {
+public final class TariffCalendar {
   private static final int CACHE_SIZE = 512;
   private static final int PEAK_START_HOUR = 16;
   private static final int PEAK_END_HOUR = 19;
@@ -21,13 +21,13 @@ final class TariffCalendar {
 
   private Tariff latest = new Tariff(-1, BillingPeriod.fromIndex(0), false);
 
-  record Tariff(long timestamp, BillingPeriod period, boolean isPeak) {}
+  public record Tariff(long timestamp, BillingPeriod period, boolean isPeak) {}
 
-  TariffCalendar(ZoneId timeZone) {
+  public TariffCalendar(ZoneId timeZone) {
     this.timeZone = timeZone;
   }
 
-  Tariff getTariff(long timestamp) {
+  public Tariff getTariff(long timestamp) {
     if (latest.timestamp() != timestamp) latest = findTariff(timestamp);
     return latest;
   }

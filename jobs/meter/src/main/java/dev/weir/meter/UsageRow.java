@@ -4,13 +4,13 @@ import dev.weir.api.OutputTag;
 import dev.weir.api.sink.RowFormat;
 
 /** A row of the {@code usage} stream. */
-record UsageRow(
+public record UsageRow(
     long meterId,
     long windowStart,
     int revision,
     long importMilliwh,
     long exportMilliwh,
     int readingCount) {
-  static final OutputTag<UsageRow> TAG = new OutputTag<>("usage");
-  static final RowFormat<UsageRow> FORMAT = RowFormat.forRecord(UsageRow.class);
+  public static final OutputTag<UsageRow> TAG = new OutputTag<>("usage");
+  public static final RowFormat<UsageRow> FORMAT = RowFormat.forRecord(UsageRow.class);
 }
