@@ -40,7 +40,6 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   private final RecordPosition position;
   private final Operator<Object> consumer;
   private final OperatorOutputs<T> outputs;
-  private final boolean consumesInvalidRecords;
   private final PartitionPosition restoredPosition;
   private long firstWatermark;
   private long recordCount;
@@ -66,7 +65,6 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     this.position = position;
     this.consumer = consumer;
     this.outputs = outputs;
-    consumesInvalidRecords = outputs.hasConsumer(SourceNode.INVALID_RECORDS);
     firstWatermark = clock.getWatermark();
     status = restoredPosition.isFinished() ? ReadStatus.FINISHED : ReadStatus.FETCHING;
     hasCaughtUp = isFinished();
@@ -98,7 +96,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
 
   @Override
   public boolean acceptInvalidRecord(long offset, String detail) {
-    if (!consumesInvalidRecords) {
+    if (!outputs.hasConsumer(SourceNode.INVALID_RECORDS)) {
       haltMessage =
           "Job halted before partition=%s offset=%d: the record is invalid (%s). To continue, resume with a job that consumes getInvalidRecords()."
               .formatted(partitionName, offset, detail);
