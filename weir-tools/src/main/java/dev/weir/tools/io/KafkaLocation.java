@@ -62,6 +62,15 @@ public record KafkaLocation(String servers, String topic, Map<String, String> cl
     return new KafkaLocation(servers, topic + "." + name, clientProperties);
   }
 
+  /** Returns a location whose clients turn from a silent broker to another within a second. */
+  public KafkaLocation withShortTimeouts() {
+    Map<String, String> properties = new HashMap<>(clientProperties);
+    properties.putIfAbsent("request.timeout.ms", "1000");
+    properties.putIfAbsent("socket.connection.setup.timeout.ms", "1000");
+    properties.putIfAbsent("retry.backoff.max.ms", "100");
+    return new KafkaLocation(servers, topic, properties);
+  }
+
   /** Returns the client properties on top of {@code defaults}. */
   public Map<String, Object> createConfig(Map<String, ?> defaults) {
     Map<String, Object> config = new HashMap<>(defaults);

@@ -6,13 +6,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.Header;
 
 /** Output in the topics {@code PREFIX.STREAM} and {@code PREFIX.commits}. */
 record KafkaOutput(KafkaLocation prefix) implements OutputReader {
+  private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(1);
+
   @Override
   public List<Commit> readCommits() throws IOException {
     KafkaLocation topic = prefix.resolveTopic("commits");
@@ -49,12 +53,12 @@ record KafkaOutput(KafkaLocation prefix) implements OutputReader {
   @Override
   public CommitFollower followCommits() {
     KafkaLocation topic = prefix.resolveTopic("commits");
-    KafkaConsumer<byte[], byte[]> consumer = topic.createConsumer();
+    KafkaConsumer<byte[], byte[]> consumer = topic.withShortTimeouts().createConsumer();
     return new CommitFollower() {
       @Override
       public List<Commit> pollCommits() {
         if (consumer.assignment().isEmpty()) {
-          if (consumer.partitionsFor(topic.topic()).isEmpty()) return List.of();
+          if (!hasTopic()) return List.of();
           consumer.assign(List.of(new TopicPartition(topic.topic(), 0)));
         }
         List<Commit> commits = new ArrayList<>();
@@ -64,9 +68,17 @@ record KafkaOutput(KafkaLocation prefix) implements OutputReader {
         return commits;
       }
 
+      private boolean hasTopic() {
+        try {
+          return !consumer.partitionsFor(topic.topic(), METADATA_TIMEOUT).isEmpty();
+        } catch (TimeoutException _) {
+          return false;
+        }
+      }
+
       @Override
       public void close() {
-        consumer.close();
+        consumer.close(CloseOptions.timeout(Duration.ZERO));
       }
     };
   }

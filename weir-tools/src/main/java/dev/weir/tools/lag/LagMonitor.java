@@ -6,29 +6,38 @@ import dev.weir.tools.io.KafkaLocation;
 import dev.weir.tools.io.OutputReader;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 
 /**
- * Measures lag: the age of the oldest appended input record that no visible commit record covers. A
- * record's age counts from the first sample that saw it, so the error is about one sample interval,
- * and no age exceeds the time since the monitor started. Not thread-safe.
+ * Measures lag: the age of the oldest appended input record that no visible commit record covers.
+ * No age exceeds the time since the monitor started. Not thread-safe.
+ *
+ * <p>Invariant: a record's age counts from the last request that did not see it, so a sample is
+ * never below the true lag. It is above by at most one sample interval, or by the time for which a
+ * broker does not answer. No sample waits for such a broker.
  */
 public final class LagMonitor implements AutoCloseable {
-  public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
+  public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
 
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Admin admin;
   private final OutputReader.CommitFollower commitFollower;
-  private final List<TopicPartition> partitions;
   private final long startNanos = System.nanoTime();
-  private final Deque<InputEnd> uncoveredEnds = new ArrayDeque<>();
+  private final Map<TopicPartition, PartitionEnds> endsByPartition = new HashMap<>();
+  private final Map<TopicPartition, EndRequest> pendingRequests = new HashMap<>();
   private Commit lastCommit = new Commit(0, List.of(), Set.of());
 
   /**
@@ -47,22 +56,15 @@ public final class LagMonitor implements AutoCloseable {
     }
   }
 
-  private record InputEnd(double seconds, Map<TopicPartition, Long> offsets) {
-    boolean isCoveredBy(Commit commit) {
-      return offsets.entrySet().stream()
-          .allMatch(end -> end.getValue() <= commit.getOffset(end.getKey().partition()));
-    }
-  }
+  private record EndRequest(double seconds, CompletableFuture<ListOffsetsResultInfo> result) {}
 
   public LagMonitor(KafkaLocation input, OutputReader output) {
-    partitions =
-        IntStream.range(0, input.countPartitions())
-            .mapToObj(partition -> new TopicPartition(input.topic(), partition))
-            .toList();
-    if (partitions.isEmpty())
+    int partitionCount = input.countPartitions();
+    if (partitionCount == 0)
       throw new ConfigurationException("The input " + input + " does not exist");
-    consumer = input.createConsumer();
-    consumer.assign(partitions);
+    for (int partition = 0; partition < partitionCount; partition++)
+      endsByPartition.put(new TopicPartition(input.topic(), partition), new PartitionEnds());
+    admin = Admin.create(input.withShortTimeouts().createConfig(Map.of()));
     commitFollower = output.followCommits();
   }
 
@@ -70,19 +72,59 @@ public final class LagMonitor implements AutoCloseable {
   public Sample takeSample() throws IOException {
     long intervalNanos = SAMPLE_INTERVAL.toNanos();
     LockSupport.parkNanos(intervalNanos - (System.nanoTime() - startNanos) % intervalNanos);
-    Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
-    if (uncoveredEnds.isEmpty() || !uncoveredEnds.getLast().offsets().equals(endOffsets)) {
-      uncoveredEnds.addLast(new InputEnd(getElapsedSeconds(), endOffsets));
-    }
+    double requestSeconds = getElapsedSeconds();
+    requestEnds(requestSeconds);
+    recordAnswers();
     List<Commit> newCommits = commitFollower.pollCommits();
     if (!newCommits.isEmpty()) lastCommit = newCommits.getLast();
-    while (!uncoveredEnds.isEmpty() && uncoveredEnds.getFirst().isCoveredBy(lastCommit))
-      uncoveredEnds.removeFirst();
+    double coveredSeconds = requestSeconds;
+    for (Map.Entry<TopicPartition, PartitionEnds> ends : endsByPartition.entrySet()) {
+      long offset = lastCommit.getOffset(ends.getKey().partition());
+      coveredSeconds = Math.min(coveredSeconds, ends.getValue().findCoveredSeconds(offset));
+    }
     double seconds = getElapsedSeconds();
     return new Sample(
         seconds,
-        uncoveredEnds.isEmpty() ? 0 : seconds - uncoveredEnds.getFirst().seconds(),
+        coveredSeconds == requestSeconds ? 0 : seconds - coveredSeconds,
         lastCommit.checkpoint());
+  }
+
+  /** Asks for each partition that has no pending request, and waits for at most one interval. */
+  private void requestEnds(double requestSeconds) {
+    Map<TopicPartition, OffsetSpec> queries = new HashMap<>();
+    for (TopicPartition partition : endsByPartition.keySet()) {
+      if (!pendingRequests.containsKey(partition)) queries.put(partition, OffsetSpec.latest());
+    }
+    if (queries.isEmpty()) return;
+    ListOffsetsResult result =
+        admin.listOffsets(queries, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED));
+    for (TopicPartition partition : queries.keySet())
+      pendingRequests.put(
+          partition,
+          new EndRequest(
+              requestSeconds,
+              result.partitionResult(partition).toCompletionStage().toCompletableFuture()));
+    CompletableFuture.allOf(result.all().toCompletionStage().toCompletableFuture())
+        .exceptionally(_ -> null)
+        .completeOnTimeout(null, SAMPLE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  /** A request that has timed out is repeated by the next sample. */
+  private void recordAnswers() throws IOException {
+    for (Map.Entry<TopicPartition, PartitionEnds> ends : endsByPartition.entrySet()) {
+      EndRequest request = pendingRequests.get(ends.getKey());
+      if (request == null || !request.result().isDone()) continue;
+      pendingRequests.remove(ends.getKey());
+      if (!request.result().isCompletedExceptionally()) {
+        ends.getValue().addEnd(request.result().resultNow().offset(), request.seconds());
+      } else if (!(request.result().exceptionNow() instanceof RetriableException)) {
+        Throwable cause = request.result().exceptionNow();
+        throw new IOException(
+            "Cannot read the end offset of %s: %s".formatted(ends.getKey(), cause.getMessage()),
+            cause);
+      }
+    }
   }
 
   public double getElapsedSeconds() {
@@ -92,6 +134,6 @@ public final class LagMonitor implements AutoCloseable {
   @Override
   public void close() {
     commitFollower.close();
-    consumer.close();
+    admin.close(Duration.ZERO);
   }
 }

@@ -1,0 +1,86 @@
+package dev.weir.tools.lag;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.servers.KafkaCluster;
+import dev.weir.tools.io.KafkaLocation;
+import dev.weir.tools.io.OutputReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class LagMonitorTest {
+  @TempDir Path directory;
+
+  /**
+   * Broker 1 has the only replica of input partition 1, so no answer can come while it is frozen.
+   */
+  @Test
+  @Timeout(300)
+  void samplesWhileBrokerIsFrozenAndNeverReportsLessThanTheAge() throws Exception {
+    try (KafkaCluster cluster = KafkaCluster.start(directory, 3)) {
+      String prefix = "kafka://" + cluster.getBootstrapServers();
+      KafkaLocation input = KafkaLocation.parseLocation(prefix + "/in", null);
+      Map<String, Object> config = input.withShortTimeouts().createConfig(Map.of());
+      try (Admin admin = Admin.create(input.createConfig(Map.of()))) {
+        admin
+            .createTopics(
+                List.of(
+                    new NewTopic("in", Map.of(0, List.of(0), 1, List.of(1))),
+                    new NewTopic("out.commits", Map.of(0, List.of(0)))))
+            .all()
+            .get();
+      }
+      try (KafkaProducer<byte[], byte[]> producer =
+          new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer())) {
+        producer.send(new ProducerRecord<>("in", 1, null, new byte[1])).get();
+        sendCommit(producer, 1, 1);
+        try (LagMonitor monitor =
+            new LagMonitor(input, OutputReader.openOutput(prefix + "/out", null))) {
+          sampleUntil(monitor, sample -> sample.checkpoint() == 1 && sample.lagSeconds() == 0);
+
+          producer.send(new ProducerRecord<>("in", 1, null, new byte[1])).get();
+          double appendSeconds = monitor.getElapsedSeconds();
+          cluster.getBroker(1).pause();
+          sendCommit(producer, 2, 1);
+          sampleUntil(
+              monitor,
+              sample -> {
+                assertThat(sample.lagSeconds()).isGreaterThan(sample.seconds() - appendSeconds);
+                return sample.checkpoint() == 2 && sample.lagSeconds() > 2;
+              });
+
+          cluster.getBroker(1).resume();
+          sendCommit(producer, 3, 2);
+          sampleUntil(monitor, sample -> sample.checkpoint() == 3 && sample.lagSeconds() == 0);
+        }
+      }
+    }
+  }
+
+  private static void sendCommit(KafkaProducer<byte[], byte[]> producer, int checkpoint, int offset)
+      throws Exception {
+    String json =
+        "{\"checkpoint\": %d, \"offsets\": {\"0\": 0, \"1\": %d}, \"finished\": []}"
+            .formatted(checkpoint, offset);
+    producer.send(new ProducerRecord<>("out.commits", json.getBytes(UTF_8))).get();
+  }
+
+  private static void sampleUntil(LagMonitor monitor, Predicate<LagMonitor.Sample> condition)
+      throws IOException {
+    while (!condition.test(monitor.takeSample())) {
+      if (Thread.interrupted()) throw new IOException("The test has timed out");
+    }
+  }
+}
