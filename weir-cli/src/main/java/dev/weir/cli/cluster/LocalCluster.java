@@ -24,6 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and stops the processes of a cluster directory. They outlive this process. */
 public final class LocalCluster {
+  /**
+   * With one machine's workers, no code of a coordinator or of ZooKeeper is hot enough to repay the
+   * optimizing compiler (journal/live-cost.md).
+   */
+  private static final String CONTROL_JAVA_OPTIONS =
+      "-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=0.2";
+
   private static final String ZOOKEEPER = "zookeeper";
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(10);
@@ -61,7 +68,7 @@ public final class LocalCluster {
             ZOOKEEPER,
             List.of(
                 ZOOKEEPER, "--directory=" + directory.getZooKeeperDirectory(), "--port=" + port),
-            "");
+            CONTROL_JAVA_OPTIONS);
       }
       for (int index = 1; index <= settings.coordinatorCount(); index++) {
         String name = "coordinator-" + index;
@@ -69,7 +76,7 @@ public final class LocalCluster {
         List<String> arguments = createNodeArguments("coordinator", name, settings, faultTrigger);
         arguments.add(
             "--http-port=" + (settings.httpPort() == 0 ? 0 : settings.httpPort() + index - 1));
-        startProcess(name, arguments, "");
+        startProcess(name, arguments, CONTROL_JAVA_OPTIONS);
       }
       for (int index = 1; index <= settings.workerCount(); index++) {
         String name = "worker-" + index;

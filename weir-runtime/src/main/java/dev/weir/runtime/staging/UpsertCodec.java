@@ -22,17 +22,19 @@ final class UpsertCodec<T> {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private final Column<T>[] columns;
-  private final int keyColumnCount;
+  private final ColumnWriter keyWriter;
+  private final ColumnWriter valueWriter;
   private final OutputSchema<ColumnValues> decodedSchema;
 
   @SuppressWarnings("unchecked")
   UpsertCodec(OutputSchema<T> schema) {
     List<Column<T>> keyColumns = schema.keyColumns().stream().distinct().toList();
-    keyColumnCount = keyColumns.size();
     columns =
         Stream.concat(keyColumns.stream(), schema.format().columns().stream())
             .distinct()
             .toArray(Column[]::new);
+    keyWriter = ColumnWriter.getWriter(keyColumns);
+    valueWriter = ColumnWriter.getWriter(Stream.of(columns).skip(keyColumns.size()).toList());
     decodedSchema =
         new OutputSchema<>(
             schema.name(),
@@ -58,12 +60,11 @@ final class UpsertCodec<T> {
   /** Appends {@code row} to {@code output}, which is unchanged if a column's getter throws. */
   void encodeRow(T row, ByteArrayOutput output) {
     int offset = output.reserveBytes(HEADER_BYTES);
-    int keyEnd = output.getLength();
+    int keyEnd;
     try {
-      for (int index = 0; index < columns.length; index++) {
-        writeValue(columns[index], row, output);
-        if (index < keyColumnCount) keyEnd = output.getLength();
-      }
+      keyWriter.writeColumns(row, output);
+      keyEnd = output.getLength();
+      valueWriter.writeColumns(row, output);
     } catch (RuntimeException exception) {
       output.truncateTo(offset);
       throw exception;
@@ -71,14 +72,6 @@ final class UpsertCodec<T> {
     LittleEndian.putInt(output.getArray(), offset, output.getLength() - offset);
     LittleEndian.putInt(
         output.getArray(), offset + KEY_LENGTH_OFFSET, keyEnd - offset - HEADER_BYTES);
-  }
-
-  private void writeValue(Column<T> column, T row, ByteArrayOutput output) {
-    if (column instanceof Column.OfString<T> strings) {
-      output.writeString(strings.getter().apply(row));
-    } else {
-      output.writeLong(ColumnValues.getNumber(column, row));
-    }
   }
 
   /** Overwrites {@code target} with the row at {@code offset}, and returns it. */

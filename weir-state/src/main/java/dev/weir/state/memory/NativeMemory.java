@@ -107,6 +107,14 @@ public final class NativeMemory {
     if (sink == Long.MIN_VALUE) Thread.onSpinWait(); // The compiler would remove unused loads.
   }
 
+  /** Like {@link #prefetchRanges}, for one byte in each {@code stride} of a range. */
+  static void prefetchStrided(long startAddress, long endAddress, int stride) {
+    int sink = 0;
+    for (long address = startAddress; address < endAddress; address += stride)
+      sink += getByte(address);
+    if (sink == Integer.MIN_VALUE) Thread.onSpinWait();
+  }
+
   static byte getByte(long address) {
     try {
       return (byte) GET_BYTE.invokeExact(address);

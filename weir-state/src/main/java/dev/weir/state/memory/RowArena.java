@@ -22,6 +22,7 @@ public final class RowArena {
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
   private static final int MAX_PAGE_COUNT = 1 << (Integer.SIZE - OFFSET_BITS);
   private static final int MIN_PAGE_BYTES = 512;
+  private static final int SCAN_ROW_COUNT = 32;
   private static final long[] NO_WORDS = {};
 
   /** Unused bytes at the end of each page, so that a prefetch may read past a row's end. */
@@ -74,7 +75,7 @@ public final class RowArena {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final ArrayDeque<Page> pagesByAge = new ArrayDeque<>(2);
   private final BitSet usedPageIndexes = new BitSet();
-  private final long[] scanAddresses = new long[32];
+  private final long[] scanAddresses = new long[SCAN_ROW_COUNT];
   private @Nullable Page[] pages = new Page[2];
   private long[] pageAddresses = new long[2];
   private @Nullable Page tailPage;
@@ -293,7 +294,13 @@ public final class RowArena {
 
   private void forEachRowOfPage(Page page, IntConsumer action) {
     long pageAddress = pageAddresses[page.index];
-    for (int offset = 0; offset < page.usedBytes; ) {
+    for (int offset = 0, prefetchedOffset = 0; offset < page.usedBytes; ) {
+      if (offset >= prefetchedOffset) {
+        // Each row's address follows from the previous row, so the misses would not overlap.
+        int stride = Math.max(CACHE_LINE_BYTES, Rows.getRowBytes(pageAddress + offset));
+        prefetchedOffset = (int) Math.min(page.usedBytes, offset + SCAN_ROW_COUNT * (long) stride);
+        NativeMemory.prefetchStrided(pageAddress + offset, pageAddress + prefetchedOffset, stride);
+      }
       int row = page.getRow(offset >>> Rows.ALIGNMENT_BITS);
       boolean isLive = !Rows.hasAnyFlag(pageAddress + offset, Rows.DEAD);
       offset += Rows.getRowBytes(pageAddress + offset);
