@@ -30,6 +30,7 @@ public final class RowTable {
 
   private static final int MIN_GARBAGE_BYTES = 2048;
   private static final int COPY_STEP_BYTES = 32 << 10;
+  private static final int EVACUATION_GROUP_SIZE = 64;
 
   private final MemoryBudget.Account account;
   private final RowArena arena;
@@ -181,7 +182,9 @@ public final class RowTable {
     if (requiredBytes > rowBytes || requiredBytes < rowBytes / 2 - 64) {
       // Spare bytes bound the number of moves of a growing value.
       int capacity = valueLength + valueLength / 16;
-      newRow = moveRow(row, Rows.computeCapacity(Rows.getKeyLength(address), capacity));
+      newRow =
+          moveRow(
+              row, Rows.computeCapacity(Rows.getKeyLength(address), capacity), hashRow(address));
     }
     Rows.setValueLength(arena.getAddress(newRow), valueLength);
     return newRow;
@@ -195,7 +198,7 @@ public final class RowTable {
     }
   }
 
-  private int moveRow(int row, int rowBytes) {
+  private int moveRow(int row, int rowBytes, int hash) {
     long address = arena.getAddress(row);
     int newRow = arena.copyRow(address, rowBytes);
     if (Rows.hasAnyFlag(address, DIRTY | MARKED)) {
@@ -204,7 +207,7 @@ public final class RowTable {
       markedRows.replaceRow(row, newRow);
       dueRows.replaceRow(row, newRow);
     }
-    index.replaceRow(hashRow(address), row, newRow);
+    index.replaceRow(hash, row, newRow);
     arena.freeRow(row);
     return newRow;
   }
@@ -341,17 +344,47 @@ public final class RowTable {
   }
 
   private void evacuatePage(Page page, LongPredicate isEvicted) {
-    IntConsumer evacuateRow =
-        row -> {
-          long address = arena.getAddress(row);
-          if (isEvicted.test(address)) {
-            removeRow(row);
-          } else {
-            moveRow(row, Rows.getRowBytes(address));
-          }
-        };
     List.of(dirtyRows, frozenRows, markedRows, dueRows).forEach(RowSet::moveListToBits);
-    arena.evacuatePage(page, evacuateRow);
+    arena.evacuatePage(page, new Evacuation(page, isEvicted)::addRow);
+  }
+
+  /** Moves or removes a page's rows in groups, so that the misses of their index slots overlap. */
+  private final class Evacuation {
+    private final Page page;
+    private final LongPredicate isEvicted;
+    private final int[] rows = new int[EVACUATION_GROUP_SIZE];
+    private final long[] hashes = new long[EVACUATION_GROUP_SIZE];
+    private final long[] slotAddresses = new long[EVACUATION_GROUP_SIZE];
+    private int count;
+    private int byteCount;
+
+    Evacuation(Page page, LongPredicate isEvicted) {
+      this.page = page;
+      this.isEvicted = isEvicted;
+    }
+
+    void addRow(int row) {
+      long address = arena.getAddress(row);
+      hashes[count] = hashRow(address);
+      rows[count++] = row;
+      byteCount += Rows.getRowBytes(address);
+      boolean isLastRow = byteCount == page.liveBytes;
+      if (isLastRow || count == rows.length) evacuateRows();
+    }
+
+    private void evacuateRows() {
+      index.prefetchSlots(hashes, slotAddresses, count);
+      for (int i = 0; i < count; i++) {
+        long address = arena.getAddress(rows[i]);
+        if (isEvicted.test(address)) {
+          removeRow(rows[i]);
+        } else {
+          moveRow(rows[i], Rows.getRowBytes(address), (int) hashes[i]);
+        }
+      }
+      count = 0;
+      byteCount = 0;
+    }
   }
 
   public void closeTable() {
