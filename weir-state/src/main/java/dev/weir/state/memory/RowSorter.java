@@ -98,6 +98,7 @@ public final class RowSorter implements AutoCloseable {
 
   /** Halves the range of the items' values, which are distinct, until a part fits the buffer. */
   private void sortItems(int start, int end) {
+    if (isAscending(start, end)) return;
     int count = end - start;
     if (count <= buffer.length) {
       for (int index = 0; index < count; index++) buffer[index] = getItem(start + index);
@@ -122,6 +123,14 @@ public final class RowSorter implements AutoCloseable {
     }
     sortItems(start, boundary);
     sortItems(boundary, end);
+  }
+
+  /** Rows with equal digits, such as those of one time, are usually in order already. */
+  private boolean isAscending(int start, int end) {
+    for (int index = start + 1; index < end; index++) {
+      if (getItem(index - 1) > getItem(index)) return false;
+    }
+    return true;
   }
 
   private void setItem(int index, int digit, int row) {
