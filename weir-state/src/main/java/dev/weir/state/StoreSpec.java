@@ -1,5 +1,6 @@
 package dev.weir.state;
 
+import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import java.util.List;
 
@@ -18,10 +19,10 @@ public record StoreSpec(
     ObjectStore objects,
     String taskName,
     KeyGroupRange keyGroups,
-    long epoch,
+    ObjectNames.Namer namer,
     long firstCheckpoint,
     List<StateHandle> restoredHandles) {
   public StoreSpec withKeyGroups(KeyGroupRange range) {
-    return new StoreSpec(jobId, objects, taskName, range, epoch, firstCheckpoint, restoredHandles);
+    return new StoreSpec(jobId, objects, taskName, range, namer, firstCheckpoint, restoredHandles);
   }
 }

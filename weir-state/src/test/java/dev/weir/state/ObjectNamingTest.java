@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.state.snapshot.SnapshotCopier;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.CorruptObjectException;
+import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
@@ -84,7 +85,7 @@ class ObjectNamingTest {
               stores.objects.withPrefix("new/"),
               "task",
               copy.keyGroups(),
-              1,
+              new ObjectNames.Namer(1, "new"),
               99,
               List.of(copy));
       try (KeyedStore store = stores.backend.openStore(spec)) {

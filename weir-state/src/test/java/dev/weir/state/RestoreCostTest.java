@@ -4,6 +4,7 @@ import static dev.weir.state.TestTask.createValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.state.snapshot.SnapshotCopier;
+import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -126,7 +127,13 @@ class RestoreCostTest {
       try (KeyedStore store =
           stores.backend.openStore(
               new StoreSpec(
-                  "a", stores.objects.withPrefix("jobs/a/"), "task", range, 1, 1, List.of()))) {
+                  "a",
+                  stores.objects.withPrefix("jobs/a/"),
+                  "task",
+                  range,
+                  new ObjectNames.Namer(1, "a"),
+                  1,
+                  List.of()))) {
         TestTask.declareStates(store).writeHistory(50_000, 1);
         handles = List.of(TestStores.copySnapshot(store, 1, () -> {}).uploadSnapshot());
       }
@@ -146,7 +153,13 @@ class RestoreCostTest {
       try (KeyedStore store =
           stores.backend.openStore(
               new StoreSpec(
-                  "c", stores.objects.withPrefix("jobs/c/"), "task", range, 1, 2, handles))) {
+                  "c",
+                  stores.objects.withPrefix("jobs/c/"),
+                  "task",
+                  range,
+                  new ObjectNames.Namer(1, "c"),
+                  2,
+                  handles))) {
         checkHistory(TestTask.declareStates(store), 4000);
       }
       assertThat(stores.objects.readCount).as("only the root").hasValue(1);

@@ -4,6 +4,7 @@ import static dev.weir.state.TestTask.createValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,7 +96,14 @@ class SharedBudgetTest {
     KeyGroupRange range = KeyGroups.getRange(0, 1);
     stores.add(
         backend.openStore(
-            new StoreSpec(jobId, new MemoryObjectStore(), "task", range, epoch, 1, List.of())));
+            new StoreSpec(
+                jobId,
+                new MemoryObjectStore(),
+                "task",
+                range,
+                new ObjectNames.Namer(epoch, "nonce"),
+                1,
+                List.of())));
     return TestTask.declareStates(stores.getLast());
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.codec.LittleEndian;
 import dev.weir.api.state.EncodedValue;
+import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -101,7 +102,14 @@ class SnapshotCopyTest {
       TestStores stores, StateHandle handle, String[] expectedValues, BitSet expectedTimerKeys)
       throws IOException {
     StoreSpec spec =
-        new StoreSpec("job", stores.objects, "reader", handle.keyGroups(), 1, 1, List.of(handle));
+        new StoreSpec(
+            "job",
+            stores.objects,
+            "reader",
+            handle.keyGroups(),
+            new ObjectNames.Namer(1, "nonce"),
+            1,
+            List.of(handle));
     try (TieredStateBackend backend =
             new TieredStateBackend(new StateSettings(null, 64 << 20, 0), Runnable::run);
         KeyedStore store = backend.openStore(spec)) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.state.TimeMapState;
+import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,7 +75,13 @@ class StoreCostTest {
     StateSettings settings = new StateSettings(null, 256 * MIB, 0, /* timerHeapBytes= */ 2048);
     StoreSpec spec =
         new StoreSpec(
-            "job", new MemoryObjectStore(), "t", KeyGroups.getRange(0, 1), 1, 1, List.of());
+            "job",
+            new MemoryObjectStore(),
+            "t",
+            KeyGroups.getRange(0, 1),
+            new ObjectNames.Namer(1, "nonce"),
+            1,
+            List.of());
     try (TieredStateBackend backend = new TieredStateBackend(settings, Runnable::run);
         KeyedStore store = backend.openStore(spec)) {
       TestTask task = TestTask.declareStates(store);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.state.EncodedValue;
+import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,7 +112,14 @@ final class StoreSimulation {
       List<StateHandle> handles =
           savedHandles.stream().filter(handle -> handle.keyGroups().overlapsRange(range)).toList();
       StoreSpec spec =
-          new StoreSpec("job", objects, "t" + index, range, epoch, checkpoint + 1, handles);
+          new StoreSpec(
+              "job",
+              objects,
+              "t" + index,
+              range,
+              new ObjectNames.Namer(epoch, "nonce"),
+              checkpoint + 1,
+              handles);
       tasks.add(TestTask.declareStates(backend.openStore(spec)));
     }
     oldTasks.forEach(task -> task.store().close());

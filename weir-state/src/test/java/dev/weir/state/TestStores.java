@@ -1,5 +1,6 @@
 package dev.weir.state;
 
+import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -29,7 +30,13 @@ final class TestStores implements AutoCloseable {
     stores.add(
         backend.openStore(
             new StoreSpec(
-                "job", objects, "task", range, stores.size() + 1, checkpoint + 1, savedHandles)));
+                "job",
+                objects,
+                "task",
+                range,
+                new ObjectNames.Namer(stores.size() + 1, "nonce"),
+                checkpoint + 1,
+                savedHandles)));
     return stores.getLast();
   }
 
@@ -37,7 +44,13 @@ final class TestStores implements AutoCloseable {
     KeyGroupRange range = KeyGroups.getRange(0, 1);
     backend.rehearseRestore(
         new StoreSpec(
-            "job", objects, "sample", range, stores.size(), checkpoint + 1, savedHandles));
+            "job",
+            objects,
+            "sample",
+            range,
+            new ObjectNames.Namer(stores.size(), "nonce"),
+            checkpoint + 1,
+            savedHandles));
   }
 
   TestTask restoreTask() throws IOException {

@@ -174,7 +174,14 @@ class UploadCostTest {
     for (int index = 0; index < parallelism; index++) {
       KeyGroupRange range = KeyGroups.getRange(index, parallelism);
       StoreSpec spec =
-          new StoreSpec("job", objects, "task" + index, range, 1, checkpoint + 1, handles);
+          new StoreSpec(
+              "job",
+              objects,
+              "task" + index,
+              range,
+              new ObjectNames.Namer(1, "nonce"),
+              checkpoint + 1,
+              handles);
       tasks.add(TestTask.declareStates(backend.openStore(spec)));
     }
   }

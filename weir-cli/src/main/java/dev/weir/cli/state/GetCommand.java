@@ -18,6 +18,7 @@ import dev.weir.state.StateSettings;
 import dev.weir.state.StoreSpec;
 import dev.weir.state.TieredStateBackend;
 import dev.weir.state.storage.ContentObjects;
+import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -110,7 +111,7 @@ final class GetCommand extends CheckpointCommand {
         checkpoint.jobObjects(),
         "inspection",
         range,
-        /* epoch= */ 0,
+        new ObjectNames.Namer(/* epoch= */ 0, /* nonce= */ ""),
         manifest.checkpoint() + 1,
         handles);
   }

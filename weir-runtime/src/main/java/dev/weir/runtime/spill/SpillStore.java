@@ -24,25 +24,22 @@ public final class SpillStore {
   private final ObjectStore objects;
   private final Retrier retrier;
   private final BufferBudget budget;
-  private final long epoch;
+  private final ObjectNames.Namer namer;
   private final int workerIndex;
-  private final String nonce;
   private final AtomicLong nameCount = new AtomicLong();
 
-  /** Creates a store whose object names contain {@code workerIndex} and {@code nonce}. */
+  /** Creates a store whose object names contain {@code workerIndex}. */
   public SpillStore(
       ObjectStore objects,
       Retrier retrier,
       BufferBudget budget,
-      long epoch,
-      int workerIndex,
-      String nonce) {
+      ObjectNames.Namer namer,
+      int workerIndex) {
     this.objects = objects;
     this.retrier = retrier;
     this.budget = budget;
-    this.epoch = epoch;
+    this.namer = namer;
     this.workerIndex = workerIndex;
-    this.nonce = nonce;
   }
 
   public BufferBudget getBudget() {
@@ -51,10 +48,8 @@ public final class SpillStore {
 
   /** Returns a new object name for data of {@code checkpoint}. */
   public String createName(long checkpoint, String kind) {
-    return ObjectNames.createName(
-        checkpoint,
-        epoch,
-        "spilled-" + kind + "-" + workerIndex + "-" + nonce + "-" + nameCount.getAndIncrement());
+    return namer.createName(
+        checkpoint, "spilled-" + kind + "-" + workerIndex + "-" + nameCount.getAndIncrement());
   }
 
   /** Stores the snapshot of a {@link dev.weir.state.KeyedStore#beginSpill}. */

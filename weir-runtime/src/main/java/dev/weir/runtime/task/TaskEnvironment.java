@@ -8,6 +8,7 @@ import dev.weir.runtime.spill.SpillStore;
 import dev.weir.runtime.staging.IntakeGate;
 import dev.weir.runtime.staging.StagingContext;
 import dev.weir.runtime.task.table.WorkerTables;
+import dev.weir.state.storage.ObjectNames;
 import java.util.Map;
 
 /** What the tasks of one attempt on one worker share. */
@@ -17,6 +18,7 @@ public record TaskEnvironment(
     Platform platform,
     Exchange exchange,
     IntakeGate gate,
+    ObjectNames.Namer namer,
     SpillStore spills,
     StagedOutput stagedOutput,
     Map<String, Integer> shardCounts,

@@ -18,7 +18,6 @@ import dev.weir.runtime.task.TaskSnapshot;
 import dev.weir.state.SnapshotBundle;
 import dev.weir.state.SnapshotPart;
 import dev.weir.state.StateHandle;
-import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -167,15 +166,8 @@ final class CheckpointUploader {
 
   private void uploadBundle(List<Chunk> chunks, List<TaskPart> parts) {
     int objectIndex = objectCount++;
-    String suffix =
-        "bundle-"
-            + environment.layout().workerIndex()
-            + "-"
-            + objectIndex
-            + "-"
-            + environment.platform().scheduler().createNonce();
-    String name =
-        ObjectNames.createName(checkpoint, environment.layout().attempt().epoch(), suffix);
+    String suffix = "bundle-" + environment.layout().workerIndex() + "-" + objectIndex;
+    String name = environment.namer().createName(checkpoint, suffix);
     runUpload(
         "store state and staged output",
         () -> storeBundle(name, chunks, createBundle(parts)),

@@ -122,9 +122,9 @@ record TaskRestorer(
     return new StoreSpec(
         deployment.attempt().jobId(),
         store,
-        saved.name() + "." + task + "-" + environment.platform().scheduler().createNonce(),
+        saved.name() + "." + task,
         keyGroups,
-        deployment.attempt().epoch(),
+        environment.namer(),
         firstCheckpoint,
         saved.findHandles(keyGroups));
   }

@@ -36,6 +36,7 @@ import dev.weir.runtime.task.TaskListener;
 import dev.weir.runtime.task.TaskSnapshot;
 import dev.weir.runtime.task.source.SourceTask;
 import dev.weir.runtime.task.table.WorkerTables;
+import dev.weir.state.storage.ObjectNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -164,9 +165,9 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     Exchange exchange =
         new Exchange(layout, budget, context.links(), context.platform().scheduler(), this);
     exchange.raiseWindows(job.windowBytesByStage());
-    String nonce = context.platform().scheduler().createNonce();
-    SpillStore spills =
-        new SpillStore(objects, retrier, budget, getId().epoch(), deployment.workerIndex(), nonce);
+    var namer =
+        new ObjectNames.Namer(getId().epoch(), context.platform().scheduler().createNonce());
+    SpillStore spills = new SpillStore(objects, retrier, budget, namer, deployment.workerIndex());
     TaskEnvironment environment =
         new TaskEnvironment(
             layout,
@@ -174,6 +175,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             context.platform(),
             exchange,
             gate,
+            namer,
             spills,
             stagedOutput,
             deployment.shardCounts(),

@@ -3,6 +3,7 @@ package dev.weir.runtime.spill;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.platform.ThreadScheduler;
 import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import java.util.Arrays;
 import java.util.Collection;
@@ -17,7 +18,12 @@ public final class SpillFixture implements ObjectStore {
   private final Map<String, byte[]> objectsByName = new HashMap<>();
 
   public SpillStore createStore(long limitBytes) {
-    return new SpillStore(this, new Retrier(scheduler), new BufferBudget(limitBytes), 1, 0, "test");
+    return new SpillStore(
+        this,
+        new Retrier(scheduler),
+        new BufferBudget(limitBytes),
+        new ObjectNames.Namer(1, "test"),
+        0);
   }
 
   /** Returns the stored arrays themselves. */

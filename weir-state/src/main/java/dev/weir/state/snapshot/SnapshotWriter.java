@@ -6,7 +6,6 @@ import dev.weir.state.SnapshotPart;
 import dev.weir.state.StateHandle;
 import dev.weir.state.StoreSpec;
 import dev.weir.state.memory.MemoryBudget;
-import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.Table;
 import dev.weir.state.table.TableLocation;
@@ -198,12 +197,9 @@ public final class SnapshotWriter {
       }
     }
 
-    /** The job's hash keeps the name apart from objects that were copied from another job. */
     private String createName(String suffix) {
-      String jobHash = Integer.toHexString(spec.jobId().hashCode());
       String spill = state.isSpill() ? "-spilled-state-" + state.sequence() : "";
-      return ObjectNames.createName(
-          state.checkpoint(), spec.epoch(), jobHash + "-" + spec.taskName() + spill + "-" + suffix);
+      return spec.namer().createName(state.checkpoint(), spec.taskName() + spill + "-" + suffix);
     }
 
     private void writeTree(FrozenTree tree) throws IOException {

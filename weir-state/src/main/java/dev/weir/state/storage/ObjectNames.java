@@ -20,6 +20,18 @@ public final class ObjectNames {
   /** Starts a name that is relative to the store's root and not to the job's prefix. */
   private static final String SHARED_PREFIX = "/";
 
+  /**
+   * Names the objects of one attempt on one worker.
+   *
+   * @param nonce random, which keeps apart the objects of jobs that share state or are copies
+   */
+  public record Namer(long epoch, String nonce) {
+    /** Returns a name that is unique if {@code suffix} is unique within the checkpoint. */
+    public String createName(long checkpoint, String suffix) {
+      return ObjectNames.createName(checkpoint, epoch, nonce + "-" + suffix);
+    }
+  }
+
   private ObjectNames() {}
 
   /** Returns the name by which a job reads {@code fullName}, an object of another job. */
@@ -36,7 +48,7 @@ public final class ObjectNames {
     return isSharedName(name) ? name.substring(SHARED_PREFIX.length()) : jobPrefix + name;
   }
 
-  /** Returns a name that is unique if {@code suffix} is unique within the checkpoint. */
+  /** Is like {@link Namer#createName}, for a {@code suffix} that has random bits of its own. */
   public static String createName(long checkpoint, long epoch, String suffix) {
     return String.format(Locale.ROOT, "%s%012d-e%d-%s", DATA_PREFIX, checkpoint, epoch, suffix);
   }

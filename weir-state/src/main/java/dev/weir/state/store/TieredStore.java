@@ -60,7 +60,7 @@ public final class TieredStore implements KeyedStore {
   private boolean isClosed;
 
   private TieredStore(StoreSpec spec, SharedResources resources, RestoredState restored) {
-    account = resources.memoryBudget().openAccount(spec.jobId(), spec.epoch());
+    account = resources.memoryBudget().openAccount(spec.jobId(), spec.namer().epoch());
     writer = new SnapshotWriter(spec, resources, account, restored.runs());
     coldReader = new ColdReader(writer, resources.lookupExecutor());
     catalog = new StateCatalog(restored.states());

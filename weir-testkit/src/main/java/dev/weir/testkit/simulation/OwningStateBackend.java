@@ -30,7 +30,7 @@ final class OwningStateBackend implements StateBackend {
   /** Returns the open stores of epochs that this backend has seen a successor of. */
   List<StoreSpec> listStaleStores() {
     return openStores.values().stream()
-        .filter(spec -> spec.epoch() < latestEpochsByJobId.getOrDefault(spec.jobId(), 0L))
+        .filter(spec -> spec.namer().epoch() < latestEpochsByJobId.getOrDefault(spec.jobId(), 0L))
         .toList();
   }
 
@@ -38,7 +38,7 @@ final class OwningStateBackend implements StateBackend {
   public KeyedStore openStore(StoreSpec spec) throws IOException {
     KeyedStore store = backend.openStore(spec);
     openStores.put(store, spec);
-    latestEpochsByJobId.merge(spec.jobId(), spec.epoch(), Math::max);
+    latestEpochsByJobId.merge(spec.jobId(), spec.namer().epoch(), Math::max);
     return (KeyedStore)
         Proxy.newProxyInstance(
             KeyedStore.class.getClassLoader(),

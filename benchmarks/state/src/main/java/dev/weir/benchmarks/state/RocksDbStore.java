@@ -9,7 +9,6 @@ import dev.weir.state.KeyedStore;
 import dev.weir.state.PendingSnapshot;
 import dev.weir.state.StateHandle;
 import dev.weir.state.StoreSpec;
-import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -201,7 +200,7 @@ final class RocksDbStore implements KeyedStore {
         String name = spec.taskName() + "-" + path.getFileName();
         stateBytes += Files.size(path);
         if (!name.endsWith(".sst") || uploadedTables.add(name)) {
-          String objectName = ObjectNames.createName(checkpoint, spec.epoch(), name);
+          String objectName = spec.namer().createName(checkpoint, name);
           spec.objects().putObject(objectName, Files.readAllBytes(path));
           uploadedBytes += Files.size(path);
         }

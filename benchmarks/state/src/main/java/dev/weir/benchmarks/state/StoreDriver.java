@@ -94,7 +94,14 @@ final class StoreDriver {
   }
 
   static StoreSpec createSpec(ObjectStore objects, List<StateHandle> handles) {
-    return new StoreSpec("job", objects, "task", KeyGroups.getRange(0, 1), 1, 1, handles);
+    return new StoreSpec(
+        "job",
+        objects,
+        "task",
+        KeyGroups.getRange(0, 1),
+        new ObjectNames.Namer(1, "nonce"),
+        1,
+        handles);
   }
 
   /** Freezes and copies the state at once, and drops the marks. */
