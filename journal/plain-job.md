@@ -86,10 +86,63 @@ continued under this code with all output checked.
 | A young generation of 24 MiB | The tasks gained nothing, and the collector took 32 ns instead of 7 |
 | Inlining in C1 again | 72.2 and 69.7 s against 69.1 and 68.2 |
 
-## What remains
+## What remained after the first pass
 
 The plain job pays for two readings on the heap (about 15 ns in the decoder), for the map of open windows (up to 10 ns) and for more JIT compilation. Reused records and
 `editInPlace` stay in the API while `benchmarks/tunedmeter` is faster: `weir run tuned-meter --jar benchmarks/target/weir-benchmarks-*.jar`.
 
 Batches through the operators, and windows that close in bulk, were not built. Opening and closing windows takes about 40 ns of a task's 390, cache misses on the batch, the index and the
 rows 65, and writing the shuffle 40. Removing the first entirely would not reach the target.
+
+## Second pass
+
+Equal runs on the loaded machine differed by 10%, which hides any one change. So three variants ran at once on 4 vCPUs each, rotated, under a CPU profiler, on 1 million meters x 192 rounds
+from Kafka to Kafka. The parts of a profile repeat within about 3% once they are scaled by the time of LZ4 decompression, which was 18 to 23 ns. Times are ns for one event. These runs were not verified.
+
+`perf` samples over a disassembly, and the JIT's log, showed three things that the first pass had missed:
+
+- The shuffle's write was 240 instructions. Each field checked the array's capacity, and the call that grows it made the JIT spill all values around each check.
+- The meter function still reached the node limit, because each `getValueOrDefault` held a second copy of the record's writer, for the default. The feeder's record was therefore allocated again.
+- Warm-up is a quarter of the run: on 8 vCPUs, 67 ns of compilation, 47 in code with profile counters and 17 in the interpreter. The JDK's class generator was among the optimizing compiler's largest methods.
+
+| Change by itself | Part | Without | With | CPU-seconds without | With |
+| --- | --- | --- | --- | --- | --- |
+| A record writer for each shuffle, and one capacity check for a record of primitives | Shuffle | 54, 56 | 27, 27 | 107.5, 99.2 | 103.6, 93.7 |
+| The default is copied out of line (in the same runs) | Record loop and function | 103, 99 | 103, 94 | | |
+| Usual Protobuf fields in a class without conversions (in the same runs) | Decoding | 37, 38 | 39, 38; no gain | | |
+| No optimizing compilation of the class generator, and no inlining of per-step methods | Compilation | 62, 67 | 56, 58 | 101.1, 104.5, 105.6 | 96.1, 100.2, 102.8 |
+| No compressed references | Optimized code | 339, 324, 320 | 311, 303, 295 | 117.8, 109.1, 106.9 | 114.1, 111.5, 108.4, without the start-up cache |
+
+throughput.md had dropped the last one for no gain. It had compared totals, in which the flag also loses the start-up cache unless that is trained with it.
+With objects aligned to 64 bytes, a compressed reference is shifted by 6 bits, which no addressing mode does, so each one costs an instruction and a cycle.
+
+| Dropped | Result |
+| --- | --- |
+| No type profiles of arguments (`TypeProfileLevel=0`) | 118.3 s against 111.5 |
+| Six compiler threads | Warm-up 38 against 40 ns, and compilation 81 against 68 |
+| Code without counters while the compiler's queue is long (`Tier3DelayOn=1`) | Warm-up 43 against 41 |
+| Fewer loop optimizations | Compilation 68 against 66 |
+| No AVX-512 | 95.4, 101.5 and 101.1 s against 107.9, 103.6 and 93.7 |
+| No compact headers, on top of full references | Optimized code 312, 297 and 289 against 311, 303 and 295; too little for larger objects |
+| 2 MB in flight instead of 16, to stay in the cache | 105.2 and 111.9 s against 111.2 and 104.6 |
+| Loading the row of the record after the next | Record loop 127 and 126 against 128 and 114 |
+| A real prefetch instruction, tried in C | A random row costs 10 to 14 ns with it, and 13 to 21 with the loads that Java has. Not worth native code |
+| Skipping the shuffle | [partitioned-input.md](partitioned-input.md) |
+
+The tuned job is still ahead: 88.0, 94.2 and 93.5 s against 96.1, 100.2 and 102.8, before the change of references. It saves 10 ns in decoding and 19 in the record loop, where the plain job allocates a reading and runs its
+constructor's checks, once on each side of the shuffle. The JIT cannot remove either object, because a rare path passes it to a method that is not inlined. So the tuning APIs stay.
+The tuned job now takes its rows, calendar, parameters and feeder function from the plain one.
+
+### The untuned job
+
+A profile of `bin/benchmark orders` had 3,250 ns for each event. These parts were changed; their own gains were not timed separately.
+
+| Part | ns before | Change |
+| --- | --- | --- |
+| String keys | 200 | A key was encoded and hashed for the prefetch, again for the selection, and hashed for each look-up and insertion. The group now keeps its entry keys and their hashes |
+| Moving the live rows out of a page | 197, of which 110 were misses on the index | The slots of 64 rows are loaded together |
+| Decoding strings | 195 | ASCII is copied once. In a loop of its own that took 18 ns against 32 |
+| Instants | 106 | Fixed positions instead of a loop over a template |
+| The status that `weir run` polled every 25 ms | 32 | The pause grows with the job's duration |
+
+For writing a short string, the loop over its characters (13 ns) beat `getBytes` with a copy (17) and two forms of a check with a bulk copy (28 and 30).
