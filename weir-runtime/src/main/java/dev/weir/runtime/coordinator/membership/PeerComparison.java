@@ -73,6 +73,13 @@ public final class PeerComparison {
   private long roundStartNanos;
   private long limitNanos = PROBE_TIMEOUT.toNanos();
   private int slownessFactor = 4;
+
+  /**
+   * The longest probe that a control has passed in earlier rounds. If the durations of all workers
+   * vary widely, the median alone lets one fail by chance.
+   */
+  private long longestPassNanos;
+
   private int completedRoundCount;
   private int pauseTickCount;
   private int remainingPauseTickCount;
@@ -167,7 +174,10 @@ public final class PeerComparison {
     OptionalLong referenceNanos = findReferenceNanos();
     if (referenceNanos.isEmpty()) return elapsedNanos >= PROBE_TIMEOUT.toNanos();
     limitNanos =
-        slownessFactor * Math.max(referenceNanos.getAsLong(), NOMINAL_PROBE_DURATION.toNanos());
+        Math.max(
+            2 * longestPassNanos,
+            slownessFactor
+                * Math.max(referenceNanos.getAsLong(), NOMINAL_PROBE_DURATION.toNanos()));
     return elapsedNanos >= Math.max(limitNanos, Timeouts.TICK.toNanos() * Timeouts.SILENCE_TICKS);
   }
 
@@ -198,9 +208,13 @@ public final class PeerComparison {
     if (isMachine() && findReferenceNanos().isEmpty()) controls.clear();
     suspects.removeIf(worker -> hasPassed(worker) || isBusy(worker));
     controls.removeIf(worker -> !hasPassed(worker));
+    for (WorkerSession control : controls)
+      longestPassNanos =
+          Math.max(longestPassNanos, durationNanosByWorker.getOrDefault(control, 0L));
     boolean isConsistent = !controls.isEmpty() && !suspects.isEmpty();
     if (isConsistent && ++completedRoundCount < ROUND_COUNT) return Optional.empty();
     completedRoundCount = 0;
+    longestPassNanos = 0;
 
     if (isConsistent && isMachine()) {
       // A slow worker that has no tasks is kept from getting any, which needs no restart.

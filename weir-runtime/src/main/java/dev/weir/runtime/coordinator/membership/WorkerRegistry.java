@@ -264,7 +264,10 @@ public final class WorkerRegistry {
     return peers.size() < 2 || session.hasLoaded(job);
   }
 
-  /** Returns whether {@code session} has loaded {@code job}, and has a link to each usable peer. */
+  /**
+   * Returns whether {@code session} has loaded {@code job}, and has a link to each usable peer.
+   * After a one-way cut, only one end may know that it has none.
+   */
   public boolean isReady(WorkerSession session, Command.LoadJob job) {
     List<String> unreachablePeers = session.getHeartbeat().readiness().unreachablePeers();
     return !session.isUnstable()
@@ -272,7 +275,15 @@ public final class WorkerRegistry {
         && unreachablePeers.size() < Report.Readiness.MAX_PEER_COUNT
         && unreachablePeers.stream()
             .map(sessionsByName::get)
-            .noneMatch(peer -> peer != null && peer.isPreferred());
+            .noneMatch(peer -> peer != null && peer.isPreferred())
+        && peers.stream()
+            .noneMatch(
+                peer ->
+                    peer.isPreferred()
+                        && peer.getHeartbeat()
+                            .readiness()
+                            .unreachablePeers()
+                            .contains(session.getName()));
   }
 
   public void closeConnections() {
