@@ -18,6 +18,7 @@ import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.StaleWriteCounter;
 import dev.weir.runtime.protocol.Timeouts;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Coordinator implements ClusterControl, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+  private static final Duration REFUSAL_LOG_INTERVAL = Duration.ofSeconds(10);
 
   private final Platform platform;
   private final CoordinatorSettings settings;
@@ -55,7 +57,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   private @Nullable Leader leader;
   private @Nullable LeaderRecord leaderRecord;
   private long lastLedTerm;
-  private String lastRefusal = "";
+  private boolean isRefusalLogged;
 
   public Coordinator(Platform platform, CoordinatorSettings settings) {
     this.platform = platform;
@@ -293,8 +295,11 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
 
   /** The ping tells the peer this process's protocol version, so that it can log the cause too. */
   private void refuseConnection(Connection connection, String cause) {
-    if (!cause.equals(lastRefusal)) LOG.error("Refused the {}: {}", connection, cause);
-    lastRefusal = cause;
+    if (!isRefusalLogged) {
+      LOG.error("Refused the {}: {}", connection, cause);
+      isRefusalLogged = true;
+      loop.scheduleEvent(REFUSAL_LOG_INTERVAL, () -> isRefusalLogged = false);
+    }
     connection.sendFrame(MessageCodec.COMMANDS.encodeMessage(new Command.Ping()));
     if (leader != null) leader.handleClose(connection, "it broke the protocol");
     connection.close();

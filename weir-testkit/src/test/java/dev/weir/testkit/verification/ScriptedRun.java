@@ -18,7 +18,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /** One cluster with one job, whose checkers verify all output. */
 final class ScriptedRun {
@@ -93,11 +92,7 @@ final class ScriptedRun {
   }
 
   static void runSeeds(ScenarioSettings settings, Consumer<ScriptedRun> script) {
-    runSeeds(settings, LongStream.range(0, SEED_COUNT), script);
-  }
-
-  static void runSeeds(ScenarioSettings settings, LongStream seeds, Consumer<ScriptedRun> script) {
-    for (long seed : seeds.toArray()) {
+    for (long seed = 0; seed < SEED_COUNT; seed++) {
       EventLoop loop = new EventLoop(seed, false);
       try (SimulatedCluster cluster = new SimulatedCluster(loop, settings.cluster())) {
         ScriptedRun run = new ScriptedRun(cluster, settings);
