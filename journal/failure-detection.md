@@ -77,7 +77,7 @@ bin/benchmark failure --fault stop --meters 300000 --rate 20000 --cores 6 --work
 ## Not done
 
 - One report in each heartbeat does not replace all detection. Broken links, the leader's own reach to the store and the workers' report of an unreachable leader keep their rules, and the code has grown.
-- A silent link between two live workers still takes 10 s to notice.
+- A silent link between two live workers took 10 s to notice; see [below](#a-cut-between-two-workers).
 
 ## A slow worker that was first lost as silent
 
@@ -85,4 +85,73 @@ bin/benchmark failure --fault stop --meters 300000 --rate 20000 --cores 6 --work
 three restarts instead of one. A worker that returns from a silence is now a suspect of the machine's probes, and one that fails them is excluded without a restart.
 The test is unchanged, and that case passes with 25 seeds. The cost is a few probes on three other workers after each return, which was not measured.
 
-`evictsNobodyIfAllWorkersAreSlow` failed once for slow disks, with seed 2 at an earlier commit. It passes with 25 seeds now, but no cause was found, so a false eviction may remain possible.
+`evictsNobodyIfAllWorkersAreSlow` failed once for slow disks, with seed 2 at an earlier commit. It passes with 25 seeds now, and the [cause](#the-cause-of-the-false-eviction) was found later.
+
+## The trace of a silent leader
+
+The logs of two takeovers on 200 workers give these phases. In the second, the standby had led before.
+
+| Seconds | Cold standby | Warm standby |
+| --- | --- | --- |
+| From the new term until all workers had joined and the job was claimed | 0.50 | 0.08 |
+| Until the tasks ran | 1.07 | 0.35 |
+| Until the first publication | 1.70 | 1.05 |
+| Until the second | 2.00 | 1.35 |
+| Worst lag, with the saved checkpoint's age and the detection | 8.0 | 5.5 |
+
+The guess was that ZooKeeper or the wait for workers was slow. Neither was. The cold JVM cost 1.1 s before the tasks ran. The first checkpoint then held 27,000 rows, which is 0.13 s of input,
+so the lag grew until the second. A new leader knows no checkpoint latency, and so triggered at once; [rollback.md](rollback.md) covers the schedule.
+
+| Option for the cold JVM | Verdict |
+| --- | --- |
+| Adopting the running attempt, with no rollback | Rejected. The old leader may have triggered or saved a checkpoint, and only a new epoch fences that |
+| Sending the standby a copy of all reports | Rejected. It doubles the leader's traffic for good |
+| **The standby reads each job and builds its deployments** (`StandbyWarmUp`) | Chosen: ten times in its first seconds, and then every 20 s |
+
+With 64 workers in four JVMs, 256 tasks, TLS, Kafka and MinIO, a frozen leader was replaced six times by a standby that was 20 s old, alternately without and with that work:
+
+| Milliseconds since the term began | Without | With |
+| --- | --- | --- |
+| Deployed | 437, 345, 345 | 119, 175, 170 |
+| Restored | 623, 462, 473 | 239, 249, 243 |
+
+Detection took 1.25 to 1.75 s from the last ping, and is now the largest phase. Its floor is the timeout plus a renewal period. One read fewer would save 0.25 s, and would tolerate a shorter pause of the leader than of a worker; it was not tried.
+The standby's first upload of a manifest is still cold.
+
+## A cut between two workers
+
+A link was closed after 10 s without an acknowledgement, and one end was excluded only after a second failure. Now a receiver acknowledges within 1.25 s, unless another frame has done so.
+Each heartbeat lists the peers that are not linked or are overdue, and the leader gives a link the timeout of a worker (`LinkCheck`). In the simulator the worst lag is below 6 s at a 1 s interval, with one restart.
+The added acknowledgements are at most one small frame for each link and 1.25 s; their cost was not measured.
+
+Three versions failed first:
+
+- With acknowledgements after 1.5 s and a tick of margin, the lag was 6.15 s.
+- The excluded worker got its tasks back during the cut. It had received its peer's greeting, so its own end of the link counted as up. A worker is now ready only if no peer lists it either.
+- An exclusion of a fixed 10 s would restart the job four times a minute for a link that passes a handshake and loses large frames. It now doubles. That one was found by reading.
+
+The report did **not** replace the other rules, and detection has grown again. While an attempt restores, a link that is not up may be one of 200 handshakes, so only progress over 10 s can judge it.
+A cut that exists when a new leader starts therefore still takes two such timeouts. A worker's reach to a server cannot be in the report either, because it needs probes that cost requests.
+
+## Several losses
+
+Workers that fall silent together reach their timeouts in different ticks, and each used to cost a restore. No attempt now starts while a worker has used half of its timeout,
+and a loss during a restore delays the next attempt by a tick. Pinging all workers before each attempt was rejected, because it adds the slowest round trip to every recovery.
+
+## The cause of the false eviction
+
+With 400 seeds, `evictsNobodyIfAllWorkersAreSlow` failed 21 times for slow disks, and with 300 never for slow processors. There, each blocking action waits for a random time of up to 3 s.
+Workers that failed a round dropped out as controls, so the reference became the fastest of the lucky ones, and another worker could fail three times by chance.
+
+| Rule | Failures in 400 seeds |
+| --- | --- |
+| Four times the median | 21 |
+| And twice the longest probe that a control has passed | 12 |
+| And no worker both passes and fails within the three rounds | 0 |
+
+The last rule was not run without the second. A false eviction remains possible by chance, and costs one restart. `evictsSlowWorkerUntilItIsFastAgain` passes with 25 seeds of each kind.
+
+## Another build
+
+The protocol version was a constant that had to be raised by hand. A message with a missing component then passed as the same version, and the null ended the coordinator.
+The version is now a checksum of the names and types in all messages. Workers of `4bcc293` and `a82cd0e` are refused with one error in the log, and the coordinator continues.

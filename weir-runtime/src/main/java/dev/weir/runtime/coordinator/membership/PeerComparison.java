@@ -206,6 +206,11 @@ public final class PeerComparison {
     probingWorkers.removeIf(worker -> workers.findSession(worker.getConnection()) == null);
     excludedWorkers.forEach(worker -> worker.markImpaired(EXCLUSION));
     if (isMachine() && findReferenceNanos().isEmpty()) controls.clear();
+    // If one machine both passes and fails, then another may fail three times by chance.
+    if (isMachine()
+        && completedRoundCount > 0
+        && (suspects.stream().anyMatch(this::hasPassed)
+            || !controls.stream().allMatch(this::hasPassed))) controls.clear();
     suspects.removeIf(worker -> hasPassed(worker) || isBusy(worker));
     controls.removeIf(worker -> !hasPassed(worker));
     for (WorkerSession control : controls)
