@@ -8,6 +8,7 @@ package dev.weir.runtime.exchange;
  */
 final class BatchFormat {
   static final long BASE_MARKER = -1;
+  static final int BASE_BYTES = Integer.BYTES + 3 * Long.BYTES;
   static final int VALUE_LENGTH_BITS = 24;
   static final int KEY_LENGTH_BITS = 13;
   static final int OFFSET_BITS = 13;
@@ -17,6 +18,13 @@ final class BatchFormat {
   static final int WATERMARK_SHIFT = OFFSET_SHIFT + OFFSET_BITS;
 
   private BatchFormat() {}
+
+  /** Returns the size of the record that has {@code header}, with that header. */
+  static int computeRecordBytes(long header) {
+    return Long.BYTES
+        + extractField(header, KEY_LENGTH_SHIFT, KEY_LENGTH_BITS)
+        + extractField(header, 0, VALUE_LENGTH_BITS);
+  }
 
   static int extractField(long header, int shift, int bitCount) {
     return (int) (header >>> shift) & ((1 << bitCount) - 1);

@@ -16,34 +16,38 @@ import java.util.Objects;
 
 /**
  * Encodes the messages of one attempt as a frame: the attempt, a sequence number, all message
- * headers, and then all batch contents.
+ * headers, and then all batch contents. A packed batch is part of its header.
  */
 public final class FrameCodec {
   private static final int BATCH = 0;
   private static final int CREDIT = 1;
   private static final int PROGRESS = 2;
   private static final int CREDIT_REQUEST = 3;
+  private static final int PACKED_BATCH = 4;
 
   /** A message on {@code hop} of the shuffle to {@code stage}. A credit travels backwards. */
   public record Envelope(int stage, int hop, ExchangeMessage message) {}
 
-  /** A decoded frame. Its batches share the frame's array. */
+  /** A decoded frame. Batches that were not packed share the frame's array. */
   public record Frame(AttemptId attempt, long sequenceNumber, List<Envelope> envelopes) {}
 
   private FrameCodec() {}
 
-  static List<ByteBuffer> encodeFrame(Frame frame) {
-    ByteArrayOutput headers = new ByteArrayOutput(128);
+  static List<ByteBuffer> encodeFrame(Frame frame, boolean packsBatches) {
+    ByteArrayOutput headers =
+        new ByteArrayOutput(128 + (packsBatches ? countBatchBytes(frame) / 2 : 0));
     int lengthOffset = headers.reserveBytes(Integer.BYTES);
     headers.writeString(frame.attempt().jobId());
     headers.writeVarLong(frame.attempt().epoch());
     headers.writeVarLong(frame.sequenceNumber());
     List<ByteBuffer> parts = new ArrayList<>();
+    BatchPacker packer = new BatchPacker();
     for (Envelope envelope : frame.envelopes()) {
       headers.writeVarLong(envelope.stage());
       headers.writeVarLong(envelope.hop());
       switch (envelope.message()) {
         case Batch batch -> {
+          if (packsBatches && tryWritePackedBatch(batch, packer, headers)) continue;
           headers.writeByte(BATCH);
           headers.writeVarLong(batch.receiverTask());
           headers.writeVarLong(batch.length());
@@ -69,6 +73,31 @@ public final class FrameCodec {
     return parts;
   }
 
+  private static int countBatchBytes(Frame frame) {
+    int byteCount = 0;
+    for (Envelope envelope : frame.envelopes()) {
+      if (envelope.message() instanceof Batch batch)
+        byteCount += Math.min(batch.length(), BatchArrayPool.MAX_BATCH_BYTES);
+    }
+    return byteCount;
+  }
+
+  private static boolean tryWritePackedBatch(
+      Batch batch, BatchPacker packer, ByteArrayOutput output) {
+    int startOffset = output.getLength();
+    output.writeByte(PACKED_BATCH);
+    output.writeVarLong(batch.receiverTask());
+    output.writeVarLong(batch.length());
+    int lengthOffset = output.reserveBytes(Integer.BYTES);
+    if (!packer.tryPackBatch(batch, output)) {
+      output.truncateTo(startOffset);
+      return false;
+    }
+    LittleEndian.putInt(
+        output.getArray(), lengthOffset, output.getLength() - lengthOffset - Integer.BYTES);
+    return true;
+  }
+
   /**
    * Decodes the frame that starts at {@code offset}. A malformed one throws an unchecked exception.
    */
@@ -80,10 +109,16 @@ public final class FrameCodec {
     long sequenceNumber = input.readVarLong();
     List<Envelope> envelopes = new ArrayList<>();
     int contentOffset = headersEnd;
+    BatchPacker packer = new BatchPacker();
     while (input.getPosition() < headersEnd) {
-      Envelope envelope =
-          new Envelope(
-              readIndex(input), readIndex(input), readMessage(input, bytes, contentOffset));
+      int stage = readIndex(input);
+      int hop = readIndex(input);
+      int type = input.readByte();
+      if (type == PACKED_BATCH) {
+        envelopes.add(new Envelope(stage, hop, readPackedBatch(input, bytes, packer)));
+        continue;
+      }
+      Envelope envelope = new Envelope(stage, hop, readMessage(type, input, bytes, contentOffset));
       if (envelope.message() instanceof Batch batch) {
         contentOffset =
             Objects.checkFromIndexSize(contentOffset, batch.length(), bytes.length)
@@ -108,9 +143,17 @@ public final class FrameCodec {
     return new String(text, StandardCharsets.UTF_8);
   }
 
+  private static Batch readPackedBatch(ByteArrayInput input, byte[] bytes, BatchPacker packer) {
+    int receiverTask = readIndex(input);
+    int length = readIndex(input);
+    int packedLength = input.readInt();
+    int offset = Objects.checkFromIndexSize(input.getPosition(), packedLength, bytes.length);
+    input.setPosition(offset + packedLength);
+    return new Batch(receiverTask, packer.unpackBatch(bytes, offset, length), 0, length);
+  }
+
   private static ExchangeMessage readMessage(
-      ByteArrayInput input, byte[] bytes, int contentOffset) {
-    int type = input.readByte();
+      int type, ByteArrayInput input, byte[] bytes, int contentOffset) {
     return switch (type) {
       case BATCH -> new Batch(readIndex(input), bytes, contentOffset, readIndex(input));
       case CREDIT_REQUEST -> new CreditRequest();

@@ -80,7 +80,8 @@ public final class PeerLinks implements ConnectionListener {
   /** Sends a frame, and returns false if there is no link. */
   boolean sendFrame(String peerId, FrameCodec.Frame frame) {
     Link link = linksByPeerId.get(peerId);
-    if (link != null) link.sendFrame(DATA, FrameCodec.encodeFrame(frame));
+    if (link != null)
+      link.sendFrame(DATA, FrameCodec.encodeFrame(frame, !link.connection.isLoopback()));
     return link != null;
   }
 

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -50,6 +51,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private volatile boolean isClosed;
   private boolean isAuthenticated;
   private @Nullable Channel channel;
+  private volatile boolean isLoopback;
   private @Nullable Future<?> authenticationTimer;
 
   NettyConnection(
@@ -76,6 +78,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     } else {
       scheduleWrite();
     }
+  }
+
+  @Override
+  public boolean isLoopback() {
+    return isLoopback;
   }
 
   @Override
@@ -143,6 +150,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     channel = context.channel();
+    isLoopback =
+        channel.remoteAddress() instanceof InetSocketAddress peer
+            && peer.getAddress().isLoopbackAddress();
     if (isClosed) {
       var _ = channel.close();
     }

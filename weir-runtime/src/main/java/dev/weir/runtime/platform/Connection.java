@@ -18,6 +18,11 @@ public interface Connection {
     sendFrame(List.of(ByteBuffer.wrap(frame)));
   }
 
+  /** Returns whether the peer is known to be on this machine, where bytes cost little. */
+  default boolean isLoopback() {
+    return false;
+  }
+
   /** Closes the connection. Queued frames may be lost. Both listeners are told. */
   void close();
 }

@@ -60,6 +60,64 @@ class FrameCodecTest {
     }
   }
 
+  @Property(seed = "4", tries = 300)
+  void packsOnlyBatchesWhoseRecordsHaveOneLength(@ForAll long seed, @ForAll boolean hasOneLength) {
+    Batch batch = createBatch(new SplittableRandom(seed), hasOneLength);
+    Frame frame = wrapBatch(batch);
+
+    byte[] bytes = encodeFrame(frame);
+
+    assertThat(describeMessages(FrameCodec.decodeFrame(bytes, PREFIX_BYTES)))
+        .isEqualTo(describeMessages(frame));
+    assertThat(bytes.length < batch.length()).isEqualTo(hasOneLength);
+  }
+
+  @Property(seed = "5", tries = 1000)
+  void damagedPackedBatchIsRefusedOrStaysSmall(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    byte[] bytes = encodeFrame(wrapBatch(createBatch(random, true)));
+    bytes[random.nextInt(PREFIX_BYTES, 60)] = (byte) random.nextInt();
+    Frame decoded;
+    try {
+      decoded = FrameCodec.decodeFrame(bytes, PREFIX_BYTES);
+    } catch (RuntimeException _) {
+      return; // The transport closes the connection. An Error would fail the test.
+    }
+    for (Envelope envelope : decoded.envelopes()) {
+      if (envelope.message() instanceof Batch batch)
+        assertThat(batch.length()).isBetween(0, 2 * BatchArrayPool.MAX_BATCH_BYTES);
+    }
+  }
+
+  private static Frame wrapBatch(Batch batch) {
+    Envelope envelope = new Envelope(1, 0, batch);
+    return new Frame(
+        new AttemptId("job", 1), 7, List.of(envelope, new Envelope(1, 0, new Credit(5, 6))));
+  }
+
+  /** Returns records with several bases, after some bytes that are not part of the batch. */
+  private static Batch createBatch(SplittableRandom random, boolean hasOneLength) {
+    int offset = random.nextInt(20);
+    BatchWriter writer = new BatchWriter(3, new byte[0]);
+    RecordPosition position = new RecordPosition();
+    int paddingBytes = random.nextInt(24, 60);
+    int recordCount = random.nextInt(60, 500);
+    int longerIndex = hasOneLength ? -1 : random.nextInt(recordCount);
+    for (int index = 0, partition = 0; index < recordCount; index++) {
+      if (random.nextInt(20) == 0) partition++;
+      position.moveTo(partition, 1000L * partition + index, index / 7);
+      writer.beginRecord(position);
+      writer.getOutput().writeLong(random.nextInt(1 << 20));
+      writer.getOutput().writeInt(random.nextInt());
+      for (int count = paddingBytes + (index == longerIndex ? 1 : 0); count > 0; count--)
+        writer.getOutput().writeByte(9);
+      writer.endRecord(Long.BYTES);
+    }
+    byte[] bytes = new byte[offset + writer.getLength()];
+    System.arraycopy(writer.getArray(), 0, bytes, offset, writer.getLength());
+    return new Batch(3, bytes, offset, writer.getLength());
+  }
+
   private static Frame createFrame(SplittableRandom random) {
     return new Frame(
         new AttemptId("job-" + random.nextInt(), createCount(random)),
@@ -87,7 +145,7 @@ class FrameCodecTest {
   }
 
   private static byte[] encodeFrame(Frame frame) {
-    List<ByteBuffer> parts = FrameCodec.encodeFrame(frame);
+    List<ByteBuffer> parts = FrameCodec.encodeFrame(frame, true);
     ByteBuffer bytes =
         ByteBuffer.allocate(PREFIX_BYTES + parts.stream().mapToInt(ByteBuffer::remaining).sum());
     bytes.position(PREFIX_BYTES);

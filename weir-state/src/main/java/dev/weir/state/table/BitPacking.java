@@ -20,7 +20,7 @@ import dev.weir.api.codec.LittleEndian;
  * A sparse word is a byte that has a bit for each non-zero byte, followed by those bytes. The last
  * word of a range ends with the range, so it may overlap the word before it.
  */
-final class BitPacking {
+public final class BitPacking {
   /** With fewer entries, the description of the words outweighs the gain. */
   private static final int MIN_ENTRY_COUNT = 16;
 
@@ -38,7 +38,7 @@ final class BitPacking {
    * Appends {@code block} to {@code output} if it shrinks to at most half, and returns whether it
    * did. Each of its last {@code entryCount} entries, and what precedes them, has at least 8 bytes.
    */
-  static boolean tryPackBlock(
+  public static boolean tryPackBlock(
       ByteArrayOutput block, int entryLength, int entryCount, ByteArrayOutput output) {
     if (entryCount < MIN_ENTRY_COUNT || Math.max(entryLength, entryCount) > MAX_HEADER_VALUE)
       return false;
@@ -123,8 +123,11 @@ final class BitPacking {
     output.truncateTo(offset);
   }
 
-  /** Writes the {@code length} bytes of the block at {@code offset} of {@code stored}. */
-  static void unpackBlock(byte[] stored, int offset, byte[] block, int length) {
+  /**
+   * Writes the {@code length} bytes of the block at {@code offset} of {@code stored}, and returns
+   * the offset of its entries.
+   */
+  public static int unpackBlock(byte[] stored, int offset, byte[] block, int length) {
     int header = LittleEndian.getInt(stored, offset + 1);
     int entryLength = header & MAX_HEADER_VALUE;
     int entryCount = header >>> Short.SIZE;
@@ -152,6 +155,7 @@ final class BitPacking {
       }
       position += countPackedBytes(width, entryCount);
     }
+    return entriesOffset;
   }
 
   /** Returns a word whose low {@code width} bits are those at {@code bitIndex} of a bit stream. */

@@ -18,6 +18,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
@@ -39,6 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class RetryingClient implements AutoCloseable {
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(25);
+  private static final int QUICK_ATTEMPT_COUNT = 4;
   private static final long MAX_BACKOFF_MILLIS = 250;
   private static final Logger LOG = LoggerFactory.getLogger(RetryingClient.class);
   private static final Duration SLOW_RESPONSE_TIME = Duration.ofMillis(400);
@@ -66,7 +68,7 @@ public final class RetryingClient implements AutoCloseable {
   /** Repeats {@code attempt} after network failures and retriable errors, with new routes. */
   public <R> R executeWithRetries(String action, Attempt<R> attempt) throws IOException {
     long startNanos = System.nanoTime();
-    while (true) {
+    for (int attemptCount = 1; ; attemptCount++) {
       Exception failure;
       try {
         return attempt.executeAttempt();
@@ -76,8 +78,12 @@ public final class RetryingClient implements AutoCloseable {
         failure = exception; // The previous transaction is completing; the routes are valid.
       } catch (IOException | RetriableException exception) {
         failure = exception;
-        leadersByPartition.clear();
-        coordinatorsByTransactionalId.clear();
+        // A leader also answers this if two writers of a transaction need its verification at once.
+        if (!(exception instanceof NotEnoughReplicasException
+            && attemptCount < QUICK_ATTEMPT_COUNT)) {
+          leadersByPartition.clear();
+          coordinatorsByTransactionalId.clear();
+        }
       } catch (KafkaException exception) {
         throw KafkaErrors.translateFailure(action, exception);
       }
