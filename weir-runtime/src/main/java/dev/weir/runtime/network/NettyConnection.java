@@ -123,6 +123,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   void markAuthenticated() {
     isAuthenticated = true;
+    isLoopback =
+        channel != null
+            && channel.remoteAddress() instanceof InetSocketAddress peer
+            && peer.getAddress().isLoopbackAddress();
     cancelAuthenticationTimer();
     scheduleWrite();
   }
@@ -150,9 +154,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     channel = context.channel();
-    isLoopback =
-        channel.remoteAddress() instanceof InetSocketAddress peer
-            && peer.getAddress().isLoopbackAddress();
     if (isClosed) {
       var _ = channel.close();
     }

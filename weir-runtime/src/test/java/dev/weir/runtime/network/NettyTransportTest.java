@@ -122,6 +122,18 @@ class NettyTransportTest {
   }
 
   @Test
+  void knowsThatItsOutgoingConnectionIsOnLoopback() throws Exception {
+    Transport server = startTransport(credentials, Encryption.AUTOMATIC);
+    Transport client = startTransport(credentials, Encryption.AUTOMATIC);
+    Connection connection = client.openConnection(server.getAddress(), clientEvents);
+
+    connection.sendFrame(new byte[] {1});
+    clientEvents.frames.take();
+
+    assertThat(connection.isLoopback()).isTrue();
+  }
+
+  @Test
   void usesTlsOffLoopbackByDefault() {
     assertThat(ConnectionSecurity.isTlsRequired(Encryption.AUTOMATIC, false)).isTrue();
     assertThat(TransportSettings.LOOPBACK.encryption()).isEqualTo(Encryption.AUTOMATIC);
