@@ -206,7 +206,10 @@ final class S3Requester implements AutoCloseable {
     /** Returns whether a new hedge is due, and takes its token if it needs one. */
     private boolean tryPermitHedge(HedgePolicy policy) {
       if (hedgeCount == (first.isUpload() ? MAX_HEDGE_COUNT : 1)) return false;
-      if (hedge != null && !hedge.hasPassedProbe()) return true; // It has sent no bytes.
+      // Such a hedge has sent no bytes. With a layout, its name is not a guess.
+      if (hedge != null && !hedge.hasPassedProbe()) {
+        return !router.hasLayout() || hedge.getLatencyNanos() >= delayNanos;
+      }
       // No upload to a set with a silent server can succeed, whatever the load is.
       if (hedge == null
           && first.isUpload()

@@ -38,6 +38,10 @@ final class S3Router {
             .toList();
   }
 
+  boolean hasLayout() {
+    return layout != null;
+  }
+
   /** Returns {@code endpoint} and the other servers that each of its own objects depends on. */
   List<S3Endpoint> getSet(S3Endpoint endpoint) {
     return sets.get(endpoints.indexOf(endpoint) / sets.getFirst().size());
