@@ -95,3 +95,39 @@ Ten cold workers need a twentieth of that.
 
 By calculation, keeping the aligned 1 MiB of each miss would double its cost and end the overload after 3 minutes instead of 12, still with a lag of about 45 s. It would also
 cost a one-core worker 20 ms for each miss on any store. It was not built. The remedy is a store with twice the bandwidth, or one whose range reads are small.
+
+## Reading from the server that has the block
+
+The remedy above overlooked where the block is. frozen-store.md describes the setup. These are the bytes that eight servers send for one request, including the answer:
+
+| Request | 3+1, any endpoint | 3+1, a server of the set | 1+1, any endpoint | 1+1, a server of the set |
+| --- | --- | --- | --- | --- |
+| 8 KiB of a 20 MiB object, KB | 940 | 808 | 935 | 545 |
+| 8 KiB of a 100 KB object, KB | 135 | 117 | 189 | 112 |
+| 1 MiB at any offset, KB | 2,905 | 2,641 | 2,902 | 2,106 |
+| All 20 MiB, MB | 39.5 | 36.9 | 39.7 | 31.6 |
+
+**Wrong guess:** that a server prefers its own shard. It reads the data shards, so half of the requests to a pair still moved the whole block. The drive of each shard
+follows from the CRC-32 of the name, and `MinioLayout` computes that too. A read at a server with a data shard then moves the other data shards: 0.70 MB with 3+1, 0.52 MB with 2+2, and nothing with 1+1.
+
+`StoreLoadBenchmark` with 200 reads a second, 200 uploads a second and the downloads that they permit, on links of 27 MB/s:
+
+| Design | Sent by the servers, MB/s | Lag, s |
+| --- | --- | --- |
+| 3+1, any endpoint | 217 | The second checkpoint was not saved within a minute |
+| 3+1, at a data shard | 187 | 3.7, 6.7, 9.8 and rising |
+| 2+2, at a data shard | 164 | 9.8 after 20 s, and rising |
+| **1+1, at the data shard** | 71; 72 in a second run | 1.7; 2.0 |
+
+Pairs are now the default of `deploy/hosts`. They need half as much disk again as 3+1, and a pair with a dead server is read-only.
+
+| Other option | Verdict |
+| --- | --- |
+| **Download ranges that are multiples of 1 MiB** | Chosen. Credit used to make them slightly longer, so each touched two blocks. By the first table that cost 2.9 MB for each MiB instead of 2.0. The benchmark's ranges are aligned in all rows |
+| History in objects of 100 KB, or in small parts of a multipart upload | A read would move 0.13 MB, but 2 TB would be 20 million objects. A part has at least 5 MiB |
+| Fewer requests for each late reading | It already costs one, and one more for the first read of a table |
+| Downloads that yield to lookups | The lookups and uploads alone need about 165 MB/s with 3+1, and nothing else ends them |
+
+**Floor.** With pairs the servers send 21 MB/s for uploads, 2 MB/s for lookups and about 33 MB/s of downloads, which refill 30 GB in 15 minutes. The rest of the 71 MB/s is probably hedges
+at the other server of a pair. A restore reads about 20 bundles for each task, and MinIO fetches all of an inline object from both drives. By calculation that is 60 MB for ten workers,
+and 1.2 GB, or 6 s, if all 512 tasks restore without local copies. The loss of ten workers itself was not run with this layout.
