@@ -32,10 +32,11 @@ Six one-core worker processes and two coordinators with TLS, Kafka, MinIO, 20,00
 
 | Worst lag, s | `a82cd0e` | With the handover |
 | --- | --- | --- |
-| SIGTERM to the leader | 2.5 | 1.3, 1.5 |
-| Upgrade | 2.0 | 1.2, 1.3 |
-| Rescale to 12 tasks | 2.1 | 1.2, 1.2 |
-| SIGTERM to each worker, 3 s after the previous one was started | 5.0 | 1.9, 2.3 |
-| A silent worker that loses its disk, every 5 s for 40 s | 3.8 | 3.7, 3.9 |
+| SIGTERM to the leader | 2.5, 3.0, 2.6 | 1.3, 1.5, 1.3 |
+| Upgrade | 2.0, 1.7, 1.7 | 1.2, 1.3, 1.2 |
+| Rescale to 12 tasks | 2.1, 1.1, 1.3 | 1.2, 1.2, 1.2 |
+| SIGTERM to each worker, 3 s after the previous one was started | 5.0, 2.5, 3.0 | 1.9, 2.3, 1.8 |
+| A silent worker that loses its disk, every 5 s for 40 s | 3.8, 3.7, 3.7 | 3.7, 3.9, 3.4 |
 
+The builds ran alternately. The rescale already switched at a checkpoint, and the losses already had no backoff, so those two rows show no gain.
 At `a82cd0e` the upgrade was a stop and a resume. Neither build loaded a new jar in these runs. New code starts interpreted on every worker, and nothing here shortens that.
