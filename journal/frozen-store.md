@@ -33,13 +33,14 @@ was limited to 27 MB/s in each direction. Its lag is the interval plus the time 
 
 | Design | Checkpoint before the freeze, s | Worst lag through it, s |
 | --- | --- | --- |
-| `a82cd0e`, 3+1 | 0.6 to 0.9 | 7.5 |
-| The growing hedge delay alone, 3+1 | 0.8 to 1.4 | 13.7 |
+| `a82cd0e`, 3+1 | 0.6 to 0.9; the same | 7.5; 8.9 |
+| The growing hedge delay alone, 3+1 | 0.8 to 1.4; 0.7 | 13.7; 9.9 |
 | Also the layout, 3+1 | 0.7 to 1.0 | 4.9 |
-| **Also pairs** | 0.4; 0.5 to 0.9 | 2.4; 3.5 |
+| **Also pairs** | 0.4; 0.5 to 0.9; 0.5 | 2.4; 3.5; 4.4 |
 | The same, with the server killed instead | 0.5 to 0.6 | 2.8 |
 
-Each figure is one run. The second row is no gain: its machine was slower, and whether the longer delay also harms a store without a known layout is open.
+Each figure is one run. The second row is no gain, and may be a loss: these runs are too short to spend the budget, so they show only the cost of the longer delay.
+The 4.4 s came from one checkpoint of 3.0 s, 12 s into the freeze, whose cause is not known.
 
 - **Guessing** costs 250 ms for each wrong name, and the slowest of 200 uploads needs about nine. It ends after 16 names, and a probe that is merely slow counts as wrong.
 - **Tokens.** A hedge that loses costs a token, and an upload earns a tenth. If more than a tenth of all uploads take twice the median, the budget is empty before any fault,

@@ -117,7 +117,7 @@ follows from the CRC-32 of the name, and `MinioLayout` computes that too. A read
 | 3+1, any endpoint | 217 | The second checkpoint was not saved within a minute |
 | 3+1, at a data shard | 187 | 3.7, 6.7, 9.8 and rising |
 | 2+2, at a data shard | 164 | 9.8 after 20 s, and rising |
-| **1+1, at the data shard** | 71; 72 in a second run | 1.7; 2.0 |
+| **1+1, at the data shard** | 71; 72; 70 | 1.7; 2.0; 1.7 |
 
 Pairs are now the default of `deploy/hosts`. They need half as much disk again as 3+1, and a pair with a dead server is read-only.
 
