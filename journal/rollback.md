@@ -20,8 +20,68 @@ One task after 40 checkpoints, each of which changed a fifteenth of its rows; ev
 
 On 204 one-core machines, all tasks ran again 0.39 s after a worker was declared lost (one run at `cc64c34`, which also has the new exchange).
 
-**Not built: undoing only the changed rows.** Large state gains nothing from the above, because its time is that of inserting rows. An undo would save that CPU time on the survivors, but no wall time:
-the lost worker's tasks are as large, load in parallel with the others, and must also download. It would need the old value of each changed row, which is either a copy on the per-record path or a scan of the same runs.
+## From the decision to the first publications
+
+**Problem.** Through the silent loss of a worker, the lag was 3.5 to 4.0 s on one machine (target 3), and 13.1 s at 2 million events/s on 8 workers (target 12). No log said where the time went.
+`RecoveryTrace` now logs one line for each recovery. The first such line, with 3 million meters on 4 workers and 8 vCPUs:
+
+| Phase | ms | Cause |
+| --- | --- | --- |
+| The saved checkpoint's age at the decision | 2,222 | The interval, the lost checkpoint and the detection |
+| Epoch write and deployment | 21 | |
+| Restore | 862 | CPU. Beside it, sources opened in 74 ms, the sink was fenced in 456 ms, and 52 reads of 18 MB took 550 ms |
+| First checkpoint, until saved | 282 | |
+| Its publication | 317 | A cold publisher, new connections, and CPU that the replay uses |
+
+A survivor's profile had 770 ms of loading, up to 500 ms of C2 and 280 ms of S3 requests. In a process that is 25 s old, one request costs 5 ms of CPU.
+
+### The restore
+
+Five tasks of 187,500 rows and as many timers roll back at once from local files, on 2 vCPUs, in a new JVM with the launcher's options. Each figure is the first restore of one JVM.
+
+MICRO
+
+- **Batches** overlap the cache misses of the index, which were half of a warm restore. The first new page also shrank the reserved index, which then grew again.
+  **A wrong guess** was that this would be the gain: a real restore is the first one of its process, and the interpreter and the JIT took all of it back.
+- **A rehearsal** restores up to 50,000 of a worker's own rows after its 4th, 8th, 16th and later checkpoints. Synthetic rows would leave the JIT a profile of other key lengths and
+  compressions, and one rehearsal at the start would see an empty state.
+- **Not built: undoing only the changed rows.** The last row bounds its gain, since it restores only the lost worker's task and takes the undo as free. The undo is not free:
+  an old value is either a copy on the per-record path or a scan of the same runs, which is about 40% of a warm load. With a core for each task it gains nothing, because the lost tasks are as large and must also download.
+
+### The first checkpoint
+
+The lag peaks just before one of the first publications. A first checkpoint that covers less input than arrives until the second is published only moves the peak to the second.
+The old rule triggered it after a twentieth of the interval, or a third of a recent checkpoint's duration. A new leader knew no duration, so on 200 workers its first checkpoint had 0.13 s of input.
+On 7 vCPUs the second peak was 0.3 to 0.5 s above the first in all three runs below, and with the new rule it is at most 0.2 s above.
+
+The leader now sends the fraction of the backlog that arrived within one checkpoint's duration, and triggers when each partition has read it. That replaces three constants.
+Event time would need no end offsets, but it need not advance with the input's arrival. **Not built:** pausing each partition at its target. The early ones read on, so the first checkpoint has 200,000 rows instead of 60,000,
+which costs about 0.1 s on 7 vCPUs and nothing measurable on 16.
+
+A checkpoint that was saved and unpublished waited for the restore, although its rows are in the store. In one run with 7.5 million meters, the sink was fenced after 0.8 s and its transaction began after 1.7 s.
+
+### A replay that was slower than the input
+
+On 8 four-core workers, the first checkpoint had 6,199 rows after half a second, which is one initial send window for each worker. The next 3 s replayed 3 million events, with the workers a third busy.
+Two causes were found by reading the code, and **neither was measured by itself**.
+
+- Each watermark made a task wait for all of its remote reads, with all input and credit requests behind it. The lost worker's tasks have such reads for every late reading. A watermark that fires no timer is now skipped while records wait.
+- The windows started at 4 KiB for each task, and grow at most fourfold in a round trip. They now start at their size in the previous attempt.
+
+### Together
+
+`bin/benchmark failure --cores N --fault stop --warmup 10s --fault-after 20s --duration 28s --worker-memory 4g -- --parallelism 16 --checkpoint-interval 1s`, alternately, with both sizes at once on an idle machine. All output was verified.
+The host withheld 93, 25 and 2 vCPU-seconds from the old runs, and 42, 0 and 3 from the new ones.
+
+| | vCPUs | `64835ab` | `e5c9a05` |
+| --- | --- | --- | --- |
+| Worst lag, s | 16 | 3.12, 3.21, 3.01 | 3.51, 2.92, 2.82 |
+| Decision until all tasks run, ms | 16 | 526, 472, 385 | 512, 334, 317 |
+| Worst lag, s | 7 | 4.21, 4.04, 3.72 | 4.02, 3.23, 3.11 |
+| Decision until all tasks run, ms | 7 | 933, 981, 897 | 857, 655, 517 |
+
+**The floor** at a 1 s interval is 2.2 to 2.3 s before the decision, about 0.1 s to load one task, and a steady checkpoint's 0.2 s: 2.5 to 2.6 s. What remains above it is the lost tasks' 25 cold requests each,
+and a first publication on new connections.
 
 ## Start from a savepoint
 
