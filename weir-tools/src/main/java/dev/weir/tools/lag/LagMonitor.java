@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,11 +34,12 @@ import org.apache.kafka.common.errors.RetriableException;
 public final class LagMonitor implements AutoCloseable {
   public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
 
-  private final Admin admin;
+  private final Map<String, Object> adminConfig;
   private final OutputReader.CommitFollower commitFollower;
   private final long startNanos = System.nanoTime();
   private final Map<TopicPartition, PartitionEnds> endsByPartition = new HashMap<>();
   private final Map<TopicPartition, EndRequest> pendingRequests = new HashMap<>();
+  private Admin admin;
   private Commit lastCommit = new Commit(0, List.of(), Set.of());
 
   /**
@@ -64,7 +66,11 @@ public final class LagMonitor implements AutoCloseable {
       throw new ConfigurationException("The input " + input + " does not exist");
     for (int partition = 0; partition < partitionCount; partition++)
       endsByPartition.put(new TopicPartition(input.topic(), partition), new PartitionEnds());
-    admin = Admin.create(input.withShortTimeouts().createConfig(Map.of()));
+    KafkaLocation location = input.withShortTimeouts();
+    String timeoutMillis =
+        Objects.requireNonNull(location.clientProperties().get("request.timeout.ms"));
+    adminConfig = location.createConfig(Map.of("default.api.timeout.ms", timeoutMillis));
+    admin = Admin.create(adminConfig);
     commitFollower = output.followCommits();
   }
 
@@ -110,21 +116,28 @@ public final class LagMonitor implements AutoCloseable {
         .join();
   }
 
-  /** A request that has timed out is repeated by the next sample. */
+  /** After a timeout it replaces the client, which would keep asking a leader that is gone. */
   private void recordAnswers() throws IOException {
+    boolean hasTimeout = false;
     for (Map.Entry<TopicPartition, PartitionEnds> ends : endsByPartition.entrySet()) {
       EndRequest request = pendingRequests.get(ends.getKey());
       if (request == null || !request.result().isDone()) continue;
       pendingRequests.remove(ends.getKey());
       if (!request.result().isCompletedExceptionally()) {
         ends.getValue().addEnd(request.result().resultNow().offset(), request.seconds());
-      } else if (!(request.result().exceptionNow() instanceof RetriableException)) {
+      } else if (request.result().exceptionNow() instanceof RetriableException) {
+        hasTimeout = true;
+      } else {
         Throwable cause = request.result().exceptionNow();
         throw new IOException(
             "Cannot read the end offset of %s: %s".formatted(ends.getKey(), cause.getMessage()),
             cause);
       }
     }
+    if (!hasTimeout) return;
+    admin.close(Duration.ZERO);
+    pendingRequests.clear();
+    admin = Admin.create(adminConfig);
   }
 
   public double getElapsedSeconds() {

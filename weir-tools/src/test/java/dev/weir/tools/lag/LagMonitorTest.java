@@ -23,13 +23,16 @@ import org.junit.jupiter.api.io.TempDir;
 class LagMonitorTest {
   @TempDir Path directory;
 
-  /**
-   * Broker 1 has the only replica of input partition 1, so no answer can come while it is frozen.
-   */
+  /** Broker 1 leads input partition 1, and stays frozen while Kafka elects another leader. */
   @Test
   @Timeout(300)
   void samplesWhileBrokerIsFrozenAndNeverReportsLessThanTheAge() throws Exception {
-    try (KafkaCluster cluster = KafkaCluster.start(directory, 3)) {
+    try (KafkaCluster cluster =
+        KafkaCluster.createBuilder(directory)
+            .setBrokerCount(3)
+            .addProperties(
+                Map.of("broker.session.timeout.ms", "4000", "broker.heartbeat.interval.ms", "500"))
+            .start()) {
       String prefix = "kafka://" + cluster.getBootstrapServers();
       KafkaLocation input = KafkaLocation.parseLocation(prefix + "/in", null);
       Map<String, Object> config = input.withShortTimeouts().createConfig(Map.of());
@@ -37,8 +40,8 @@ class LagMonitorTest {
         admin
             .createTopics(
                 List.of(
-                    new NewTopic("in", Map.of(0, List.of(0), 1, List.of(1))),
-                    new NewTopic("out.commits", Map.of(0, List.of(0)))))
+                    new NewTopic("in", Map.of(0, List.of(0, 2, 1), 1, List.of(1, 0, 2))),
+                    new NewTopic("out.commits", Map.of(0, List.of(0, 2)))))
             .all()
             .get();
       }
@@ -61,7 +64,6 @@ class LagMonitorTest {
                 return sample.checkpoint() == 2 && sample.lagSeconds() > 2;
               });
 
-          cluster.getBroker(1).resume();
           sendCommit(producer, 3, 2);
           sampleUntil(monitor, sample -> sample.checkpoint() == 3 && sample.lagSeconds() == 0);
         }
