@@ -37,22 +37,27 @@ A survivor's profile had 770 ms of loading, up to 500 ms of C2 and 280 ms of S3 
 
 ### The restore
 
-Five tasks of 187,500 rows and as many timers roll back at once from local files, on 2 vCPUs, in a new JVM with the launcher's options. Each figure is the first restore of one JVM.
+Five tasks of 187,500 rows and as many timers roll back at once from local files, on 2 vCPUs, in a new JVM with the launcher's options. The machine was loaded, and the four variants ran at once.
 
-MICRO
+| | First restore, ms | Second restore, ms |
+| --- | --- | --- |
+| `64835ab` | 575, 650, 651 | 508, 410, 406 |
+| Batches | 628, 641, 704 | 172, 232, 282 |
+| Batches and rehearsals | 471, 335, 362 | 330, 281, 250 |
+| The same, for one task of the five | 101, 117, 87 | 75, 244, 90 |
 
 - **Batches** overlap the cache misses of the index, which were half of a warm restore. The first new page also shrank the reserved index, which then grew again.
   **A wrong guess** was that this would be the gain: a real restore is the first one of its process, and the interpreter and the JIT took all of it back.
-- **A rehearsal** restores up to 50,000 of a worker's own rows after its 4th, 8th, 16th and later checkpoints. Synthetic rows would leave the JIT a profile of other key lengths and
+- **A rehearsal** restores up to 50,000 of a worker's own rows after its 4th, 8th, 16th and later checkpoints. Each took 33 to 118 ms. Synthetic rows would leave the JIT a profile of other key lengths and
   compressions, and one rehearsal at the start would see an empty state.
 - **Not built: undoing only the changed rows.** The last row bounds its gain, since it restores only the lost worker's task and takes the undo as free. The undo is not free:
-  an old value is either a copy on the per-record path or a scan of the same runs, which is about 40% of a warm load. With a core for each task it gains nothing, because the lost tasks are as large and must also download.
+  an old value is either a copy on the per-record path or a scan of the same runs, whose decoding is a fifth to a third of a load. With a core for each task it gains nothing, because the lost tasks are as large and must also download.
 
 ### The first checkpoint
 
 The lag peaks just before one of the first publications. A first checkpoint that covers less input than arrives until the second is published only moves the peak to the second.
 The old rule triggered it after a twentieth of the interval, or a third of a recent checkpoint's duration. A new leader knew no duration, so on 200 workers its first checkpoint had 0.13 s of input.
-On 7 vCPUs the second peak was 0.3 to 0.5 s above the first in all three runs below, and with the new rule it is at most 0.2 s above.
+On 7 vCPUs, the worst lag was 0.3 to 0.4 s above that at the first publication in all three old runs below, and -0.1 to 0.2 s in the new ones.
 
 The leader now sends the fraction of the backlog that arrived within one checkpoint's duration, and triggers when each partition has read it. That replaces three constants.
 Event time would need no end offsets, but it need not advance with the input's arrival. **Not built:** pausing each partition at its target. The early ones read on, so the first checkpoint has 200,000 rows instead of 60,000,
@@ -82,6 +87,19 @@ The host withheld 93, 25 and 2 vCPU-seconds from the old runs, and 42, 0 and 3 f
 
 **The floor** at a 1 s interval is 2.2 to 2.3 s before the decision, about 0.1 s to load one task, and a steady checkpoint's 0.2 s: 2.5 to 2.6 s. What remains above it is the lost tasks' 25 cold requests each,
 and a first publication on new connections.
+
+**Not built: keeping connections to brokers.** Sources open in 30 to 80 ms and the sink is fenced in 0.2 to 0.6 s, both beside the restore, so neither delayed a run above.
+
+### A silent broker
+
+Each of three brokers, which are also the controllers and have the settings of docs/kafka-output.md, was frozen for 14 s under 40,000 events/s at a 1 s interval. The output was verified.
+
+| Fenced after, s | Next publication after that, s | Worst lag, s |
+| --- | --- | --- |
+| 2.8, 6.0, 4.6 | 1.5, 1.7, 1.3 | 5.4, 8.8, 7.1 |
+| 4.7, 2.8, 6.4 | 1.8, 1.4, 1.4 | Unknown; the lag meter kept asking the frozen leader (true-lag.md) |
+
+The engine needed no change. A first try used the benchmark's own brokers, whose topics have one replica, so it only measured the freeze.
 
 ## Start from a savepoint
 

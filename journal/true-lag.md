@@ -53,3 +53,13 @@ Lost processes are found by comparing the members at two ticks, so one rule cove
   A service worker keeps its six files. A browser installs one only on loopback or with a trusted certificate.
 - The further metadata writes changed the simulator's schedules. One test then showed a race of its own: it damaged a job record while a
   write of the crashed leader was still in flight.
+
+## The outside meter, while a broker is frozen
+
+`weir lag` asked for all partitions' ends in one blocking call. A frozen broker stopped it, and it then dated the records that it had missed from the answer, which is too late.
+It now keeps each partition's answers apart, waits for none, and counts a record's age from the last request that did not see it. Every sample is therefore an upper bound.
+That adds one sample interval to earlier figures, so the interval was halved to 50 ms.
+
+**A wrong guess:** that the admin client finds a new leader. It kept the cached one, and the meter reported 15 s for a freeze that cost 5 to 9 s. A timeout now replaces the client.
+
+Under a backlog that grew from 4 to 39 s at a 2 s interval, `weir status` was 0.5 s above to 1.2 s below an independent meter, whose figures are the maxima of seconds that end up to 1 s later.
