@@ -146,3 +146,39 @@ A profile of `bin/benchmark orders` had 3,250 ns for each event. These parts wer
 | The status that `weir run` polled every 25 ms | 32 | The pause grows with the job's duration |
 
 For writing a short string, the loop over its characters (13 ns) beat `getBytes` with a copy (17) and two forms of a check with a bulk copy (28 and 30).
+
+The result was measured with `bin/benchmark orders --repeats 3 --checkout old=DIR`, on the loaded machine, with all output verified. The figures are thousands of events per CPU-second.
+
+| Events | `4bcc293` | This engine | CPU time, by the medians |
+| --- | --- | --- | --- |
+| 20 million | 196, 203, 180 | 371, 434, 391 | 50%. The target of half is just met; the pairs are 53%, 47% and 46% |
+| 1 million | 59, 53, 56 | 73, 65, 63 | 86%. **Missed**: such a run takes 15 CPU-seconds, of which the large run's rate explains 2.6 |
+
+Nexmark kept its ratios to Flink. In two runs of `benchmarks/nexmark/compare --concurrent --parallelism 3` on 12 vCPUs, with equal checksums,
+the queries 3, 5, 8 and 11 had 2.5, 3.6, 2.5 and 5.6, against 2.2, 3.5, 2.2 and 4.5 at `5aae718` on 6 vCPUs.
+
+### Result for the meter job
+
+**The target of 3 times Flink is still missed.** These are CPU-seconds for 192 million events on 8 vCPUs of the loaded machine, in turns. The last run of this engine was verified.
+
+| `a82cd0e` | `c1ca2a5`, with the changes to timers, rows and snapshots | Flink | Ratio to Flink |
+| --- | --- | --- | --- |
+| 105.8, 101.6, 90.6 | 98.9, 95.4, 88.5 | 230.0, 212.6, 202.1 | 2.3, 2.2, 2.3 |
+
+That is a gain of 2 to 7%, and less than the sum of the single gains. Run at the same time on 6 vCPUs each, the two took 110.2 and 115.8 s against 99.7 and 111.0.
+The wrong guess was that the gains would add up. Some of the shuffle's time reappeared in its callers, which suggests that it had included stalls that now fall on the next instruction.
+
+| Part of the faster of those runs | ns | Bound by |
+| --- | --- | --- |
+| Compilation, and start-up outside the tasks | 60 | The JIT; a job that runs for weeks does not pay it |
+| Fetching, CRC, LZ4 and Kafka's record headers | 57 | The input's bytes |
+| Protobuf and the reading's construction | 34 | About 250 instructions |
+| Clock, screening and writing the shuffle | 58 | Instructions, and stores to lines that another core has read |
+| Cache misses on the batch, the index and the rows | 57 | Memory latency |
+| Reading the batch, the function and the sum | 110 | About 600 instructions |
+| Timers, snapshots and output | 68 | |
+| Collector, scheduling and other | 33 | |
+
+Of these 477 ns, 52 were spent in code that was not optimized yet. `RooflineBenchmark` needs about 160 ns and the target allows about 350 on this machine.
+No part is more than a quarter, and the tuned job, which allocates nothing, is within 10% of the plain one. So the rest of the gap is in calling a function for each record, and in the JIT's warm-up.
+Closing it would take functions on columns, which a plainly written job does not have.
