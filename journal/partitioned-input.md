@@ -28,7 +28,7 @@ CPU-seconds of all engine processes for 1 million meters x 192 rounds, from Kafk
 In the last round on 4 workers, the machine's other load fell after the first run, so only its last two runs compare. The workers spoke over loopback; a slow network would gain more.
 
 The wrong guess was that the network is the larger part. It is the smaller one, also on 4 workers, because a batch of 64 KiB costs little for each record.
-So the network does not explain why four processes cost more than one; each of them starts and compiles the same code.
+So the network does not explain why four processes cost more than one. Each of them starts and compiles the same code.
 
 ## What a real design would add
 

@@ -161,14 +161,14 @@ the queries 3, 5, 8 and 11 had 2.5, 3.6, 2.5 and 5.6, against 2.2, 3.5, 2.2 and 
 
 **The target of 3 times Flink is still missed.** These are CPU-seconds for 192 million events on 8 vCPUs of the loaded machine, in turns. The last run of this engine was verified.
 
-| `a82cd0e` | `c1ca2a5`, with the changes to timers, rows and snapshots | Flink | Ratio to Flink |
+| `a82cd0e` | About `c1ca2a5`, with the changes to timers, rows and snapshots | Flink | Ratio to Flink |
 | --- | --- | --- | --- |
 | 105.8, 101.6, 90.6 | 98.9, 95.4, 88.5 | 230.0, 212.6, 202.1 | 2.3, 2.2, 2.3 |
 
-That is a gain of 2 to 7%, and less than the sum of the single gains. Run at the same time on 6 vCPUs each, the two took 110.2 and 115.8 s against 99.7 and 111.0.
+That is a gain of 2 to 7%, and less than the sum of the single gains. Run at the same time on 6 vCPUs each, the two took 110.2, 115.8 and 127.5 s against 99.7, 111.0 and 109.9, which is 4 to 14%.
 The wrong guess was that the gains would add up. Some of the shuffle's time reappeared in its callers, which suggests that it had included stalls that now fall on the next instruction.
 
-| Part of the faster of those runs | ns | Bound by |
+| Part of the fastest of those runs | ns | Bound by |
 | --- | --- | --- |
 | Compilation, and start-up outside the tasks | 60 | The JIT; a job that runs for weeks does not pay it |
 | Fetching, CRC, LZ4 and Kafka's record headers | 57 | The input's bytes |
@@ -179,6 +179,6 @@ The wrong guess was that the gains would add up. Some of the shuffle's time reap
 | Timers, snapshots and output | 68 | |
 | Collector, scheduling and other | 33 | |
 
-Of these 477 ns, 52 were spent in code that was not optimized yet. `RooflineBenchmark` needs about 160 ns and the target allows about 350 on this machine.
-No part is more than a quarter, and the tuned job, which allocates nothing, is within 10% of the plain one. So the rest of the gap is in calling a function for each record, and in the JIT's warm-up.
+Of these 477 ns, 52 were spent in code that was not optimized yet. The target allows about 370 on this machine, and `RooflineBenchmark` took about 160 on an idle one.
+No part is more than a quarter, and the tuned job, which allocates no reading, is within 10% of the plain one. So the rest of the gap is in calling a function for each record, and in the JIT's warm-up.
 Closing it would take functions on columns, which a plainly written job does not have.
