@@ -77,3 +77,6 @@ LZ4 stays the default, because it takes less CPU time where the network is fast.
 Firing takes about 1 microsecond of CPU time for each timer in a first close, and its profile is flat: the history's insertion 29%, the timer's removal 24%, the open window's lookup 23% and the row 17%.
 The JIT takes a quarter to a third of all CPU time during that close, because the derived codecs and getters are method handles that are slow until they are compiled. That code, and the map in the row, came
 with the plainly written job, and are the probable cause of the regression from 4bcc293; no run isolated it.
+
+A compilation log of one first close, on a busy machine, shows the same: the optimized `processTimer` arrived 2 s after its first use, when the close was nearly over, and the first task to finish
+deoptimized `findDueTimer` for the others. A process's later closes should be faster, but none was measured at full size. Warming that path before the first close is the next step; it was not tried.
