@@ -58,6 +58,9 @@ Change 2 has only one pair of runs, on a busy machine and before change 3: 3.0 s
 
 LZ4 stays the default, because it takes less CPU time where the network is fast. zstd pays where a byte costs 15 ns at each end, as in the test cluster's tunnels.
 
+Change 2 has a cost: only writers run the encoder now, so a worker that becomes one in a recovery ran it cold. On one core, its first 30,000 rows with zstd took 410, 380 and 470 ms of CPU time.
+Each worker therefore encodes sample rows once, at its first attempt, for about 460 ms. The same rows then take 110, 90 and 80 ms.
+
 ## Rejected without building
 
 - **Moving the window to the history with the next reading**, so that the close writes no state at all. One time's entries would then be spread over up to 75 runs, which have no

@@ -12,6 +12,7 @@ import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.sink.chunk.EncoderWarmUp;
 import dev.weir.connectors.kafka.sink.chunk.StagedRowWriter;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
@@ -160,6 +161,7 @@ public final class KafkaSink implements Sink {
   @Override
   public void warmUpWriter() throws IOException {
     if (IS_WARMED_UP.getAndSet(true)) return;
+    EncoderWarmUp.encodeSampleRows(settings.compression());
     try (RetryingClient client = createClient()) {
       var _ = client.fetchMetadata(List.of(settings.getCommitsTopicName()));
     }

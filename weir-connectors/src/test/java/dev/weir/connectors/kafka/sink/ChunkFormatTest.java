@@ -14,6 +14,7 @@ import dev.weir.connectors.json.JsonRowEncoder;
 import dev.weir.connectors.kafka.sink.TestOutput.Row;
 import dev.weir.connectors.kafka.sink.chunk.BatchFormat;
 import dev.weir.connectors.kafka.sink.chunk.BatchIterator;
+import dev.weir.connectors.kafka.sink.chunk.EncoderWarmUp;
 import dev.weir.connectors.kafka.sink.chunk.StagedRowWriter;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
@@ -184,6 +185,13 @@ class ChunkFormatTest {
       records.addAll(sealAndDescribeRecords(batch));
     }
     return records;
+  }
+
+  /** A worker ignores a failure of the warm-up. */
+  @Example
+  void warmsUpWithBothCompressions() throws IOException {
+    assertThat(EncoderWarmUp.encodeSampleRows(Compression.lz4().build())).isEqualTo(20_000);
+    assertThat(EncoderWarmUp.encodeSampleRows(Compression.zstd().build())).isEqualTo(20_000);
   }
 
   @Example
