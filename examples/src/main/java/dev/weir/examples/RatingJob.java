@@ -3,22 +3,26 @@ package dev.weir.examples;
 import dev.weir.api.*;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.ValueState;
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
 
 /**
  * Rates meter readings by time of use. A keyed table has each meter's contract, and a broadcast
- * table has the tariffs. Money is counted in millionths of the currency unit.
+ * table has the tariffs. Charges are exact; rounding is left to the invoice.
  */
 public final class RatingJob implements Job {
   record Reading(long meterId, Instant time, long energyWh) {}
 
   record Contract(String tariff) {}
 
-  /** The peak price applies from the local hour {@code peakStart} until {@code peakEnd}. */
+  /**
+   * Prices are for one kWh. The peak price applies from the local hour {@code peakStart} until
+   * {@code peakEnd}.
+   */
   record Tariff(
-      String zone, int peakStart, int peakEnd, long peakMicrosPerWh, long offPeakMicrosPerWh) {
+      String zone, int peakStart, int peakEnd, BigDecimal peakPrice, BigDecimal offPeakPrice) {
     Tariff {
       if (peakStart < 0 || peakStart > peakEnd || peakEnd > 24)
         throw new IllegalArgumentException("expected 0 <= peak_start <= peak_end <= 24");
@@ -29,13 +33,13 @@ public final class RatingJob implements Job {
       }
     }
 
-    long getMicrosPerWh(Instant time) {
+    BigDecimal getPrice(Instant time) {
       int hour = time.atZone(ZoneId.of(zone)).getHour();
-      return hour >= peakStart && hour < peakEnd ? peakMicrosPerWh : offPeakMicrosPerWh;
+      return hour >= peakStart && hour < peakEnd ? peakPrice : offPeakPrice;
     }
   }
 
-  record Total(long meterId, long energyWh, long chargeMicros) {}
+  record Total(long meterId, long energyWh, BigDecimal charge) {}
 
   private static final OutputTag<Reading> UNRATED = new OutputTag<>("unrated");
 
@@ -89,13 +93,15 @@ public final class RatingJob implements Job {
         context.emitRecord(UNRATED, reading);
         return;
       }
-      long micros = Math.multiplyExact(reading.energyWh(), tariff.getMicrosPerWh(reading.time()));
-      Total previous = totalState.getValueOrDefault(new Total(reading.meterId(), 0, 0));
+      BigDecimal energyKwh = BigDecimal.valueOf(reading.energyWh()).movePointLeft(3);
+      BigDecimal charge = energyKwh.multiply(tariff.getPrice(reading.time()));
+      Total previous =
+          totalState.getValueOrDefault(new Total(reading.meterId(), 0, BigDecimal.ZERO));
       Total total =
           new Total(
               reading.meterId(),
               Math.addExact(previous.energyWh(), reading.energyWh()),
-              Math.addExact(previous.chargeMicros(), micros));
+              previous.charge().add(charge));
       totalState.setValue(total);
       context.emitRecord(total);
     }

@@ -9,6 +9,7 @@ import dev.weir.examples.RatingJob.Tariff;
 import dev.weir.testkit.JobHarness;
 import dev.weir.testkit.JobResult;
 import dev.weir.testkit.TestInput;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +22,11 @@ class RatingJobTest {
   void ratesByLocalHourWithLatestRowsThroughFailures(long seed) {
     List<TableChange<String, Tariff>> tariffs =
         List.of(
-            new TableChange<>("evening", new Tariff("Europe/Berlin", 17, 21, 420, 180)),
-            new TableChange<>("free", new Tariff("UTC", 0, 0, 0, 0)));
+            new TableChange<>(
+                "evening",
+                new Tariff(
+                    "Europe/Berlin", 17, 21, new BigDecimal("0.42"), new BigDecimal("0.18"))),
+            new TableChange<>("free", new Tariff("UTC", 0, 0, BigDecimal.ZERO, BigDecimal.ZERO)));
     List<TableChange<Long, Contract>> contracts =
         List.of(
             new TableChange<>(1L, new Contract("evening")),
@@ -49,8 +53,8 @@ class RatingJobTest {
     assertThat(result.getRecoveryCount()).isPositive();
     assertThat(result.getRows("totals"))
         .containsExactlyInAnyOrder(
-            Map.of("meter_id", 1L, "energy_wh", 300L, "charge_micros", 100L * 180 + 200 * 420),
-            Map.of("meter_id", 2L, "energy_wh", 300L, "charge_micros", 0L));
+            Map.of("meter_id", 1L, "energy_wh", 300L, "charge", "0.10200"),
+            Map.of("meter_id", 2L, "energy_wh", 300L, "charge", "0.000"));
     assertThat(result.getRows("unrated"))
         .containsExactly(Map.of("meter_id", 3L, "time", peakStart.toString(), "energy_wh", 400L));
   }

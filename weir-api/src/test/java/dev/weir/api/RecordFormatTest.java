@@ -13,6 +13,7 @@ import java.time.DayOfWeek;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -109,13 +110,13 @@ class RecordFormatTest {
 
   @Test
   void refusesUnsupportedComponents() {
-    record Tagged(List<String> tags) {}
+    record Tagged(List<Set<String>> tags) {}
     assertThatThrownBy(() -> RowFormat.forRecord(Tagged.class))
         .isInstanceOf(ConfigurationException.class)
-        .hasMessageContaining("Tagged.tags has the type java.util.List");
+        .hasMessageContaining("Tagged.tags has the type java.util.Set");
     assertThatThrownBy(() -> InputFormat.forRecord(Tagged.class))
         .isInstanceOf(ConfigurationException.class)
-        .hasMessageContaining("Tagged.tags has the type java.util.List");
+        .hasMessageContaining("Tagged.tags has the type java.util.Set");
     assertThatThrownBy(() -> RowFormat.forRecord(Visit.class))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining("Visit.score is nullable");

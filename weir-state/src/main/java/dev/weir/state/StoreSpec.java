@@ -21,8 +21,30 @@ public record StoreSpec(
     KeyGroupRange keyGroups,
     ObjectNames.Namer namer,
     long firstCheckpoint,
-    List<StateHandle> restoredHandles) {
+    List<StateHandle> restoredHandles,
+    StoredSchemas schemas) {
+  /** Creates the specification of a store whose states are encoded as they are declared. */
+  public StoreSpec(
+      String jobId,
+      ObjectStore objects,
+      String taskName,
+      KeyGroupRange keyGroups,
+      ObjectNames.Namer namer,
+      long firstCheckpoint,
+      List<StateHandle> restoredHandles) {
+    this(
+        jobId,
+        objects,
+        taskName,
+        keyGroups,
+        namer,
+        firstCheckpoint,
+        restoredHandles,
+        StoredSchemas.NONE);
+  }
+
   public StoreSpec withKeyGroups(KeyGroupRange range) {
-    return new StoreSpec(jobId, objects, taskName, range, namer, firstCheckpoint, restoredHandles);
+    return new StoreSpec(
+        jobId, objects, taskName, range, namer, firstCheckpoint, restoredHandles, schemas);
   }
 }

@@ -16,6 +16,7 @@ final class TestStores implements AutoCloseable {
   private final List<KeyedStore> stores = new ArrayList<>();
   private List<StateHandle> savedHandles = List.of();
   private long checkpoint;
+  StoredSchemas schemas = StoredSchemas.NONE;
 
   TestStores(Path cacheDirectory, long memoryBudgetBytes, long diskBudgetBytes) {
     StateSettings settings = new StateSettings(cacheDirectory, memoryBudgetBytes, diskBudgetBytes);
@@ -36,7 +37,8 @@ final class TestStores implements AutoCloseable {
                 range,
                 new ObjectNames.Namer(stores.size() + 1, "nonce"),
                 checkpoint + 1,
-                savedHandles)));
+                savedHandles,
+                schemas)));
     return stores.getLast();
   }
 

@@ -37,7 +37,9 @@ final class RatingRun implements AutoCloseable {
   private static final int TARIFF_COUNT = 4;
   private static final int PARTITION_COUNT = 2;
 
-  /** {@code value} is a tariff's price, a contract's tariff or a reading's energy. */
+  /**
+   * {@code value} is a tariff's price in thousandths, a contract's tariff or a reading's energy.
+   */
   private record Entry(String source, int key, Integer value, Future<RecordMetadata> metadata) {
     boolean isCoveredBy(JsonNode offsets) throws Exception {
       String prefix = source.equals("readings") ? "" : source + "/";
@@ -140,7 +142,7 @@ final class RatingRun implements AutoCloseable {
         switch (source) {
           case "tariffs" ->
               """
-              {"zone":"UTC","peak_start":17,"peak_end":21,"peak_micros_per_wh":%2$d,"off_peak_micros_per_wh":1}""";
+              {"zone":"UTC","peak_start":17,"peak_end":21,"peak_price":%2$de-3,"off_peak_price":0.001}""";
           case "contracts" -> "{\"tariff\":\"%2$d\"}";
           default -> "{\"meter_id\":%d,\"time\":\"2027-01-04T18:00:00Z\",\"energy_wh\":%d}";
         };
@@ -179,7 +181,9 @@ final class RatingRun implements AutoCloseable {
         appliedChangeCount++;
       }
       for (JsonNode row : readRows(checkpoint.resolve("totals")))
-        charges.put(row.get("meter_id").asInt(), row.get("charge_micros").asLong());
+        charges.put(
+            row.get("meter_id").asInt(),
+            row.get("charge").decimalValue().movePointRight(6).longValueExact());
       assertThat(charges).as("%s", checkpoint).isEqualTo(expectedCharges);
       assertThat(readRows(checkpoint.resolve("unrated"))).hasSize(expectedUnratedCount);
     }

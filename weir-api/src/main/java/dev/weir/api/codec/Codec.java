@@ -28,4 +28,23 @@ public interface Codec<T> {
   default boolean canReadSchema(String savedSchema) {
     return getSchema().equals(savedSchema);
   }
+
+  /** Returns whether each key that was saved with {@code savedSchema} still has the same bytes. */
+  default boolean canReadKeySchema(String savedSchema) {
+    return getSchema().equals(savedSchema);
+  }
+
+  /**
+   * Returns the codec for a state that was saved with {@code savedSchema}. A derived codec keeps
+   * the stored index of each enum constant this way. The result must still pass {@link
+   * #canReadSchema}.
+   */
+  default Codec<T> adaptToSchema(String savedSchema) {
+    return this;
+  }
+
+  /** Returns false if equal values can have different bytes. Such a key type is refused. */
+  default boolean isValidForKeys() {
+    return true;
+  }
 }

@@ -1,8 +1,10 @@
 package dev.weir.api.codec;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.api.codec.DerivedEncoding.IntegerWidth;
 import dev.weir.api.internal.ClassCopies;
 import java.lang.invoke.MethodHandles;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -44,24 +46,38 @@ public final class Codecs {
 
     @Override
     protected Codec<?> computeValue(Class<?> type) {
-      DerivedEncoding encoding = DerivedEncoding.deriveEncoding(type, width).castTo(Object.class);
-      return ClassCopies.createInstance(
-          ClassCopies.defineCopy(MethodHandles.lookup(), DerivedCodec.class, encoding),
-          type,
-          width);
+      return deriveCodec(type, width, List.of());
     }
   }
 
   private Codecs() {}
 
+  static <T> Codec<T> deriveCodec(
+      Class<?> type, IntegerWidth width, List<List<String>> enumOrders) {
+    DerivedEncoding encoding =
+        DerivedEncoding.deriveEncoding(type, width, enumOrders).castTo(Object.class);
+    return ClassCopies.createInstance(
+        ClassCopies.defineCopy(MethodHandles.lookup(), DerivedCodec.class, encoding), type, width);
+  }
+
+  /** Throws {@link ConfigurationException} unless {@code codec} {@link Codec#isValidForKeys}. */
+  public static void checkKeyCodec(Codec<?> codec) {
+    if (codec.isValidForKeys()) return;
+    throw new ConfigurationException(
+        ("The type %s cannot be a key: equal decimals can differ in scale, and equal maps in order."
+                + " Use a long or a String, such as stripTrailingZeros().toPlainString(), or a sorted List.")
+            .formatted(codec.getSchema()));
+  }
+
   /**
    * Derives the codec of a record. Components may be primitives, their boxes, {@code String},
-   * {@code byte[]}, {@code Instant}, enums, records and {@code List}s of these, and may be null.
-   * Equal values have equal bytes, so the codec is valid for keys.
+   * {@code byte[]}, {@code BigDecimal}, {@code Instant}, {@code LocalDate}, {@code UUID}, enums,
+   * records, and {@code List}s and {@code Map}s of these, and may be null. The codec is valid for
+   * keys unless the record contains a {@code BigDecimal} or a {@code Map}.
    *
-   * <p>A record, also a nested one, may gain components at its end and still read saved state; the
-   * new components are then 0, false or null. Any other change, and any change of a key, is
-   * refused.
+   * <p>An enum may gain constants, and a record, also a nested one, may gain components at its end,
+   * and still read saved state; the new components are then 0, false or null. A key may only gain
+   * enum constants. Any other change is refused.
    *
    * @throws dev.weir.api.ConfigurationException if a component has another type
    */

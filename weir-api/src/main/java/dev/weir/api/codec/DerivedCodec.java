@@ -4,6 +4,8 @@ import dev.weir.api.internal.ClassCopies;
 import dev.weir.api.internal.FixedLayout;
 import dev.weir.api.internal.RecordReflection;
 import java.lang.invoke.MethodHandles;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +18,20 @@ final class DerivedCodec<T> implements FixedLayout.DerivedType<T> {
       ClassCopies.getConstant(MethodHandles.lookup(), 0, DerivedEncoding.class);
 
   private final String schema = ENCODING.schema();
-  private final @Nullable Class<?> layoutClass;
+  private final Class<?> type;
+  private final DerivedEncoding.IntegerWidth width;
+
+  /** By schema. A template cannot have a lambda, so this is no concurrent map. */
+  private final Map<String, Codec<T>> adaptedCodecs = new HashMap<>();
 
   DerivedCodec(Class<?> type, DerivedEncoding.IntegerWidth width) {
-    layoutClass = width == DerivedEncoding.IntegerWidth.FIXED ? type : null;
+    this.type = type;
+    this.width = width;
   }
 
   @Override
   public @Nullable Class<?> getLayoutClass() {
-    return layoutClass;
+    return width == DerivedEncoding.IntegerWidth.FIXED ? type : null;
   }
 
   @Override
@@ -57,29 +64,33 @@ final class DerivedCodec<T> implements FixedLayout.DerivedType<T> {
     return schema;
   }
 
-  /** Accepts {@code savedSchema} if it differs only by lacking the last fields of some records. */
+  @Override
+  public boolean isValidForKeys() {
+    return ENCODING.isValidForKeys();
+  }
+
+  /** Accepts a schema that lacks only the last fields of records and the last enum constants. */
   @Override
   public boolean canReadSchema(String savedSchema) {
-    int index = 0;
-    for (int savedIndex = 0; savedIndex < savedSchema.length(); savedIndex++) {
-      char savedCharacter = savedSchema.charAt(savedIndex);
-      if (index == schema.length()) return false;
-      if (savedCharacter == ')' && isBetweenFields(index)) index = findRecordEnd(index);
-      if (savedCharacter != schema.charAt(index++)) return false;
-    }
-    return index == schema.length();
+    return schema.equals(DerivedSchemas.continueSchema(schema, savedSchema));
   }
 
-  private boolean isBetweenFields(int index) {
-    return schema.charAt(index) == ',' || schema.startsWith("(", index - 1);
+  @Override
+  public boolean canReadKeySchema(String savedSchema) {
+    return canReadSchema(savedSchema) && DerivedSchemas.isEqualExceptEnums(schema, savedSchema);
   }
 
-  /** Returns the index of the parenthesis that closes the record around {@code startIndex}. */
-  private int findRecordEnd(int startIndex) {
-    int depth = 0;
-    for (int index = startIndex; ; index++) {
-      if (schema.charAt(index) == '(') depth++;
-      if (schema.charAt(index) == ')' && depth-- == 0) return index;
+  @Override
+  public Codec<T> adaptToSchema(String savedSchema) {
+    String storedSchema = DerivedSchemas.continueSchema(schema, savedSchema);
+    if (storedSchema == null || storedSchema.equals(schema)) return this;
+    synchronized (adaptedCodecs) {
+      Codec<T> codec = adaptedCodecs.get(storedSchema);
+      if (codec == null) {
+        codec = Codecs.deriveCodec(type, width, DerivedSchemas.listEnums(storedSchema));
+        adaptedCodecs.put(storedSchema, codec);
+      }
+      return codec;
     }
   }
 }

@@ -7,7 +7,6 @@ import static java.lang.invoke.MethodHandles.foldArguments;
 import static java.lang.invoke.MethodHandles.guardWithTest;
 import static java.lang.invoke.MethodHandles.insertArguments;
 import static java.lang.invoke.MethodType.methodType;
-import static java.util.stream.Collectors.joining;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.internal.RecordReflection;
@@ -16,12 +15,17 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -33,8 +37,10 @@ import java.util.stream.Stream;
  *
  * @param writer has the type {@code (T, BinaryOutput) void}
  * @param reader has the type {@code (BinaryInput) T}
+ * @param isValidForKeys false if the type contains a decimal or a map
  */
-record DerivedEncoding(String schema, MethodHandle writer, MethodHandle reader) {
+record DerivedEncoding(
+    String schema, MethodHandle writer, MethodHandle reader, boolean isValidForKeys) {
   /** The suffix of each type's methods in {@link ValueEncodings}; in lower case, its schema. */
   private static final Map<Class<?>, String> SCALAR_NAMES =
       Map.ofEntries(
@@ -48,7 +54,10 @@ record DerivedEncoding(String schema, MethodHandle writer, MethodHandle reader) 
           Map.entry(double.class, "Double"),
           Map.entry(String.class, "String"),
           Map.entry(byte[].class, "Bytes"),
-          Map.entry(Instant.class, "Instant"));
+          Map.entry(Instant.class, "Instant"),
+          Map.entry(BigDecimal.class, "Decimal"),
+          Map.entry(LocalDate.class, "Date"),
+          Map.entry(UUID.class, "Uuid"));
 
   private static final Map<Class<?>, String> VARIABLE_WIDTH_NAMES =
       Map.of(int.class, "VarInt", long.class, "VarLong");
@@ -59,67 +68,105 @@ record DerivedEncoding(String schema, MethodHandle writer, MethodHandle reader) 
     VARIABLE
   }
 
-  /** Derives the encoding of non-null values, or throws {@link ConfigurationException}. */
-  static DerivedEncoding deriveEncoding(Class<?> type, IntegerWidth width) {
-    return deriveEncoding(type, width, "the value", List.of());
+  /** {@code enumOrders} has the stored order of each enum, by its position in the schema. */
+  private record Options(IntegerWidth width, Iterator<List<String>> enumOrders) {}
+
+  /**
+   * Derives the encoding of non-null values, or throws {@link ConfigurationException}. If {@code
+   * enumOrders} is empty, each enum's constants are numbered as they are declared.
+   */
+  static DerivedEncoding deriveEncoding(
+      Class<?> type, IntegerWidth width, List<List<String>> enumOrders) {
+    return deriveEncoding(type, new Options(width, enumOrders.iterator()), "the value", List.of());
   }
 
   private static DerivedEncoding deriveEncoding(
-      Type type, IntegerWidth width, String location, List<Class<?>> enclosingRecords) {
-    if (type instanceof ParameterizedType generic && generic.getRawType() == List.class) {
-      return deriveList(
-          deriveEncoding(generic.getActualTypeArguments()[0], width, location, enclosingRecords));
+      Type type, Options options, String location, List<Class<?>> enclosingRecords) {
+    if (type instanceof ParameterizedType generic
+        && (generic.getRawType() == List.class || generic.getRawType() == Map.class)) {
+      List<DerivedEncoding> arguments = new ArrayList<>();
+      for (Type argument : generic.getActualTypeArguments()) {
+        arguments.add(
+            deriveEncoding(argument, options, location, enclosingRecords)
+                .allowNull()
+                .castTo(Object.class));
+      }
+      return generic.getRawType() == List.class
+          ? deriveList(arguments.getFirst())
+          : deriveMap(arguments.getFirst(), arguments.getLast());
     }
     if (type instanceof Class<?> rawType) {
       Class<?> scalarType = methodType(rawType).unwrap().returnType();
       String name = SCALAR_NAMES.get(scalarType);
-      if (width == IntegerWidth.VARIABLE)
+      if (options.width == IntegerWidth.VARIABLE)
         name = VARIABLE_WIDTH_NAMES.getOrDefault(scalarType, name);
       if (name != null) {
         return new DerivedEncoding(
                 name.toLowerCase(Locale.ROOT),
                 findHandle("write" + name),
-                findHandle("read" + name))
+                findHandle("read" + name),
+                rawType != BigDecimal.class)
             .castTo(rawType);
       }
-      if (rawType.isEnum()) return deriveEnum(rawType);
+      if (rawType.isEnum()) return deriveEnum(rawType, options.enumOrders);
       if (enclosingRecords.contains(rawType)) {
         throw new ConfigurationException(
             "Cannot derive a codec: %s makes the record %s recursive. Implement Codec instead."
                 .formatted(location, rawType.getSimpleName()));
       }
-      if (rawType.isRecord()) return deriveRecord(rawType, width, enclosingRecords);
+      if (rawType.isRecord()) return deriveRecord(rawType, options, enclosingRecords);
     }
     throw new ConfigurationException(
         ("Cannot derive a codec: %s has the type %s; expected a primitive, its box, String, byte[],"
-                + " Instant, an enum, a non-generic record or a List of these. Change the type, or"
-                + " implement Codec.")
+                + " BigDecimal, Instant, LocalDate, UUID, an enum, a non-generic record, or a List or"
+                + " Map of these. Change the type, or implement Codec.")
             .formatted(location, type.getTypeName()));
   }
 
-  private static DerivedEncoding deriveEnum(Class<?> type) {
-    Object[] constants = type.getEnumConstants();
-    String schema =
-        Arrays.stream(constants)
-            .map(constant -> ((Enum<?>) constant).name())
-            .collect(joining("|", "enum[", "]"));
+  private static DerivedEncoding deriveEnum(Class<?> type, Iterator<List<String>> enumOrders) {
+    Enum<?>[] constants = (Enum<?>[]) type.getEnumConstants();
+    List<String> declaredNames = Arrays.stream(constants).map(Enum::name).toList();
+    List<String> names = enumOrders.hasNext() ? enumOrders.next() : declaredNames;
+    Arrays.sort(constants, Comparator.comparingInt(constant -> names.indexOf(constant.name())));
+    MethodHandle writer =
+        names.equals(declaredNames)
+            ? findHandle("writeEnum")
+            : findHandle("writeReorderedEnum")
+                .bindTo(declaredNames.stream().mapToInt(names::indexOf).toArray());
     return new DerivedEncoding(
-            schema, findHandle("writeEnum"), findHandle("readEnum").bindTo(constants))
+            DerivedSchemas.formatEnum(names),
+            writer,
+            findHandle("readEnum").bindTo(constants),
+            true)
         .castTo(type);
   }
 
-  private static DerivedEncoding deriveList(DerivedEncoding presentElement) {
-    DerivedEncoding element = presentElement.allowNull().castTo(Object.class);
+  private static DerivedEncoding deriveList(DerivedEncoding element) {
     return new DerivedEncoding(
         "list<" + element.schema + ">",
         findHandle("writeList").bindTo(element.writer),
-        findHandle("readList").bindTo(element.reader));
+        findHandle("readList").bindTo(element.reader),
+        element.isValidForKeys);
+  }
+
+  private static DerivedEncoding deriveMap(DerivedEncoding key, DerivedEncoding value) {
+    return new DerivedEncoding(
+        "map<" + key.schema + ";" + value.schema + ">",
+        findHandle("writeMap").bindTo(key.writer).bindTo(value.writer),
+        findHandle("readMap").bindTo(key.reader).bindTo(value.reader),
+        false);
   }
 
   private static DerivedEncoding deriveRecord(
-      Class<?> type, IntegerWidth width, List<Class<?>> enclosingRecords) {
+      Class<?> type, Options options, List<Class<?>> enclosingRecords) {
     List<Class<?>> records = Stream.concat(enclosingRecords.stream(), Stream.of(type)).toList();
     List<RecordComponent> components = RecordReflection.listComponents(type);
+    List<DerivedEncoding> fields = new ArrayList<>();
+    for (RecordComponent component : components) {
+      String location = RecordReflection.describeComponent(component);
+      fields.add(
+          deriveEncoding(component.getGenericType(), options, location, records).allowNull());
+    }
     List<String> fieldSchemas = new ArrayList<>();
     MethodHandle writer = empty(methodType(void.class, type, BinaryOutput.class));
     // The reader's parameters are the fields that are still unbound, the stored count and the
@@ -133,13 +180,7 @@ record DerivedEncoding(String schema, MethodHandle writer, MethodHandle reader) 
     // A folded handle runs before its target, so the last field is folded in first.
     for (int index = components.size() - 1; index >= 0; index--) {
       RecordComponent component = components.get(index);
-      DerivedEncoding field =
-          deriveEncoding(
-                  component.getGenericType(),
-                  width,
-                  RecordReflection.describeComponent(component),
-                  records)
-              .allowNull();
+      DerivedEncoding field = fields.get(index);
       fieldSchemas.addFirst(component.getName() + ":" + field.schema);
       writer =
           foldArguments(
@@ -154,10 +195,11 @@ record DerivedEncoding(String schema, MethodHandle writer, MethodHandle reader) 
         foldArguments(writer, 1, insertArguments(findHandle("writeCount"), 0, components.size()));
     return new DerivedEncoding(
         "record(" + String.join(",", fieldSchemas) + ")",
-        width == IntegerWidth.FIXED
+        options.width == IntegerWidth.FIXED
             ? PrimitiveRecordWriter.specializeWriter(writer, components)
             : writer,
-        foldArguments(reader, findHandle("readCount")));
+        foldArguments(reader, findHandle("readCount")),
+        fields.stream().allMatch(DerivedEncoding::isValidForKeys));
   }
 
   /** Returns this encoding with a presence byte, unless its type is primitive. */
@@ -168,14 +210,16 @@ record DerivedEncoding(String schema, MethodHandle writer, MethodHandle reader) 
     return new DerivedEncoding(
         schema + "?",
         guardWithTest(presenceWriter, writer, empty(writer.type())),
-        guardWithTest(findHandle("readBoolean"), reader, empty(reader.type())));
+        guardWithTest(findHandle("readBoolean"), reader, empty(reader.type())),
+        isValidForKeys);
   }
 
   DerivedEncoding castTo(Class<?> type) {
     return new DerivedEncoding(
         schema,
         writer.asType(methodType(void.class, type, BinaryOutput.class)),
-        reader.asType(methodType(type, BinaryInput.class)));
+        reader.asType(methodType(type, BinaryInput.class)),
+        isValidForKeys);
   }
 
   private static MethodHandle findHandle(String name) {

@@ -1,14 +1,21 @@
 package dev.weir.api.codec;
 
 import java.lang.invoke.MethodHandle;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The stored encodings of derived codecs, which {@link DerivedEncoding} finds by method name. Equal
- * values have equal bytes. Changing an encoding requires a new name in the schema.
+ * values have equal bytes, except for decimals and maps. Changing an encoding requires a new name
+ * in the schema.
  */
 final class ValueEncodings {
   private ValueEncodings() {}
@@ -119,9 +126,42 @@ final class ValueEncodings {
     return Instant.ofEpochSecond(input.readLong(), input.readInt());
   }
 
+  static void writeDecimal(BigDecimal value, BinaryOutput output) {
+    output.writeSignedVarLong(value.scale());
+    output.writeByteArray(value.unscaledValue().toByteArray());
+  }
+
+  static BigDecimal readDecimal(BinaryInput input) {
+    int scale = (int) input.readSignedVarLong();
+    return new BigDecimal(new BigInteger(input.readByteArray()), scale);
+  }
+
+  static void writeDate(LocalDate value, BinaryOutput output) {
+    output.writeSignedVarLong(value.toEpochDay());
+  }
+
+  static LocalDate readDate(BinaryInput input) {
+    return LocalDate.ofEpochDay(input.readSignedVarLong());
+  }
+
+  static void writeUuid(UUID value, BinaryOutput output) {
+    output.writeLong(value.getMostSignificantBits());
+    output.writeLong(value.getLeastSignificantBits());
+  }
+
+  static UUID readUuid(BinaryInput input) {
+    return new UUID(input.readLong(), input.readLong());
+  }
+
   @SuppressWarnings("EnumOrdinal") // The schema lists the constants in order.
   static void writeEnum(Enum<?> value, BinaryOutput output) {
     output.writeVarLong(value.ordinal());
+  }
+
+  /** Writes an enum whose schema lists the constants in another order than its declaration. */
+  @SuppressWarnings("EnumOrdinal")
+  static void writeReorderedEnum(int[] indexesByOrdinal, Enum<?> value, BinaryOutput output) {
+    output.writeVarLong(indexesByOrdinal[value.ordinal()]);
   }
 
   static Object readEnum(Object[] constants, BinaryInput input) {
@@ -159,5 +199,25 @@ final class ValueEncodings {
     List<Object> list = new ArrayList<>(size);
     for (int index = 0; index < size; index++) list.add((Object) elementReader.invokeExact(input));
     return list;
+  }
+
+  static void writeMap(
+      MethodHandle keyWriter, MethodHandle valueWriter, Map<?, ?> map, BinaryOutput output)
+      throws Throwable {
+    writeCount(map.size(), output);
+    for (Map.Entry<?, ?> entry : map.entrySet()) {
+      keyWriter.invokeExact((Object) entry.getKey(), output);
+      valueWriter.invokeExact((Object) entry.getValue(), output);
+    }
+  }
+
+  /** The result iterates in the order in which the entries were written. */
+  static Map<?, ?> readMap(MethodHandle keyReader, MethodHandle valueReader, BinaryInput input)
+      throws Throwable {
+    int size = readCount(input);
+    Map<Object, Object> map = LinkedHashMap.newLinkedHashMap(size);
+    for (int index = 0; index < size; index++)
+      map.put((Object) keyReader.invokeExact(input), (Object) valueReader.invokeExact(input));
+    return map;
   }
 }

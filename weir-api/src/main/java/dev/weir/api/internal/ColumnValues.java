@@ -15,14 +15,18 @@ public final class ColumnValues {
     DOUBLE,
     BOOLEAN,
     STRING,
-    INSTANT;
+    INSTANT,
+    DATE,
+    UUID,
+    DECIMAL,
+    JSON;
 
     public static Type fromColumn(Column<?> column) {
       return switch (column) {
         case Column.OfLong<?> _ -> LONG;
         case Column.OfDouble<?> _ -> DOUBLE;
         case Column.OfBoolean<?> _ -> BOOLEAN;
-        case Column.OfString<?> text -> text.isInstant() ? INSTANT : STRING;
+        case Column.OfString<?> text -> valueOf(text.type().name());
       };
     }
 
@@ -33,7 +37,8 @@ public final class ColumnValues {
         case LONG -> new Column.OfLong<>(name, getter);
         case DOUBLE -> new Column.OfDouble<>(name, getter);
         case BOOLEAN -> new Column.OfBoolean<>(name, getter);
-        case STRING, INSTANT -> new Column.OfString<>(name, getter, this == INSTANT);
+        case STRING, INSTANT, DATE, UUID, DECIMAL, JSON ->
+            new Column.OfString<>(name, getter, Column.TextType.valueOf(name()));
       };
     }
   }

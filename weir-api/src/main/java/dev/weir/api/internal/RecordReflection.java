@@ -4,6 +4,7 @@ import dev.weir.api.ConfigurationException;
 import java.lang.annotation.Annotation;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InaccessibleObjectException;
 import java.lang.reflect.Method;
@@ -11,7 +12,6 @@ import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Stream;
 
 /** Finds the components, accessors and canonical constructor of a record of any visibility. */
 public final class RecordReflection {
@@ -60,9 +60,12 @@ public final class RecordReflection {
 
   /** Returns whether {@code component} has a runtime annotation named {@code Nullable}. */
   public static boolean isNullable(RecordComponent component) {
-    return Stream.of(
-            component.getAnnotatedType().getAnnotations(), component.getAccessor().getAnnotations())
-        .flatMap(Arrays::stream)
+    return isNullable(component.getAnnotatedType()) || isNullable(component.getAccessor());
+  }
+
+  /** Returns whether {@code element} has a runtime annotation named {@code Nullable}. */
+  public static boolean isNullable(AnnotatedElement element) {
+    return Arrays.stream(element.getAnnotations())
         .map(Annotation::annotationType)
         .anyMatch(annotationType -> annotationType.getSimpleName().equals("Nullable"));
   }
@@ -73,6 +76,15 @@ public final class RecordReflection {
         .getName()
         .replaceAll("(?<=[\\p{Ll}\\d])(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})", "_")
         .toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns each component's {@link #formatFieldName}, and refuses names that repeat. */
+  public static List<String> listFieldNames(Class<?> type) {
+    List<String> names =
+        listComponents(type).stream().map(RecordReflection::formatFieldName).toList();
+    if (names.stream().distinct().count() != names.size())
+      throw new ConfigurationException("Field names repeat in " + names);
+    return names;
   }
 
   /** Returns a name such as {@code Order.amount}, for messages. */

@@ -117,6 +117,14 @@ public final class SessionWindowOperator<K, A, R> implements KeyedFunction<K, Pa
     }
 
     @Override
+    public Codec<List<Session<A>>> adaptToSchema(String savedSchema) {
+      if (!savedSchema.startsWith(schemaPrefix)) return this;
+      return new SessionsCodec<>(
+          schemaPrefix,
+          accumulatorCodec.adaptToSchema(savedSchema.substring(schemaPrefix.length())));
+    }
+
+    @Override
     public boolean canReadSchema(String savedSchema) {
       return savedSchema.startsWith(schemaPrefix)
           && accumulatorCodec.canReadSchema(savedSchema.substring(schemaPrefix.length()));

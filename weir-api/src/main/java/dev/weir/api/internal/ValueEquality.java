@@ -11,7 +11,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Objects;
+import java.util.UUID;
 
 /**
  * Recognizes keys that no codec can distinguish, which is cheaper than encoding them
@@ -62,7 +64,9 @@ final class ValueEquality {
         methodType(type).unwrap().returnType().isPrimitive()
             || type.isEnum()
             || type == String.class
-            || type == Instant.class;
+            || type == Instant.class
+            || type == LocalDate.class
+            || type == UUID.class;
     if (!isScalar) return createConstantComparison(false);
     try {
       return MethodHandles.lookup().findStatic(Objects.class, "equals", COMPARISON_TYPE);

@@ -18,16 +18,38 @@ public sealed interface Column<T> {
   /** A boolean column. */
   record OfBoolean<T>(String name, Predicate<? super T> getter) implements Column<T> {}
 
-  /**
-   * A text column.
-   *
-   * @param isInstant whether the text is a result of {@link java.time.Instant#toString}, which a
-   *     sink may store in its own type for times
-   */
-  record OfString<T>(String name, Function<? super T, String> getter, boolean isInstant)
+  /** A column whose values are text, in the spelling that {@code type} defines. */
+  record OfString<T>(String name, Function<? super T, String> getter, TextType type)
       implements Column<T> {
     public OfString(String name, Function<? super T, String> getter) {
-      this(name, getter, false);
+      this(name, getter, TextType.STRING);
+    }
+
+    public boolean isInstant() {
+      return type == TextType.INSTANT;
+    }
+  }
+
+  /** What the text of an {@link OfString} means. A sink may store it in its own type for that. */
+  enum TextType {
+    STRING,
+    /** A result of {@link java.time.Instant#toString}. */
+    INSTANT,
+    /** A result of {@link java.time.LocalDate#toString}. */
+    DATE,
+    /** A result of {@link java.util.UUID#toString}. */
+    UUID,
+    /** A result of {@link java.math.BigDecimal#toPlainString}. */
+    DECIMAL,
+    /** A JSON array or object on one line, with NUL and unpaired surrogates escaped. */
+    JSON;
+
+    /**
+     * Returns whether the text is itself a JSON value. Different texts can then mean equal values,
+     * as {@code 1.0} and {@code 1.00} do, so the column cannot be a key.
+     */
+    public boolean isJsonValue() {
+      return this == DECIMAL || this == JSON;
     }
   }
 }

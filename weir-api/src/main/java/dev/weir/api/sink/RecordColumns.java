@@ -8,7 +8,6 @@ import dev.weir.api.internal.RecordReflection;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -52,16 +51,13 @@ final class RecordColumns {
       return new Column.OfBoolean<>(name, createGetter(component, boolean.class));
     if (type == String.class)
       return new Column.OfString<>(name, createGetter(component, Object.class));
-    if (type.isEnum() || type == Instant.class) {
-      Function<Object, Object> getter = createGetter(component, Object.class);
-      return type.isEnum()
-          ? new Column.OfString<>(name, row -> ((Enum<?>) getter.apply(row)).name())
-          : new Column.OfString<>(name, row -> getter.apply(row).toString(), true);
-    }
-    throw new ConfigurationException(
-        ("Cannot derive a column: %s has the type %s; expected a primitive number, boolean, their"
-                + " boxes, String, Instant or an enum. Change the type, or build a RowFormat.")
-            .formatted(location, component.getGenericType().getTypeName()));
+    ValueText text = ValueText.deriveText(component.getGenericType(), location);
+    Function<Object, Object> getter = createGetter(component, Object.class);
+    // An enum is cheap enough for the indirect call of a formatter to matter.
+    if (type.isEnum())
+      return new Column.OfString<>(name, row -> ((Enum<?>) getter.apply(row)).name());
+    Function<Object, String> formatter = text.formatter();
+    return new Column.OfString<>(name, row -> formatter.apply(getter.apply(row)), text.type());
   }
 
   /** Returns a {@link ComponentGetter}, as the interface that has {@code resultType}. */

@@ -1,8 +1,13 @@
 package dev.weir.api.sink;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.internal.Decimals;
+import dev.weir.api.sink.Column.TextType;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -26,10 +31,10 @@ public record RowFormat<T>(List<Column<T>> columns) {
 
   /**
    * Derives one column for each component of a record, named in snake case. An {@code Instant} is
-   * written as by {@link #withInstant}, and an enum as its name. A null component halts the job.
+   * written as by {@link #withInstant}, an enum as its name, and a list, map or record as JSON. A
+   * null component halts the job; only values inside a list, map or record may be null.
    *
-   * @throws ConfigurationException if a component is a list, a record or of another unsupported
-   *     type
+   * @throws ConfigurationException if a component has an unsupported type
    */
   public static <T extends Record> RowFormat<T> forRecord(Class<T> type) {
     return new RowFormat<>(RecordColumns.getColumns(type));
@@ -53,7 +58,26 @@ public record RowFormat<T>(List<Column<T>> columns) {
 
   /** Adds a time, which is ISO 8601 text unless the sink has a type for times. */
   public RowFormat<T> withInstant(String name, Function<? super T, Instant> getter) {
-    return withColumn(new Column.OfString<>(name, row -> getter.apply(row).toString(), true));
+    return withColumn(
+        new Column.OfString<>(name, row -> getter.apply(row).toString(), TextType.INSTANT));
+  }
+
+  /** Adds a date, which is ISO 8601 text unless the sink has a type for dates. */
+  public RowFormat<T> withDate(String name, Function<? super T, LocalDate> getter) {
+    return withColumn(
+        new Column.OfString<>(name, row -> getter.apply(row).toString(), TextType.DATE));
+  }
+
+  public RowFormat<T> withUuid(String name, Function<? super T, UUID> getter) {
+    return withColumn(
+        new Column.OfString<>(name, row -> getter.apply(row).toString(), TextType.UUID));
+  }
+
+  /** Adds an exact number. A value with more than 1,000 digits halts the job. */
+  public RowFormat<T> withDecimal(String name, Function<? super T, BigDecimal> getter) {
+    return withColumn(
+        new Column.OfString<>(
+            name, row -> Decimals.formatDecimal(getter.apply(row), name), TextType.DECIMAL));
   }
 
   /** Returns the columns with the given names, or throws {@link ConfigurationException}. */

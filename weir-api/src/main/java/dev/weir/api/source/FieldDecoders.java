@@ -1,10 +1,29 @@
 package dev.weir.api.source;
 
+import dev.weir.api.internal.Decimals;
+import dev.weir.api.internal.RecordReflection;
+import java.lang.invoke.MethodHandle;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The steps of a derived input format, which {@link RecordDerivation} finds by method name. */
 final class FieldDecoders {
+  private static final Pattern DECIMAL =
+      Pattern.compile("[+-]?(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?");
+
+  /** {@link UUID#fromString} also accepts shorter groups. */
+  private static final Pattern UUID_TEXT =
+      Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
   private FieldDecoders() {}
 
   static boolean isPresent(FieldValues values, int index) {
@@ -44,6 +63,87 @@ final class FieldDecoders {
   static Instant decodeInstant(FieldValues values, int index, String name)
       throws InvalidRecordException {
     return InstantParser.parseInstant(name, values.getString(index));
+  }
+
+  static BigDecimal decodeDecimal(FieldValues values, int index, String name)
+      throws InvalidRecordException {
+    String text = values.getString(index).strip();
+    if (!DECIMAL.matcher(text).matches())
+      throw new InvalidRecordException(name + " is not a decimal number, such as 1234.50");
+    try {
+      // The time to parse is quadratic in the length.
+      if (text.length() <= 2 * Decimals.MAX_DIGIT_COUNT) {
+        BigDecimal value = new BigDecimal(text);
+        if (Decimals.isWithinLimit(value)) return value;
+      }
+    } catch (NumberFormatException _) {
+      // The exponent exceeds the range of int.
+    }
+    throw new InvalidRecordException(
+        "%s has more than %d digits when written without an exponent"
+            .formatted(name, Decimals.MAX_DIGIT_COUNT));
+  }
+
+  static LocalDate decodeDate(FieldValues values, int index, String name)
+      throws InvalidRecordException {
+    try {
+      return LocalDate.parse(values.getString(index).strip());
+    } catch (DateTimeParseException _) {
+      throw new InvalidRecordException(name + " is not an ISO 8601 date, such as 2026-01-31");
+    }
+  }
+
+  static UUID decodeUuid(FieldValues values, int index, String name) throws InvalidRecordException {
+    String text = values.getString(index).strip();
+    if (UUID_TEXT.matcher(text).matches()) return UUID.fromString(text);
+    throw new InvalidRecordException(name + " is not a UUID of 8-4-4-4-12 hexadecimal digits");
+  }
+
+  static @Nullable Object decodeRecord(
+      MethodHandle decoder, List<String> fieldNames, FieldValues values, int index, String name)
+      throws InvalidRecordException {
+    return decodeItem(decoder, values.getRecord(index, fieldNames), name, -1);
+  }
+
+  static Object decodeList(MethodHandle elementDecoder, FieldValues values, int index, String name)
+      throws InvalidRecordException {
+    List<@Nullable Object> list = new ArrayList<>();
+    values.forEachElement(
+        index, item -> list.add(decodeItem(elementDecoder, item, name, list.size())));
+    return list;
+  }
+
+  static Object decodeMap(
+      MethodHandle keyDecoder,
+      MethodHandle valueDecoder,
+      FieldValues values,
+      int index,
+      String name)
+      throws InvalidRecordException {
+    Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
+    values.forEachEntry(
+        index,
+        item -> {
+          Object key = decodeItem(keyDecoder, item, name, map.size());
+          if (map.containsKey(key))
+            throw new InvalidRecordException("%s[%d]: key is repeated".formatted(name, map.size()));
+          map.put(key, decodeItem(valueDecoder, item, name, map.size()));
+        });
+    return map;
+  }
+
+  /** Puts {@code name}, and {@code itemIndex} unless it is negative, before a failure's cause. */
+  private static @Nullable Object decodeItem(
+      MethodHandle decoder, FieldValues item, String name, int itemIndex)
+      throws InvalidRecordException {
+    try {
+      return (Object) decoder.invokeExact(item);
+    } catch (InvalidRecordException exception) {
+      String location = itemIndex < 0 ? name : name + "[" + itemIndex + "]";
+      throw new InvalidRecordException(location + ": " + exception.getMessage());
+    } catch (Throwable thrown) {
+      throw RecordReflection.propagateThrowable(thrown);
+    }
   }
 
   static Object decodeEnum(

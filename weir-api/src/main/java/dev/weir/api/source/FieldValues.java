@@ -1,9 +1,17 @@
 package dev.weir.api.source;
 
+import java.util.List;
+
 /**
  * The fields of one input record. A getter throws if its field is absent, null or of another type.
  */
 public interface FieldValues {
+  /** Receives one element or entry. {@code item} is valid only during the call. */
+  @FunctionalInterface
+  interface ItemConsumer {
+    void acceptItem(FieldValues item) throws InvalidRecordException;
+  }
+
   boolean isPresent(int index);
 
   /** Returns whether the field is present as a JSON null. */
@@ -19,4 +27,19 @@ public interface FieldValues {
   boolean getBoolean(int index) throws InvalidRecordException;
 
   String getString(int index) throws InvalidRecordException;
+
+  /** Returns the fields of a nested record, indexed as in {@code fieldNames}. */
+  default FieldValues getRecord(int index, List<String> fieldNames) throws InvalidRecordException {
+    throw new UnsupportedOperationException("The input has no nested records");
+  }
+
+  /** Passes each element of a list as the field 0 of an item. */
+  default void forEachElement(int index, ItemConsumer consumer) throws InvalidRecordException {
+    throw new UnsupportedOperationException("The input has no lists");
+  }
+
+  /** Passes each entry of a map as an item whose field 0 is the key and field 1 the value. */
+  default void forEachEntry(int index, ItemConsumer consumer) throws InvalidRecordException {
+    throw new UnsupportedOperationException("The input has no maps");
+  }
 }

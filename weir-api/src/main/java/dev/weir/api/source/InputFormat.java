@@ -8,9 +8,10 @@ public interface InputFormat<T> {
   /**
    * Derives a text format from a record, with field names in snake case. Components may be {@code
    * long}, {@code int}, {@code double}, {@code boolean}, their boxes, {@code String}, {@code
-   * Instant} (a date and a time with an offset) and enums (by name). An input record is invalid if
-   * a field that is not {@code @Nullable} is absent or null, or if the constructor throws {@link
-   * IllegalArgumentException}.
+   * BigDecimal}, {@code Instant} (a date and a time with an offset), {@code LocalDate}, {@code
+   * UUID}, enums (by name), records, and {@code List}s and {@code Map}s of these. An input record
+   * is invalid if a field that is not {@code @Nullable} is absent or null, or if the constructor
+   * throws {@link IllegalArgumentException}.
    *
    * @throws dev.weir.api.ConfigurationException if a component has another type
    */

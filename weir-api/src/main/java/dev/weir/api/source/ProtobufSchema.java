@@ -3,10 +3,11 @@ package dev.weir.api.source;
 import dev.weir.api.ConfigurationException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The scalar fields of a proto3 message, for {@link InputFormat#withProtobufSchema}. A field that
- * is not declared is skipped, whatever its type.
+ * The fields of a proto3 message, for {@link InputFormat#withProtobufSchema}. A field that is not
+ * declared is skipped, whatever its type.
  */
 public record ProtobufSchema(List<Field> fields) {
   private static final int MAX_FIELD_NUMBER = (1 << 29) - 1;
@@ -26,15 +27,35 @@ public record ProtobufSchema(List<Field> fields) {
     BOOL,
     FLOAT,
     DOUBLE,
-    STRING
+    STRING,
+    /** A nested message, which is declared by its schema. */
+    MESSAGE
   }
 
   /**
    * One field. Unless it {@code isOptional}, it is absent exactly if it has the default value of
    * its type, and is then read as that value.
+   *
+   * @param message the schema of a {@link Type#MESSAGE}, and otherwise null
    */
-  public record Field(Type type, String name, int number, boolean isOptional) {
+  public record Field(
+      Type type,
+      String name,
+      int number,
+      boolean isOptional,
+      boolean isRepeated,
+      @Nullable ProtobufSchema message) {
+    /** Creates a field with one scalar. */
+    public Field(Type type, String name, int number, boolean isOptional) {
+      this(type, name, number, isOptional, false, null);
+    }
+
     public Field {
+      if ((type == Type.MESSAGE) != (message != null)) {
+        throw new ConfigurationException(
+            "The Protobuf field %s has type=%s; a message is declared by its ProtobufSchema"
+                .formatted(name, type));
+      }
       if (number < 1 || number > MAX_FIELD_NUMBER) {
         throw new ConfigurationException(
             "The Protobuf field %s has number=%d; expected 1 to %d"
@@ -63,6 +84,11 @@ public record ProtobufSchema(List<Field> fields) {
     return withField(new Field(type, name, number, false));
   }
 
+  /** Adds {@code message name = number;}, for a record component. */
+  public ProtobufSchema withField(ProtobufSchema message, String name, int number) {
+    return withField(new Field(Type.MESSAGE, name, number, true, false, message));
+  }
+
   private ProtobufSchema withField(Field field) {
     return new ProtobufSchema(Stream.concat(fields.stream(), Stream.of(field)).toList());
   }
@@ -70,6 +96,33 @@ public record ProtobufSchema(List<Field> fields) {
   /** Adds {@code optional type name = number;}. */
   public ProtobufSchema withOptionalField(Type type, String name, int number) {
     return withField(new Field(type, name, number, true));
+  }
+
+  /** Adds {@code repeated type name = number;}, packed or not, for a {@code List} component. */
+  public ProtobufSchema withRepeatedField(Type type, String name, int number) {
+    return withField(new Field(type, name, number, false, true, null));
+  }
+
+  /** Adds {@code repeated message name = number;}, for a {@code List} of records. */
+  public ProtobufSchema withRepeatedField(ProtobufSchema message, String name, int number) {
+    return withField(new Field(Type.MESSAGE, name, number, false, true, message));
+  }
+
+  /** Adds {@code map<keyType, valueType> name = number;}, for a {@code Map} component. */
+  public ProtobufSchema withMapField(Type keyType, Type valueType, String name, int number) {
+    return withMapField(keyType, new Field(valueType, "value", 2, false), name, number);
+  }
+
+  /** Adds {@code map<keyType, message> name = number;}, for a {@code Map} of records. */
+  public ProtobufSchema withMapField(
+      Type keyType, ProtobufSchema message, String name, int number) {
+    return withMapField(
+        keyType, new Field(Type.MESSAGE, "value", 2, false, false, message), name, number);
+  }
+
+  private ProtobufSchema withMapField(Type keyType, Field value, String name, int number) {
+    return withRepeatedField(
+        new ProtobufSchema().withField(keyType, "key", 1).withField(value), name, number);
   }
 
   /** Returns the field {@code name}, or throws {@link ConfigurationException}. */

@@ -1,5 +1,6 @@
 package dev.weir.api.source;
 
+import static dev.weir.api.internal.RecordReflection.listFieldNames;
 import static java.lang.invoke.MethodHandles.catchException;
 import static java.lang.invoke.MethodHandles.dropArguments;
 import static java.lang.invoke.MethodHandles.empty;
@@ -15,13 +16,22 @@ import dev.weir.api.internal.RecordReflection;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Derives the {@link InputFormat} of a record, or of the records that a sealed interface permits,
@@ -45,7 +55,14 @@ final class RecordDerivation {
           double.class, "decodeDouble",
           boolean.class, "decodeBoolean",
           String.class, "decodeString",
-          Instant.class, "decodeInstant");
+          Instant.class, "decodeInstant",
+          BigDecimal.class, "decodeDecimal",
+          LocalDate.class, "decodeDate",
+          UUID.class, "decodeUuid");
+
+  /** With enums, the types of a map's keys. */
+  private static final Set<Type> KEY_TYPES =
+      Set.of(String.class, Long.class, Integer.class, Instant.class, LocalDate.class, UUID.class);
 
   private final Class<?> type;
 
@@ -71,23 +88,13 @@ final class RecordDerivation {
     return (InputFormat<T>) FORMATS.get(type);
   }
 
-  private static List<String> listFieldNames(Class<?> record) {
-    List<String> names =
-        RecordReflection.listComponents(record).stream()
-            .map(RecordReflection::formatFieldName)
-            .toList();
-    if (names.stream().distinct().count() != names.size())
-      throw new ConfigurationException("Field names repeat in " + names);
-    return names;
-  }
-
   private InputFormat<?> createFormat() {
     MethodHandle decoder =
         findDecoder("rejectFields")
             .bindTo(type.getSimpleName() + " has no record with all of the present fields");
     for (Class<?> record : records.reversed()) {
       MethodHandle otherDecoder = decoder;
-      decoder = deriveRecord(record);
+      decoder = deriveRecord(record, fieldNames, List.of());
       List<String> ownNames = listFieldNames(record);
       for (String name : fieldNames.reversed()) {
         if (ownNames.contains(name)) continue;
@@ -114,10 +121,12 @@ final class RecordDerivation {
         .toArray();
   }
 
-  private MethodHandle deriveRecord(Class<?> record) {
+  private static MethodHandle deriveRecord(
+      Class<?> record, List<String> fieldNames, List<Class<?>> enclosingRecords) {
+    List<Class<?>> records = Stream.concat(enclosingRecords.stream(), Stream.of(record)).toList();
     MethodHandle[] fieldDecoders =
         RecordReflection.listComponents(record).stream()
-            .map(this::deriveField)
+            .map(component -> deriveField(component, fieldNames, records))
             .toArray(MethodHandle[]::new);
     MethodHandle constructor = RecordReflection.findConstructor(record);
     MethodHandle checkedConstructor =
@@ -131,38 +140,85 @@ final class RecordDerivation {
         new int[fieldDecoders.length]);
   }
 
-  private MethodHandle deriveField(RecordComponent component) {
+  private static MethodHandle deriveField(
+      RecordComponent component, List<String> fieldNames, List<Class<?>> records) {
     String name = RecordReflection.formatFieldName(component);
-    int index = fieldNames.indexOf(name);
-    MethodType decoderType = methodType(component.getType(), FieldValues.class);
     MethodHandle decoder =
-        insertArguments(findFieldDecoder(component), 1, index, name).asType(decoderType);
-    if (!RecordReflection.isNullable(component)) return decoder;
+        deriveValue(
+            component.getAnnotatedType(), RecordReflection.describeComponent(component), records);
+    return bindField(
+        decoder,
+        component.getType(),
+        fieldNames.indexOf(name),
+        name,
+        RecordReflection.isNullable(component));
+  }
+
+  /** Derives an element of a list, or a key or value of a map. */
+  private static MethodHandle deriveItem(
+      AnnotatedType type, int index, String name, String location, List<Class<?>> records) {
+    return bindField(
+        deriveValue(type, location, records),
+        Object.class,
+        index,
+        name,
+        RecordReflection.isNullable(type));
+  }
+
+  private static MethodHandle bindField(
+      MethodHandle valueDecoder, Class<?> resultType, int index, String name, boolean isNullable) {
+    MethodType decoderType = methodType(resultType, FieldValues.class);
+    MethodHandle decoder = insertArguments(valueDecoder, 1, index, name).asType(decoderType);
+    if (!isNullable) return decoder;
     return guardWithTest(
         insertArguments(findDecoder("hasValue"), 1, index), decoder, empty(decoderType));
   }
 
   /** Returns a handle of the type {@code (FieldValues, int index, String name)}. */
-  private static MethodHandle findFieldDecoder(RecordComponent component) {
-    Class<?> fieldType = unwrapType(component);
-    if (fieldType.isEnum()) {
-      Map<String, Object> constantsByName = new LinkedHashMap<>();
-      for (Object constant : fieldType.getEnumConstants())
-        constantsByName.put(((Enum<?>) constant).name(), constant);
-      return findDecoder("decodeEnum").bindTo(constantsByName);
+  private static MethodHandle deriveValue(
+      AnnotatedType type, String location, List<Class<?>> records) {
+    if (type.getType() instanceof ParameterizedType generic) {
+      AnnotatedType[] arguments =
+          ((AnnotatedParameterizedType) type).getAnnotatedActualTypeArguments();
+      if (generic.getRawType() == List.class)
+        return findDecoder("decodeList")
+            .bindTo(deriveItem(arguments[0], 0, "element", location, records));
+      if (generic.getRawType() == Map.class && isKeyType(arguments[0].getType())) {
+        return findDecoder("decodeMap")
+            .bindTo(deriveItem(arguments[0], 0, "key", location, records))
+            .bindTo(deriveItem(arguments[1], 1, "value", location, records));
+      }
+    } else if (type.getType() instanceof Class<?> rawType) {
+      if (rawType.isEnum()) {
+        Map<String, Object> constantsByName = new LinkedHashMap<>();
+        for (Object constant : rawType.getEnumConstants())
+          constantsByName.put(((Enum<?>) constant).name(), constant);
+        return findDecoder("decodeEnum").bindTo(constantsByName);
+      }
+      if (rawType.isRecord() && !records.contains(rawType)) {
+        List<String> names = listFieldNames(rawType);
+        return findDecoder("decodeRecord")
+            .bindTo(deriveRecord(rawType, names, records))
+            .bindTo(names);
+      }
+      String decoderName = DECODER_NAMES.get(methodType(rawType).unwrap().returnType());
+      if (decoderName != null) {
+        MethodHandle decoder = findDecoder(decoderName);
+        return decoder.type().parameterCount() == 2
+            ? dropArguments(decoder, 2, String.class)
+            : decoder;
+      }
     }
-    String decoderName = DECODER_NAMES.get(fieldType);
-    if (decoderName == null) {
-      throw new ConfigurationException(
-          ("Cannot derive an input field: %s has the type %s; expected long, int, double, boolean,"
-                  + " their boxes, String, Instant or an enum. Change the type, or implement"
-                  + " InputFormat.")
-              .formatted(
-                  RecordReflection.describeComponent(component),
-                  component.getGenericType().getTypeName()));
-    }
-    MethodHandle decoder = findDecoder(decoderName);
-    return decoder.type().parameterCount() == 2 ? dropArguments(decoder, 2, String.class) : decoder;
+    throw new ConfigurationException(
+        ("Cannot derive an input field: %s has the type %s; expected long, int, double, boolean,"
+                + " their boxes, String, BigDecimal, Instant, LocalDate, UUID, an enum, a record that"
+                + " does not contain itself, or a List or Map of these. A map's key must be an integer"
+                + " or be written as a string. Change the type, or implement InputFormat.")
+            .formatted(location, type.getType().getTypeName()));
+  }
+
+  private static boolean isKeyType(Type type) {
+    return KEY_TYPES.contains(type) || (type instanceof Class<?> rawType && rawType.isEnum());
   }
 
   private static Class<?> unwrapType(RecordComponent component) {

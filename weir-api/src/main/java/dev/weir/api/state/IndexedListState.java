@@ -10,14 +10,14 @@ import java.util.function.Consumer;
 final class IndexedListState<V> implements ListState<V> {
   private static final Codec<Long> INDEX_CODEC =
       Codecs.createCodec(
-          "list-index", (index, output) -> output.writeVarLong(index), BinaryInput::readVarLong);
+          INDEX_SCHEMA, (index, output) -> output.writeVarLong(index), BinaryInput::readVarLong);
 
   private final MapState<Long, V> elements;
   private final ValueState<Long> size;
 
   IndexedListState(StateRegistry registry, String name, Codec<V> codec) {
     elements = registry.declareMapState(name, INDEX_CODEC, codec);
-    size = registry.declareValueState(name + ".size", Codecs.LONG);
+    size = registry.declareValueState(name + SIZE_SUFFIX, Codecs.LONG);
   }
 
   @Override

@@ -6,6 +6,12 @@ import java.util.function.Consumer;
 
 /** One list for each key. Elements are stored separately, so a list may be larger than memory. */
 public interface ListState<V> {
+  /** A list is stored as a map whose keys have this schema. */
+  String INDEX_SCHEMA = "list-index";
+
+  /** Follows a list's name in the name of the value state that has its size. */
+  String SIZE_SUFFIX = ".size";
+
   /** Appends {@code value}, in constant time. */
   void addValue(V value);
 

@@ -70,6 +70,13 @@ public interface StateRegistry {
   }
 
   /**
+   * Deletes the state {@code savedName} of an earlier version of the job, for all keys. Its storage
+   * is reclaimed in the background, and its name cannot be declared again. It does nothing in a job
+   * that never had that state, and later versions of the job may omit the call.
+   */
+  default void dropState(String savedName) {}
+
+  /**
    * Returns whether the job resumes from a version that declared the state {@code name}. It may be
    * false in a task that has no saved data.
    */

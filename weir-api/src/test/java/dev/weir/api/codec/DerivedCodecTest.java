@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
@@ -174,12 +174,12 @@ class DerivedCodecTest {
 
   @Test
   void namesTheUnsupportedComponent() {
-    record Index(Map<String, Long> counts) {}
+    record Index(Set<Long> counts) {}
     record Outer(List<Index> indexes) {}
     record Tree(List<Tree> children) {}
     assertThatThrownBy(() -> Codecs.forRecord(Outer.class))
         .isInstanceOf(ConfigurationException.class)
-        .hasMessageContaining("Index.counts has the type java.util.Map");
+        .hasMessageContaining("Index.counts has the type java.util.Set");
     assertThatThrownBy(() -> Codecs.forRecord(Tree.class))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining("Tree.children makes the record Tree recursive");

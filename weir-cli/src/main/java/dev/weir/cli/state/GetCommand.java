@@ -9,6 +9,7 @@ import dev.weir.cli.client.Result;
 import dev.weir.cli.job.JarJobLoader;
 import dev.weir.cli.node.TemporaryDirectory;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.state.KeyGroupRange;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.KeyedStore;
@@ -25,6 +26,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -75,10 +77,13 @@ final class GetCommand extends CheckpointCommand {
                   jar -> ContentObjects.readContent(checkpoint.objects(), jar), directory.path())
               .loadPipeline(checkpoint.definition(), checkpoint.definition().createArguments())
               .buildGraph();
-      KeyedNode<?, ?, ?> node = findFunction(graph);
+      KeyedNode<?, ?, ?> declaredNode = findFunction(graph);
+      JobShape.OperatorShape shape =
+          Objects.requireNonNull(checkpoint.manifest().shape().operators().get(functionName));
+      KeyedNode<?, ?, ?> node = shape.adaptKeyCodec(declaredNode);
       byte[] key = KeyStateReader.encodeKey(node.partitioning().keyCodec(), keyText);
       try (StateBackend backend = createBackend();
-          KeyedStore store = backend.openStore(createSpec(checkpoint, key))) {
+          KeyedStore store = backend.openStore(createSpec(checkpoint, shape, key))) {
         JsonNode states =
             StateJson.convertValue(KeyStateReader.readStates(node, store, key, times));
         long number = checkpoint.manifest().checkpoint();
@@ -97,7 +102,8 @@ final class GetCommand extends CheckpointCommand {
         action -> Thread.ofPlatform().daemon().start(action));
   }
 
-  private StoreSpec createSpec(SavedCheckpoint checkpoint, byte[] key) {
+  private StoreSpec createSpec(
+      SavedCheckpoint checkpoint, JobShape.OperatorShape shape, byte[] key) {
     CheckpointManifest manifest = checkpoint.manifest();
     int keyGroup = KeyGroups.getKeyGroup(KeyGroups.hashKey(key, 0, key.length));
     KeyGroupRange range = new KeyGroupRange(keyGroup, keyGroup + 1);
@@ -113,7 +119,8 @@ final class GetCommand extends CheckpointCommand {
         range,
         new ObjectNames.Namer(/* epoch= */ 0, /* nonce= */ ""),
         manifest.checkpoint() + 1,
-        handles);
+        handles,
+        shape.collectSchemas());
   }
 
   private KeyedNode<?, ?, ?> findFunction(JobGraph graph) {

@@ -2,6 +2,7 @@ package dev.weir.connectors.avro;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.api.internal.Decimals;
 import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InvalidRecordException;
 import java.math.BigDecimal;
@@ -23,6 +24,7 @@ final class AvroFields implements FieldValues {
   private static final byte[] NO_BYTES = {};
 
   private final List<String> names;
+  private final AvroReader reader;
 
   /** The type in which each field was written, or null if it is absent. */
   private final @Nullable Schema[] schemas;
@@ -32,11 +34,16 @@ final class AvroFields implements FieldValues {
 
   private final byte[][] contents;
 
-  AvroFields(List<String> names) {
+  AvroFields(List<String> names, AvroReader reader) {
+    this.reader = reader;
     this.names = names;
     schemas = new Schema[names.size()];
     numbers = new long[names.size()];
     contents = new byte[names.size()][];
+  }
+
+  List<String> getNames() {
+    return names;
   }
 
   void clearFields() {
@@ -96,13 +103,40 @@ final class AvroFields implements FieldValues {
       case LogicalTypes.TimestampNanos _ -> Instant.EPOCH.plusNanos(number).toString();
       case LogicalTypes.Date _ -> LocalDate.ofEpochDay(number).toString();
       case LogicalTypes.Decimal decimal when contents[index].length > 0 ->
-          new BigDecimal(new BigInteger(contents[index]), decimal.getScale()).toPlainString();
+          formatDecimal(index, decimal.getScale());
       case LogicalTypes.Uuid _ when schema.getType() == Schema.Type.FIXED -> {
         ByteBuffer bytes = ByteBuffer.wrap(contents[index]);
         yield new UUID(bytes.getLong(), bytes.getLong()).toString();
       }
       case null, default -> getPlainString(index, schema);
     };
+  }
+
+  @Override
+  public FieldValues getRecord(int index, List<String> fieldNames) throws InvalidRecordException {
+    return reader.readRecord(
+        getSchema(index, Schema.Type.RECORD, "a record"), contents[index], fieldNames);
+  }
+
+  @Override
+  public void forEachElement(int index, ItemConsumer consumer) throws InvalidRecordException {
+    reader.readItems(getSchema(index, Schema.Type.ARRAY, "an array"), contents[index], consumer);
+  }
+
+  @Override
+  public void forEachEntry(int index, ItemConsumer consumer) throws InvalidRecordException {
+    reader.readItems(getSchema(index, Schema.Type.MAP, "a map"), contents[index], consumer);
+  }
+
+  private String formatDecimal(int index, int scale) throws InvalidRecordException {
+    BigInteger unscaled = new BigInteger(contents[index]);
+    // A digit has fewer than 4 bits, and counting the digits of a large number is slow.
+    if (unscaled.bitLength() <= 4 * Decimals.MAX_DIGIT_COUNT) {
+      BigDecimal value = new BigDecimal(unscaled, scale);
+      if (Decimals.isWithinLimit(value)) return value.toPlainString();
+    }
+    throw new InvalidRecordException(
+        "%s has more than %d digits".formatted(names.get(index), Decimals.MAX_DIGIT_COUNT));
   }
 
   private String getPlainString(int index, Schema schema) throws InvalidRecordException {
@@ -117,6 +151,13 @@ final class AvroFields implements FieldValues {
     } catch (CharacterCodingException _) {
       throw new InvalidRecordException(names.get(index) + " is not valid UTF-8");
     }
+  }
+
+  private Schema getSchema(int index, Schema.Type expectedType, String expectedKind)
+      throws InvalidRecordException {
+    Schema schema = getSchema(index);
+    if (schema.getType() != expectedType) throw createMismatch(index, expectedKind);
+    return schema;
   }
 
   private Schema getSchema(int index) throws InvalidRecordException {

@@ -66,7 +66,9 @@ public final class JsonRowEncoder<T> {
     if (column instanceof Column.OfLong<T> longColumn) {
       writeLong(longColumn.getter().applyAsLong(row), output);
     } else if (column instanceof Column.OfString<T> stringColumn) {
-      writeString(stringColumn.getter().apply(row), output);
+      String text = stringColumn.getter().apply(row);
+      if (stringColumn.type().isJsonValue()) writeBytes(text.getBytes(UTF_8), output);
+      else writeString(text, output);
     } else if (column instanceof Column.OfDouble<T> doubleColumn) {
       writeDouble(doubleColumn.getter().applyAsDouble(row), output);
     } else {

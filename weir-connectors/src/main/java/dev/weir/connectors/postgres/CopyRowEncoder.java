@@ -80,8 +80,8 @@ final class CopyRowEncoder<T> {
           output.writeByte(column.getter().test(row) ? 1 : 0);
         }
         case Column.OfString<T> column -> {
-          String text = getStorableText(column, row);
-          byte[] bytes = text.getBytes(UTF_8);
+          String text = column.getter().apply(row);
+          byte[] bytes = encodeText(column, text);
           if (isKeyColumn[index]) remainingKeyBytes -= bytes.length;
           if (remainingKeyBytes < 0) {
             throw UnstorableValues.createHalt(
@@ -111,17 +111,22 @@ final class CopyRowEncoder<T> {
     return Double.doubleToLongBits(value);
   }
 
-  private String getStorableText(Column.OfString<T> column, T row) {
-    String text = column.getter().apply(row);
-    if (column.isInstant()) TimeColumns.checkTime(streamName, column.name(), text);
-    if (text.indexOf(0) >= 0 || Utf8.hasUnpairedSurrogate(text)) {
-      throw UnstorableValues.createHalt(
-          streamName,
-          column.name(),
-          text,
-          "it has a NUL or an unpaired surrogate. Replace it in the job, for example with Utf8.escapeUnstorableCharacters");
-    }
-    return text;
+  private byte[] encodeText(Column.OfString<T> column, String text) {
+    return switch (column.type()) {
+      case STRING -> {
+        if (text.indexOf(0) >= 0 || Utf8.hasUnpairedSurrogate(text))
+          throw UnstorableValues.createCharacterHalt(streamName, column.name(), text);
+        yield text.getBytes(UTF_8);
+      }
+      case INSTANT -> {
+        TimeColumns.checkTime(streamName, column.name(), text);
+        yield text.getBytes(UTF_8);
+      }
+      case DATE -> NativeValues.encodeDate(streamName, column.name(), text);
+      case UUID -> NativeValues.encodeUuid(text);
+      case DECIMAL -> NativeValues.encodeNumeric(text);
+      case JSON -> NativeValues.encodeJsonb(streamName, column.name(), text);
+    };
   }
 
   // COPY is big-endian, and ByteArrayOutput is little-endian.

@@ -242,8 +242,15 @@ final class StreamTable {
       case Column.OfLong<?> _ -> "bigint";
       case Column.OfDouble<?> _ -> "double precision";
       case Column.OfBoolean<?> _ -> "boolean";
-      case Column.OfString<?> _ ->
-          TimeColumns.isTimeColumn(column) ? "timestamp with time zone" : "text";
+      case Column.OfString<?> text ->
+          switch (text.type()) {
+            case STRING -> "text";
+            case INSTANT -> "timestamp with time zone";
+            case DATE -> "date";
+            case UUID -> "uuid";
+            case DECIMAL -> "numeric";
+            case JSON -> "jsonb";
+          };
     };
   }
 

@@ -9,6 +9,14 @@ final class UnstorableValues {
 
   private UnstorableValues() {}
 
+  static JobHaltedException createCharacterHalt(String stream, String column, String text) {
+    return createHalt(
+        stream,
+        column,
+        text,
+        "it has a NUL or an unpaired surrogate. Replace it in the job, for example with Utf8.escapeUnstorableCharacters");
+  }
+
   /** {@code cause} is a clause that says why, followed by the corrective action. */
   static JobHaltedException createHalt(String stream, String column, Object value, String cause) {
     String text = value.toString();

@@ -3,6 +3,7 @@ package dev.weir.connectors.protobuf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.ProtobufSchema;
@@ -16,7 +17,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** The reusable fields of one message, and their conversions. */
+/**
+ * The reusable fields of one message, and their conversions. The values of a repeated field or a
+ * nested message are found in a second pass, when the format asks for them.
+ */
 final class ProtobufFields implements FieldValues {
   private static final Set<ProtobufSchema.Type> INTEGER_TYPES =
       EnumSet.range(ProtobufSchema.Type.INT32, ProtobufSchema.Type.SFIXED64);
@@ -29,12 +33,33 @@ final class ProtobufFields implements FieldValues {
 
   private final boolean[] isOnWire;
 
+  /** The tag of each field. A packed field has another wire type. */
+  private final int[] tags;
+
+  private final int[] repeatedIndexes;
+
   private byte[] message = NO_BYTES;
+  private int messageStart;
+  private int messageEnd;
 
   ProtobufFields(List<Field> fields) {
     this.fields = fields.toArray(Field[]::new);
     wireValues = new long[fields.size()];
     isOnWire = new boolean[fields.size()];
+    repeatedIndexes =
+        IntStream.range(0, fields.size()).filter(index -> fields.get(index).isRepeated()).toArray();
+    tags = new int[fields.size()];
+    Arrays.setAll(
+        tags, index -> this.fields[index].number() << 3 | getWireType(this.fields[index].type()));
+  }
+
+  private static int getWireType(ProtobufSchema.Type type) {
+    return switch (type) {
+      case INT32, INT64, UINT32, UINT64, SINT32, SINT64, BOOL -> ProtobufReader.VARINT;
+      case FIXED32, SFIXED32, FLOAT -> ProtobufReader.FIXED32;
+      case FIXED64, SFIXED64, DOUBLE -> ProtobufReader.FIXED64;
+      case STRING, MESSAGE -> ProtobufReader.LENGTH_DELIMITED;
+    };
   }
 
   /** Must follow each message. */
@@ -43,26 +68,53 @@ final class ProtobufFields implements FieldValues {
     message = NO_BYTES;
   }
 
-  void setNumber(int index, long wireValue) {
-    wireValues[index] = wireValue;
-    isOnWire[index] = true;
+  void readMessage(byte[] bytes, int start, int end) throws InvalidRecordException {
+    message = bytes;
+    messageStart = start;
+    messageEnd = end;
+    ProtobufReader reader = new ProtobufReader(bytes, start, end);
+    while (reader.getPosition() < end) {
+      int tag = reader.readTag();
+      int index = tags.length - 1;
+      while (index >= 0 && tags[index] != tag) index--;
+      if (index >= 0) readValue(reader, index);
+      else skipField(reader, tag);
+    }
   }
 
-  void setString(int index, byte[] bytes, int offset, int length) {
-    message = bytes;
-    setNumber(index, length == 0 ? 0 : (long) offset << Integer.SIZE | length);
+  private void skipField(ProtobufReader reader, int tag) throws InvalidRecordException {
+    reader.skipField(tag);
+    for (int index : repeatedIndexes) isOnWire[index] |= tag == getDelimitedTag(index);
+  }
+
+  private void readValue(ProtobufReader reader, int index) throws InvalidRecordException {
+    wireValues[index] =
+        switch (ProtobufReader.getWireType(tags[index])) {
+          case ProtobufReader.VARINT -> reader.readVarint();
+          case ProtobufReader.FIXED32 -> reader.readFixed32();
+          case ProtobufReader.FIXED64 -> reader.readFixed64();
+          default -> {
+            int offset = reader.skipDelimitedBytes();
+            int length = reader.getPosition() - offset;
+            yield length == 0 ? 0 : (long) offset << Integer.SIZE | length;
+          }
+        };
+    isOnWire[index] = true;
   }
 
   int[] listIntegerIndexes() {
     return IntStream.range(0, fields.length)
-        .filter(index -> INTEGER_TYPES.contains(fields[index].type()))
+        .filter(
+            index -> INTEGER_TYPES.contains(fields[index].type()) && !fields[index].isRepeated())
         .toArray();
   }
 
   @Override
   public boolean isPresent(int index) {
+    if (fields[index].isRepeated()) return isOnWire[index];
     if (!isOnWire[index]) return false;
     return fields[index].isOptional()
+        || fields[index].type() == ProtobufSchema.Type.MESSAGE
         || switch (fields[index].type()) {
           case INT32, UINT32, SINT32 -> (int) wireValues[index] != 0; // The high half is ignored.
           default -> wireValues[index] != 0;
@@ -70,6 +122,7 @@ final class ProtobufFields implements FieldValues {
   }
 
   private long getWireValue(int index) throws InvalidRecordException {
+    if (fields[index].isRepeated()) throw createMismatch(index, "a single value");
     if (isOnWire[index]) return wireValues[index];
     if (!fields[index].isOptional()) return 0;
     throw new InvalidRecordException(fields[index].name() + " is absent");
@@ -90,7 +143,7 @@ final class ProtobufFields implements FieldValues {
             "%s=%s exceeds the range of long"
                 .formatted(fields[index].name(), Long.toUnsignedString(value)));
       }
-      case BOOL, FLOAT, DOUBLE, STRING -> throw createMismatch(index, "an integer");
+      case BOOL, FLOAT, DOUBLE, STRING, MESSAGE -> throw createMismatch(index, "an integer");
     };
   }
 
@@ -127,10 +180,89 @@ final class ProtobufFields implements FieldValues {
     }
   }
 
+  /** All occurrences of a message are merged, which equals parsing their concatenation. */
+  @Override
+  public FieldValues getRecord(int index, List<String> fieldNames) throws InvalidRecordException {
+    ProtobufSchema schema = fields[index].message();
+    if (schema == null) throw createMismatch(index, "a record");
+    var _ = getWireValue(index);
+    ByteArrayOutput content = new ByteArrayOutput(0);
+    forEachOccurrence(index, (start, end) -> content.writeBytes(message, start, end - start));
+    ProtobufFields record = new ProtobufFields(fieldNames.stream().map(schema::findField).toList());
+    record.readMessage(content.getArray(), 0, content.getLength());
+    return record;
+  }
+
+  @Override
+  public void forEachElement(int index, ItemConsumer consumer) throws InvalidRecordException {
+    Field field = fields[index];
+    if (!field.isRepeated()) throw createMismatch(index, "a list");
+    ProtobufFields item =
+        new ProtobufFields(
+            List.of(
+                new Field(
+                    field.type(), field.name(), field.number(), true, false, field.message())));
+    ProtobufReader reader = new ProtobufReader(message, messageStart, messageEnd);
+    while (reader.getPosition() < messageEnd) {
+      int start = reader.getPosition();
+      int tag = reader.readTag();
+      if (tag == tags[index]) {
+        reader.skipField(tag);
+        item.readMessage(message, start, reader.getPosition());
+        consumer.acceptItem(item);
+      } else if (tag == getDelimitedTag(index)) {
+        ProtobufReader packed =
+            new ProtobufReader(message, reader.skipDelimitedBytes(), reader.getPosition());
+        while (packed.getPosition() < reader.getPosition()) {
+          item.readValue(packed, 0);
+          consumer.acceptItem(item);
+        }
+      } else {
+        reader.skipField(tag);
+      }
+    }
+  }
+
+  @Override
+  public void forEachEntry(int index, ItemConsumer consumer) throws InvalidRecordException {
+    ProtobufSchema schema = fields[index].message();
+    if (schema == null || !fields[index].isRepeated()) throw createMismatch(index, "a map");
+    ProtobufFields item =
+        new ProtobufFields(List.of(schema.findField("key"), schema.findField("value")));
+    forEachOccurrence(
+        index,
+        (start, end) -> {
+          item.clearFields();
+          item.readMessage(message, start, end);
+          consumer.acceptItem(item);
+        });
+  }
+
+  private interface RangeConsumer {
+    void acceptRange(int start, int end) throws InvalidRecordException;
+  }
+
+  private void forEachOccurrence(int index, RangeConsumer consumer) throws InvalidRecordException {
+    ProtobufReader reader = new ProtobufReader(message, messageStart, messageEnd);
+    while (reader.getPosition() < messageEnd) {
+      int tag = reader.readTag();
+      if (tag == getDelimitedTag(index))
+        consumer.acceptRange(reader.skipDelimitedBytes(), reader.getPosition());
+      else reader.skipField(tag);
+    }
+  }
+
+  private int getDelimitedTag(int index) {
+    return fields[index].number() << 3 | ProtobufReader.LENGTH_DELIMITED;
+  }
+
   /** The job is wrong, not the record, so this is no {@link InvalidRecordException}. */
   private ConfigurationException createMismatch(int index, String expectedKind) {
     return new ConfigurationException(
         "The Protobuf field %s is declared as %s, but the input format reads it as %s"
-            .formatted(fields[index].name(), fields[index].type(), expectedKind));
+            .formatted(
+                fields[index].name(),
+                (fields[index].isRepeated() ? "repeated " : "") + fields[index].type(),
+                expectedKind));
   }
 }

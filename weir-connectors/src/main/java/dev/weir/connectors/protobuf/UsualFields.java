@@ -55,4 +55,19 @@ final class UsualFields implements FieldValues {
   public String getString(int index) throws InvalidRecordException {
     return general.getString(index);
   }
+
+  @Override
+  public FieldValues getRecord(int index, List<String> fieldNames) throws InvalidRecordException {
+    return general.getRecord(index, fieldNames);
+  }
+
+  @Override
+  public void forEachElement(int index, ItemConsumer consumer) throws InvalidRecordException {
+    general.forEachElement(index, consumer);
+  }
+
+  @Override
+  public void forEachEntry(int index, ItemConsumer consumer) throws InvalidRecordException {
+    general.forEachEntry(index, consumer);
+  }
 }

@@ -45,7 +45,9 @@ final class UsualMessage {
             && fields.stream()
                 .allMatch(
                     field ->
-                        field.number() <= MAX_ONE_BYTE_NUMBER && getMaxValue(field.type()) > 0);
+                        field.number() <= MAX_ONE_BYTE_NUMBER
+                            && !field.isRepeated()
+                            && getMaxValue(field.type()) > 0);
     if (!hasUsualMessage) return (_, _, _, _) -> false;
     return DECODERS.computeIfAbsent(fields, UsualMessage::generateDecoder);
   }

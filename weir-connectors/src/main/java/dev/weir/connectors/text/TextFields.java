@@ -22,8 +22,8 @@ final class TextFields implements FieldValues {
     LITERAL,
     /** A JSON null. */
     NULL,
-    /** A JSON array or object. */
-    UNSUPPORTED
+    /** The text of a JSON array or object, which is parsed when it is read. */
+    STRUCTURE
   }
 
   private static final int MAX_QUOTED_CHARS = 60;
@@ -120,6 +120,36 @@ final class TextFields implements FieldValues {
     return kinds[index] == Kind.CELL ? texts[index] : getScalarText(index);
   }
 
+  @Override
+  public FieldValues getRecord(int index, List<String> fieldNames) throws InvalidRecordException {
+    TextFields fields = new TextFields(fieldNames);
+    JsonText.parseStructure(
+        getStructure(index, '{', "object"),
+        names.get(index),
+        json -> json.readFields(fields, fieldNames::indexOf));
+    return fields;
+  }
+
+  @Override
+  public void forEachElement(int index, ItemConsumer consumer) throws InvalidRecordException {
+    JsonText.parseStructure(
+        getStructure(index, '[', "array"), names.get(index), json -> json.readElements(consumer));
+  }
+
+  @Override
+  public void forEachEntry(int index, ItemConsumer consumer) throws InvalidRecordException {
+    JsonText.parseStructure(
+        getStructure(index, '{', "object"), names.get(index), json -> json.readEntries(consumer));
+  }
+
+  /** A CSV cell holds a list, map or record as JSON. */
+  private String getStructure(int index, char firstCharacter, String expectedKind)
+      throws InvalidRecordException {
+    String text = kinds[index] == Kind.STRUCTURE ? texts[index] : getScalarText(index);
+    if (kinds[index] != Kind.STRING && text.indexOf(firstCharacter) == 0) return text;
+    throw rejectValue(index, text, "is not a JSON " + expectedKind);
+  }
+
   private long parseLong(int index) throws InvalidRecordException {
     String text = getScalarText(index);
     if (INTEGER.matcher(text).matches()) {
@@ -157,8 +187,10 @@ final class TextFields implements FieldValues {
       case STRING, LITERAL -> texts[index];
       case CELL -> texts[index].strip();
       case ABSENT -> throw new InvalidRecordException(names.get(index) + " is absent");
-      case NULL, UNSUPPORTED ->
-          throw new InvalidRecordException(names.get(index) + " is " + texts[index]);
+      case NULL -> throw new InvalidRecordException(names.get(index) + " is null");
+      case STRUCTURE ->
+          throw new InvalidRecordException(
+              names.get(index) + (texts[index].startsWith("[") ? " is an array" : " is an object"));
     };
   }
 

@@ -7,10 +7,17 @@ import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
@@ -77,6 +84,84 @@ final class AvroRecordDecoderTest {
         assertThat(decoder.decodeRecord(bytes, 0, bytes.length)).isEqualTo(expected);
       }
     }
+  }
+
+  record Part(double a, Unit d, long e) {}
+
+  record Nested(Part part, List<List<Part>> parts, Map<String, @Nullable Long> tags, long last) {}
+
+  @Test
+  void readsNestedValuesThatTheLibraryWritesAndSurvivesTheirCorruption() throws Exception {
+    Schema schema =
+        parseSchema(
+            """
+            {'type': 'record', 'name': 'Nested', 'fields': [
+              {'name': 'part', 'type': {'type': 'record', 'name': 'Part', 'fields': [
+                {'name': 'e', 'type': 'long'}, {'name': 'unknown', 'type': 'string'}, {'name': 'a', 'type': 'float'},
+                {'name': 'd', 'type': {'type': 'enum', 'name': 'Unit', 'symbols': ['WH', 'KWH']}}]}},
+              {'name': 'parts', 'type': {'type': 'array', 'items': {'type': 'array', 'items': 'Part'}}},
+              {'name': 'tags', 'type': {'type': 'map', 'values': ['null', 'long']}},
+              {'name': 'last', 'type': 'long'}]}""");
+    var nestedDecoder = new AvroRecordDecoder<>(InputFormat.forRecord(Nested.class), schema);
+    Random random = new Random(21);
+    int rejectedCount = 0;
+    for (Object datum : new RandomData(schema, 500, /* seed= */ 21L)) {
+      GenericRecord record = (GenericRecord) datum;
+      List<List<Part>> parts = new ArrayList<>();
+      for (Object list : (List<?>) record.get("parts"))
+        parts.add(((List<?>) list).stream().map(AvroRecordDecoderTest::convertPart).toList());
+      Map<String, Long> tags = new HashMap<>();
+      ((Map<?, ?>) record.get("tags"))
+          .forEach((key, value) -> tags.put(key.toString(), (Long) value));
+      byte[] bytes = encodeRecord(record, random.nextBoolean());
+      byte[] padded = new byte[bytes.length + 8];
+      System.arraycopy(bytes, 0, padded, 5, bytes.length);
+
+      assertThat(nestedDecoder.decodeRecord(padded, 5, bytes.length))
+          .isEqualTo(
+              new Nested(convertPart(record.get("part")), parts, tags, (Long) record.get("last")));
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+      try {
+        var _ = nestedDecoder.decodeRecord(bytes, 0, bytes.length);
+      } catch (InvalidRecordException _) {
+        rejectedCount++;
+      }
+    }
+    assertThat(rejectedCount).isGreaterThan(100);
+  }
+
+  private static Part convertPart(Object datum) {
+    GenericRecord part = (GenericRecord) datum;
+    return new Part(
+        (Float) part.get("a"), Unit.valueOf(part.get("d").toString()), (Long) part.get("e"));
+  }
+
+  @Test
+  void readsLogicalTypesAndRefusesValuesBeyondTheLimits() throws Exception {
+    record Amount(BigDecimal amount) {}
+    record Day(LocalDate day) {}
+    record Id(UUID id) {}
+    record Nulls(List<@Nullable Long> values) {}
+    String decimal =
+        "{'type': 'bytes', 'logicalType': 'decimal', 'precision': 999999999, 'scale': %d}";
+
+    assertThat(decodeHex(Amount.class, decimal.formatted(2), "04ff06").amount())
+        .isEqualTo(new BigDecimal("-2.50"));
+    assertThat(decodeHex(Day.class, "{'type': 'int', 'logicalType': 'date'}", "03").day())
+        .isEqualTo(LocalDate.ofEpochDay(-2));
+    assertThat(
+            decodeHex(
+                    Id.class,
+                    "{'type': 'fixed', 'name': 'Id', 'size': 16, 'logicalType': 'uuid'}",
+                    "%016x%016x".formatted(1, 2))
+                .id())
+        .isEqualTo(new UUID(1, 2));
+    assertThatThrownBy(() -> decodeHex(Amount.class, decimal.formatted(999_999_999), "0201"))
+        .hasMessageContaining("amount has more than 1000 digits");
+    // One block of 2^34 nulls, which states a size of 0 bytes.
+    assertThatThrownBy(
+            () -> decodeHex(Nulls.class, "{'type': 'array', 'items': 'null'}", "ffffffff7f0000"))
+        .hasMessageContaining("too many items");
   }
 
   @Test
@@ -156,7 +241,7 @@ final class AvroRecordDecoderTest {
         hasBlockSizes
             ? EncoderFactory.get().blockingBinaryEncoder(output, null)
             : EncoderFactory.get().binaryEncoder(output, null);
-    new GenericDatumWriter<GenericRecord>(WRITER_SCHEMA).write(record, encoder);
+    new GenericDatumWriter<GenericRecord>(record.getSchema()).write(record, encoder);
     encoder.flush();
     return output.toByteArray();
   }

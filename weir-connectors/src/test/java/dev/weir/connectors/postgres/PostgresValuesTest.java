@@ -2,6 +2,7 @@ package dev.weir.connectors.postgres;
 
 import static dev.weir.connectors.SinkFixtures.createCommit;
 import static dev.weir.connectors.SinkFixtures.encodeRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,17 +14,24 @@ import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
+import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecord;
+import dev.weir.connectors.Invoice;
 import dev.weir.connectors.SinkFixtures.Context;
+import dev.weir.connectors.text.JsonRecordDecoder;
 import dev.weir.servers.PostgresServer;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -242,6 +250,101 @@ class PostgresValuesTest {
         .isInstanceOf(JobHaltedException.class)
         .hasMessageContaining("padded_key");
     assertThat(queryValues("SELECT value FROM rows")).containsExactly("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesDecimalsDatesUuidsAndNestedValuesInNativeColumns(boolean isUpsert) throws Exception {
+    List<Invoice> invoices = Invoice.generateInvoices(/* seed= */ 2, 500);
+
+    publishRows(
+        isUpsert ? createStream(Invoice.class, "id", "due_date") : createStream(Invoice.class),
+        invoices);
+
+    assertThat(
+            queryValues(
+                "SELECT DISTINCT concat_ws(' ', pg_typeof(id), pg_typeof(due_date), pg_typeof(total), pg_typeof(first_line), pg_typeof(counts), pg_typeof(taxes)) FROM rows"))
+        .containsExactly("uuid date numeric jsonb jsonb jsonb");
+    // The server spells a year before 1 or after 9999 in its own way.
+    assertThat(queryValues("SELECT id || ' ' || (due_date - '1970-01-01') FROM rows"))
+        .containsExactlyInAnyOrderElementsOf(
+            invoices.stream()
+                .map(invoice -> invoice.id() + " " + invoice.dueDate().toEpochDay())
+                .toList());
+    record Stored(
+        UUID id,
+        BigDecimal total,
+        Invoice.Line firstLine,
+        List<Invoice.Line> lines,
+        List<Long> counts,
+        Map<String, BigDecimal> taxes) {}
+    JsonRecordDecoder<Stored> decoder =
+        new JsonRecordDecoder<>(InputFormat.forRecord(Stored.class));
+    List<Stored> storedRows = new ArrayList<>();
+    for (String json : queryValues("SELECT to_jsonb(rows) FROM rows")) {
+      byte[] bytes = json.getBytes(UTF_8);
+      storedRows.add(decoder.decodeRecord(bytes, 0, bytes.length));
+    }
+    assertThat(storedRows)
+        .containsExactlyInAnyOrderElementsOf(
+            invoices.stream()
+                .map(
+                    each ->
+                        new Stored(
+                            each.id(),
+                            each.total(),
+                            each.firstLine(),
+                            each.lines(),
+                            each.counts(),
+                            each.taxes()))
+                .toList());
+  }
+
+  @Test
+  void storesDatesAndDecimalsAtTheirLimits() throws Exception {
+    record Limit(LocalDate day, BigDecimal amount) {}
+    publishRows(
+        createStream(Limit.class),
+        List.of(
+            new Limit(LocalDate.of(-4713, 11, 24), new BigDecimal("-1e999")),
+            new Limit(LocalDate.of(2000, 1, 1), new BigDecimal("0.00")),
+            new Limit(LocalDate.of(5_874_897, 12, 31), new BigDecimal("1e-999"))));
+
+    assertThat(queryValues("SELECT day || ' ' || amount FROM rows ORDER BY day"))
+        .containsExactly(
+            "4714-11-24 BC -1" + "0".repeat(999),
+            "2000-01-01 0.00",
+            "5874897-12-31 0." + "0".repeat(998) + "1");
+  }
+
+  @Test
+  void haltsOnDateOrJsonThatTheServerWouldAlterOrRefuse() {
+    record Row(LocalDate day, List<String> notes, List<Double> rates) {}
+    OutputSchema<Row> stream = createStream(Row.class);
+    LocalDate day = LocalDate.EPOCH;
+    assertEncodingHalts(
+        stream, new Row(LocalDate.of(-4713, 11, 23), List.of(), List.of()), "day", "-4713-11-23");
+    assertEncodingHalts(
+        stream, new Row(LocalDate.of(5_874_898, 1, 1), List.of(), List.of()), "day", "5874898");
+    assertEncodingHalts(stream, new Row(day, List.of("\\\0"), List.of()), "notes", "NUL");
+    assertEncodingHalts(stream, new Row(day, List.of("\ude00"), List.of()), "notes", "surrogate");
+    assertEncodingHalts(
+        stream, new Row(day, List.of(), List.of(1.0, -0.0)), "rates", "-0.0 as 0.0");
+    assertEncodingHalts(
+        stream,
+        new Row(day, Collections.nCopies(17, "a".repeat(1 << 20)), List.of()),
+        "notes",
+        "exceed the limit");
+  }
+
+  @Test
+  void refusesNumericColumnThatWouldRound() throws Exception {
+    record Row(BigDecimal amount) {}
+    executeStatement("CREATE TABLE rows (amount numeric(12, 2), weir_checkpoint bigint)");
+    assertThatThrownBy(
+            () -> publishRows(createStream(Row.class), List.of(new Row(new BigDecimal("0.005")))))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("\"amount\" numeric");
   }
 
   @Test

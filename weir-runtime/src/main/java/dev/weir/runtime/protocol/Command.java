@@ -6,6 +6,7 @@ import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StagedPart;
@@ -80,6 +81,7 @@ public sealed interface Command {
       List<SourceSnapshot> sources,
       Map<String, Integer> partitionCounts,
       List<OperatorSnapshot> operators,
+      Map<String, JobShape.OperatorShape> operatorShapes,
       Map<String, Integer> shardCounts,
       List<String> parameterNames)
       implements Command {}

@@ -4,9 +4,12 @@ import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.SourceNode;
+import dev.weir.runtime.checkpoint.JobShape;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -33,6 +36,17 @@ public final class ExecutionPlan {
       }
       stagesByNode.add(inputStages);
     }
+  }
+
+  /** Returns this plan with the key encodings of {@code shapes}, which are by function name. */
+  public ExecutionPlan adaptKeyCodecs(Map<String, JobShape.OperatorShape> shapes) {
+    List<Node> nodes = new ArrayList<>(graph.nodes());
+    nodes.replaceAll(
+        node ->
+            node instanceof KeyedNode<?, ?, ?> keyed
+                ? Objects.requireNonNull(shapes.get(keyed.name())).adaptKeyCodec(keyed)
+                : node);
+    return new ExecutionPlan(new JobGraph(List.copyOf(nodes), graph.sink()));
   }
 
   public JobGraph getGraph() {

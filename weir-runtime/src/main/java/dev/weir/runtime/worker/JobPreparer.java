@@ -4,6 +4,7 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.sink.Column;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.Sink;
@@ -234,10 +235,19 @@ final class JobPreparer {
       columnsByStream.put(
           stream.name(),
           stream.format().columns().stream()
-              .map(column -> column.name() + " " + column.getClass().getSimpleName())
+              .map(column -> column.name() + " " + describeType(column))
               .toList());
     }
     return columnsByStream;
+  }
+
+  /** Every sink stages a string and an instant alike. */
+  private static String describeType(Column<?> column) {
+    return column instanceof Column.OfString<?> text
+            && text.type() != Column.TextType.STRING
+            && !text.isInstant()
+        ? text.type().name()
+        : column.getClass().getSimpleName();
   }
 
   private void checkParameters(JobShape shape) {

@@ -126,6 +126,7 @@ record TaskRestorer(
         keyGroups,
         environment.namer(),
         firstCheckpoint,
-        saved.findHandles(keyGroups));
+        saved.findHandles(keyGroups),
+        Objects.requireNonNull(deployment.operatorShapes().get(saved.name())).collectSchemas());
   }
 }

@@ -153,7 +153,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   }
 
   private void restoreTasks(JobCatalog.LoadedJob job) {
-    ExecutionPlan plan = job.plan();
+    ExecutionPlan plan = job.plan().adaptKeyCodecs(deployment.operatorShapes());
     restoreMeter.recordJobLoaded();
     ExchangeLayout layout =
         new ExchangeLayout(

@@ -1,5 +1,6 @@
 package dev.weir.state.snapshot;
 
+import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.state.StoreSpec;
 import dev.weir.state.storage.UploadNames;
 import dev.weir.state.table.BlockCursor;
@@ -38,7 +39,11 @@ final class Compaction {
 
   /** What the compactions of one store share. */
   record Context(
-      StoreSpec spec, TableSizes sizes, LocalCopies localCopies, AtomicLong uploadedBytes) {}
+      StoreSpec spec,
+      TableSizes sizes,
+      LocalCopies localCopies,
+      AtomicLong uploadedBytes,
+      DroppedStates droppedStates) {}
 
   private final Context context;
   private final List<Run> inputs;
@@ -161,6 +166,7 @@ final class Compaction {
     private final long maxBytes;
     private final long expectedBytes;
     private final List<byte[]> inlineTables = new ArrayList<>();
+    private final ByteArrayOutput keptValue = new ByteArrayOutput(0);
     private @Nullable Run output;
 
     /** The first key that is left for the next step, or null if there is none. */
@@ -229,16 +235,24 @@ final class Compaction {
     }
 
     private void copyEntry(BlockCursor entry, RunWriter writer) throws IOException {
+      byte[] bytes = entry.getBytes();
+      int valueOffset = entry.getValueOffset();
       int length = entry.getValueLength();
+      if (context.droppedStates().isInKeyTree() && getTreeId() == Run.KEY_TREE) {
+        keptValue.truncateTo(0);
+        length =
+            context
+                .droppedStates()
+                .copyValue(entry.getKey(), bytes, valueOffset, length, keptValue);
+        bytes = keptValue.getArray();
+        valueOffset = 0;
+      }
       if ((length < 0 && dropsTombstones)
           || StateDescriptor.isExpired(entry.getKey().getTime(), expiredTime)) {
         return;
       }
       int offset = writer.addEntry(entry.getKey(), entry.getSequence(), length);
-      if (length > 0) {
-        System.arraycopy(
-            entry.getBytes(), entry.getValueOffset(), writer.getBlockBytes(), offset, length);
-      }
+      if (length > 0) System.arraycopy(bytes, valueOffset, writer.getBlockBytes(), offset, length);
     }
 
     private TableLocation retainTable(byte[] bytes, int length) {

@@ -19,8 +19,18 @@ final class CompactionScheduler {
   private final Compaction.Context context;
   private final List<Compaction> compactions = new CopyOnWriteArrayList<>();
 
-  CompactionScheduler(Compaction.Context context) {
+  /** The restored runs that may have data of {@link DroppedStates}, newest first. */
+  private final List<Run> unfilteredRuns = new ArrayList<>();
+
+  CompactionScheduler(Compaction.Context context, RunSet restoredRuns) {
     this.context = context;
+    if (context.droppedStates().isInKeyTree())
+      unfilteredRuns.addAll(restoredRuns.getRuns(Run.KEY_TREE));
+  }
+
+  /** Returns whether the runs of the latest {@link #planCompactions} may have dropped data. */
+  boolean hasDroppedData() {
+    return !unfilteredRuns.isEmpty();
   }
 
   /**
@@ -52,6 +62,13 @@ final class CompactionScheduler {
     Set<Run> busyRuns = new HashSet<>();
     runs.getAllRuns().stream().filter(Run::isInline).forEach(busyRuns::add);
     compactions.forEach(compaction -> busyRuns.addAll(compaction.getInputs()));
+    List<Run> keyRuns = runs.getRuns(Run.KEY_TREE);
+    unfilteredRuns.retainAll(keyRuns);
+    if (hasDroppedData() && unfilteredRuns.stream().noneMatch(busyRuns::contains)) {
+      compactions.add(
+          new Compaction(context, unfilteredRuns, keyRuns, StateDescriptor.NOT_EXPIRED));
+      busyRuns.addAll(unfilteredRuns);
+    }
     for (int treeId : runs.getTreeIds()) {
       List<Run> treeRuns = runs.getRuns(treeId);
       int minRunCount = CompactionPolicy.computeMinRunCount(treeId, treeRuns, state);
@@ -67,8 +84,9 @@ final class CompactionScheduler {
 
   /**
    * Returns the steps that {@code budget} permits. A key tree that is not all in memory has no
-   * budget, because each of its runs slows down the task's reads. Compactions of up to {@code
-   * maxInlineBytes} in all stay on the heap until a snapshot adopts them, and so cost no request.
+   * budget, because each of its runs slows down the task's reads. Neither has one with dropped
+   * data, because an idle job earns none. Compactions of up to {@code maxInlineBytes} in all stay
+   * on the heap until a snapshot adopts them, and so cost no request.
    */
   List<Runnable> planSteps(
       FrozenState state, CompactionBudget budget, String namePrefix, long maxInlineBytes) {
@@ -84,7 +102,8 @@ final class CompactionScheduler {
             .toList()) {
       boolean isUrgent =
           compactions.size() > MAX_BUDGETED_COUNT
-              || (compaction.getTreeId() == Run.KEY_TREE && !state.isResident());
+              || (compaction.getTreeId() == Run.KEY_TREE
+                  && (!state.isResident() || hasDroppedData()));
       long remainingBytes = compaction.estimateRemainingBytes();
       // A step that is still running uses up its share too.
       long maxBytes = isUrgent ? Long.MAX_VALUE : budget.takeBytes(remainingBytes);

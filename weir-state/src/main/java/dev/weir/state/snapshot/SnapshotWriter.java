@@ -56,6 +56,7 @@ public final class SnapshotWriter {
   private final LocalCopies localCopies;
   private final CompactionScheduler compactions;
   private final CompactionBudget budget;
+  private final DroppedStates droppedStates;
   private final AtomicLong compactedBytes = new AtomicLong();
   private volatile RunSet runSet;
   private volatile @Nullable StoredRoot previousRoot;
@@ -68,16 +69,23 @@ public final class SnapshotWriter {
   private volatile boolean isClosed;
 
   public SnapshotWriter(
-      StoreSpec spec, SharedResources resources, MemoryBudget.Account account, List<Run> runs) {
+      StoreSpec spec,
+      SharedResources resources,
+      MemoryBudget.Account account,
+      List<Run> runs,
+      DroppedStates droppedStates) {
+    this.droppedStates = droppedStates;
     this.spec = spec;
     this.resources = resources;
     this.account = account;
     localCopies = new LocalCopies(spec, resources);
+    runSet = new RunSet(runs.stream().mapToInt(Run::getMaxSequence).max().orElse(0), runs);
     compactions =
         new CompactionScheduler(
-            new Compaction.Context(spec, resources.tableSizes(), localCopies, compactedBytes));
+            new Compaction.Context(
+                spec, resources.tableSizes(), localCopies, compactedBytes, droppedStates),
+            runSet);
     budget = new CompactionBudget(spec.keyGroups(), resources.tableSizes());
-    runSet = new RunSet(runs.stream().mapToInt(Run::getMaxSequence).max().orElse(0), runs);
     pinUsedNames();
   }
 
@@ -232,7 +240,7 @@ public final class SnapshotWriter {
     /** The new runs are no input of a compaction yet, because their locations are not final. */
     private List<Run> planRuns() {
       List<Run> runs = new ArrayList<>(runSet.getAllRuns());
-      runs.removeIf(state::isObsolete);
+      runs.removeIf(run -> state.isObsolete(run) || droppedStates.containsId(run.getTreeId()));
       compactions.adoptResults(runs, objects);
       compactions.planCompactions(new RunSet(state.sequence(), runs), state);
       budget.startCheckpoint(
@@ -249,7 +257,10 @@ public final class SnapshotWriter {
       updateNestedRoot(runs.stream().filter(this::isPacked).toList());
       StoredRoot nested = previousNestedRoot;
       return new SnapshotRoot(
-          state.states(),
+          state.states().stream()
+              .filter(
+                  each -> compactions.hasDroppedData() || !droppedStates.containsId(each.getId()))
+              .toList(),
           runs.stream().filter(run -> nested == null || !isPacked(run)).toList(),
           nested == null ? List.of() : List.of(nested.location().objectName()),
           compactions.listReservedNames(),

@@ -2,11 +2,13 @@ package dev.weir.state.store;
 
 import static dev.weir.state.memory.RowTable.NO_ROW;
 
+import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.state.memory.MemoryBudget;
 import dev.weir.state.memory.RowArena;
 import dev.weir.state.memory.RowCopy;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.memory.Rows;
+import dev.weir.state.snapshot.DroppedStates;
 import dev.weir.state.snapshot.FrozenTree;
 import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.Run;
@@ -30,6 +32,7 @@ final class HotTree {
   private final MemoryBudget.Account account;
   private final ColdReader coldReader;
   private final RowTable table;
+  private final DroppedStates droppedStates;
 
   /** Tombstones of timers, which the next snapshot takes without visiting the index again. */
   private RowArena deletedRows;
@@ -51,7 +54,12 @@ final class HotTree {
 
   private long retirableBytes;
 
-  HotTree(int treeId, MemoryBudget.Account account, ColdReader coldReader) {
+  HotTree(
+      int treeId,
+      MemoryBudget.Account account,
+      ColdReader coldReader,
+      DroppedStates droppedStates) {
+    this.droppedStates = droppedStates;
     this.treeId = treeId;
     this.account = account;
     this.coldReader = coldReader;
@@ -61,6 +69,10 @@ final class HotTree {
 
   RowTable getTable() {
     return table;
+  }
+
+  DroppedStates getDroppedStates() {
+    return droppedStates;
   }
 
   boolean isResident() {
@@ -103,6 +115,13 @@ final class HotTree {
   }
 
   private int insertLoadedRow(EntryKey key, byte[] value, int valueLength) {
+    if (!droppedStates.isInKeyTree()) return insertStoredRow(key, value, valueLength);
+    ByteArrayOutput kept = new ByteArrayOutput(Math.max(0, valueLength));
+    int keptLength = droppedStates.copyValue(key, value, 0, valueLength, kept);
+    return insertStoredRow(key, kept.getArray(), keptLength);
+  }
+
+  private int insertStoredRow(EntryKey key, byte[] value, int valueLength) {
     int row = table.writeRow(NO_ROW, key, value, 0, valueLength);
     if (valueLength != Rows.TOMBSTONE) Rows.addFlag(table.getAddress(row), Rows.STORED);
     return row;

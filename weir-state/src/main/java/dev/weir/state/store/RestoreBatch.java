@@ -56,12 +56,17 @@ final class RestoreBatch {
   }
 
   private void addEntry(BlockCursor entry) {
-    int valueLength = entry.getValueLength();
     keys[entryCount].copyFrom(entry.getKey());
     hashes[entryCount] = entry.getKey().computeHash();
     sequences[entryCount] = entry.getSequence();
-    valueLengths[entryCount++] = valueLength;
-    values.writeBytes(entry.getBytes(), entry.getValueOffset(), Math.max(0, valueLength));
+    valueLengths[entryCount++] =
+        tree.getDroppedStates()
+            .copyValue(
+                entry.getKey(),
+                entry.getBytes(),
+                entry.getValueOffset(),
+                entry.getValueLength(),
+                values);
   }
 
   private void applyEntries() {

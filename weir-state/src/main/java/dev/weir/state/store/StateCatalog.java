@@ -9,14 +9,17 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Matches declarations with saved state by name. Saved state that is not declared is kept. */
 final class StateCatalog {
   private final SortedMap<String, StateDescriptor> states = new TreeMap<>();
   private final Set<String> declaredNames = new HashSet<>();
   private final Set<String> savedNames;
+  private final Set<String> droppedNames;
 
-  StateCatalog(List<StateDescriptor> savedStates) {
+  StateCatalog(List<StateDescriptor> savedStates, Set<String> droppedNames) {
+    this.droppedNames = droppedNames;
     for (StateDescriptor state : savedStates) {
       states.merge(state.name(), state, StateDescriptor::mergeWith);
     }
@@ -24,13 +27,13 @@ final class StateCatalog {
   }
 
   boolean hasSavedState(String name) {
-    return savedNames.contains(name);
+    return savedNames.contains(name) && !droppedNames.contains(name);
   }
 
   StateDescriptor declareState(
       String name,
       StateDescriptor.Kind kind,
-      String keySchema,
+      @Nullable Codec<?> keyCodec,
       Codec<?> valueCodec,
       long retentionMillis) {
     if (!declaredNames.add(name)) {
@@ -40,13 +43,13 @@ final class StateCatalog {
         new StateDescriptor(
             name,
             kind,
-            keySchema,
+            keyCodec == null ? "" : keyCodec.getSchema(),
             List.of(valueCodec.getSchema()),
             retentionMillis,
             StateDescriptor.NOT_EXPIRED);
     for (StateDescriptor other : states.values()) {
       if (other.name().equals(name)) {
-        checkCompatibility(declared, other, valueCodec);
+        checkCompatibility(declared, other, keyCodec, valueCodec);
       } else if (other.getId() == declared.getId()) {
         throw new ConfigurationException(
             "The state names '%s' and '%s' have the same hash. Rename '%s'."
@@ -57,11 +60,14 @@ final class StateCatalog {
   }
 
   private static void checkCompatibility(
-      StateDescriptor declared, StateDescriptor saved, Codec<?> valueCodec) {
+      StateDescriptor declared,
+      StateDescriptor saved,
+      @Nullable Codec<?> keyCodec,
+      Codec<?> valueCodec) {
     if (saved.kind() != declared.kind()) {
       throw createMismatch(declared, "kind", saved.kind().name(), declared.kind().name());
     }
-    if (!saved.keySchema().equals(declared.keySchema())) {
+    if (keyCodec != null && !keyCodec.canReadKeySchema(saved.keySchema())) {
       throw createMismatch(declared, "map key schema", saved.keySchema(), declared.keySchema());
     }
     for (String schema : saved.valueSchemas()) {

@@ -8,9 +8,11 @@ import dev.weir.api.state.ValueState;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.PendingSnapshot;
 import dev.weir.state.StoreSpec;
+import dev.weir.state.StoredSchemas;
 import dev.weir.state.memory.MemoryBudget;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.memory.TimerHeap;
+import dev.weir.state.snapshot.DroppedStates;
 import dev.weir.state.snapshot.FrozenState;
 import dev.weir.state.snapshot.FrozenTree;
 import dev.weir.state.snapshot.SharedResources;
@@ -40,6 +42,7 @@ public final class TieredStore implements KeyedStore {
   private final MemoryBudget.Account account;
   private final SnapshotWriter writer;
   private final ColdReader coldReader;
+  private final StoredSchemas schemas;
   private final StateCatalog catalog;
   private final HotTree keyTree;
   private final RowTable keyTable;
@@ -61,12 +64,14 @@ public final class TieredStore implements KeyedStore {
 
   private TieredStore(StoreSpec spec, SharedResources resources, RestoredState restored) {
     account = resources.memoryBudget().openAccount(spec.jobId(), spec.namer().epoch());
-    writer = new SnapshotWriter(spec, resources, account, restored.runs());
+    schemas = spec.schemas();
+    DroppedStates droppedStates = new DroppedStates(restored.states(), schemas.droppedNames());
+    writer = new SnapshotWriter(spec, resources, account, restored.runs(), droppedStates);
     coldReader = new ColdReader(writer, resources.lookupExecutor());
-    catalog = new StateCatalog(restored.states());
-    keyTree = new HotTree(Run.KEY_TREE, account, coldReader);
+    catalog = new StateCatalog(restored.states(), schemas.droppedNames());
+    keyTree = new HotTree(Run.KEY_TREE, account, coldReader, droppedStates);
     keyTable = keyTree.getTable();
-    timerTree = new HotTree(Run.TIMER_TREE, account, coldReader);
+    timerTree = new HotTree(Run.TIMER_TREE, account, coldReader, DroppedStates.NONE);
     selection = new KeySelection(keyTree);
     timerSet = new TimerTree(timerTree, account, coldReader);
     timers = new TimerQueue(timerSet, keyTable, new TimerHeap(account));
@@ -113,26 +118,31 @@ public final class TieredStore implements KeyedStore {
   }
 
   @Override
-  public <V> ValueState<V> declareValueState(String name, Codec<V> codec) {
-    int stateId = catalog.declareState(name, Kind.VALUE, "", codec, 0).getId();
+  public <V> ValueState<V> declareValueState(String name, Codec<V> declaredCodec) {
+    Codec<V> codec = schemas.adaptValueCodec(name, declaredCodec);
+    int stateId = catalog.declareState(name, Kind.VALUE, null, codec, 0).getId();
     return ValueStates.createState(selection, stateId, codec);
   }
 
   @Override
   public <K, V> MapState<K, V> declareMapState(
-      String name, Codec<K> keyCodec, Codec<V> valueCodec) {
-    int stateId = catalog.declareState(name, Kind.MAP, keyCodec.getSchema(), valueCodec, 0).getId();
+      String name, Codec<K> declaredKeyCodec, Codec<V> declaredValueCodec) {
+    Codec<K> keyCodec = schemas.adaptMapKeyCodec(name, declaredKeyCodec);
+    Codec<V> valueCodec = schemas.adaptValueCodec(name, declaredValueCodec);
+    int stateId = catalog.declareState(name, Kind.MAP, keyCodec, valueCodec, 0).getId();
     return new StoredMapState<>(selection, stateId, keyCodec, valueCodec);
   }
 
   @Override
-  public <V> TimeMapState<V> declareTimeMapState(String name, Codec<V> codec, Duration retention) {
+  public <V> TimeMapState<V> declareTimeMapState(
+      String name, Codec<V> declaredCodec, Duration retention) {
+    Codec<V> codec = schemas.adaptValueCodec(name, declaredCodec);
     if (retention.isNegative()) {
       throw new ConfigurationException(
           "The state '%s' has the negative retention %s".formatted(name, retention));
     }
     long millis = StateDescriptor.convertRetention(retention);
-    StateDescriptor descriptor = catalog.declareState(name, Kind.TIME_MAP, "", codec, millis);
+    StateDescriptor descriptor = catalog.declareState(name, Kind.TIME_MAP, null, codec, millis);
     var timeMap = new StoredTimeMapState<>(selection, coldReader, account, descriptor, codec);
     timeMaps.add(timeMap);
     return timeMap;

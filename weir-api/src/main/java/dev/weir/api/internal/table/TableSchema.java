@@ -23,6 +23,10 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
   /** A row in state, with the partition that it came from. */
   record StoredRow<V>(int partition, V row) {}
 
+  public TableSchema {
+    Codecs.checkKeyCodec(keyCodec);
+  }
+
   String getStateName() {
     return STATE_PREFIX + name;
   }

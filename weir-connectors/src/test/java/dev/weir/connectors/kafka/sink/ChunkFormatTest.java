@@ -10,6 +10,7 @@ import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
+import dev.weir.connectors.Invoice;
 import dev.weir.connectors.json.JsonRowEncoder;
 import dev.weir.connectors.kafka.sink.TestOutput.Row;
 import dev.weir.connectors.kafka.sink.chunk.BatchFormat;
@@ -123,6 +124,29 @@ class ChunkFormatTest {
       expectedRecords.add("null %s checkpoint=42".formatted(Utils.utf8(json.toByteArray())));
     }
     assertThat(sealAndDescribeRecords(readFirstBatch(chunks::poll))).isEqualTo(expectedRecords);
+  }
+
+  @Property(seed = "4", tries = 20)
+  void stagesDecimalsAndNestedValuesAsTheirJson(@ForAll long seed, @ForAll boolean isCompressed)
+      throws IOException {
+    RowFormat<Invoice> format = RowFormat.forRecord(Invoice.class);
+    ChunkEncoder<Invoice> encoder =
+        StagedRowWriter.createEncoder(
+            new OutputSchema<>("rows", format, format.findColumns(List.of("id")), true), 42);
+    List<String> expectedRecords = new ArrayList<>();
+    for (Invoice invoice : Invoice.generateInvoices(seed, 30)) {
+      encoder.appendRow(invoice);
+      ByteArrayOutput json = new ByteArrayOutput(0);
+      new JsonRowEncoder<>(format).writeRow(invoice, json);
+      expectedRecords.add(
+          "%s %s checkpoint=42".formatted(invoice.id(), Utils.utf8(json.toByteArray())));
+    }
+    assertThat(
+            describeBatches(
+                List.of(encoder.finishChunk()),
+                100_000,
+                isCompressed ? Compression.lz4().build() : Compression.NONE))
+        .isEqualTo(expectedRecords);
   }
 
   /** Most chunks are large enough, and their values short enough, for direct LZ4 sequences. */

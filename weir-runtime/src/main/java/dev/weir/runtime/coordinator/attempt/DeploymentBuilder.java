@@ -67,6 +67,7 @@ public final class DeploymentBuilder {
         sources,
         partitionCounts,
         operators,
+        manifest.shape().operators(),
         manifest.shape().shardCounts(),
         List.copyOf(manifest.shape().parameters().keySet()));
   }

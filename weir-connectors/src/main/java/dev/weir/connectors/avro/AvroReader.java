@@ -1,0 +1,260 @@
+package dev.weir.connectors.avro;
+
+import dev.weir.api.source.FieldValues.ItemConsumer;
+import dev.weir.api.source.InvalidRecordException;
+import dev.weir.connectors.text.RecordDecoder;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.Schema;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+
+/**
+ * Reads the data of one writer schema into {@link AvroFields}, one level at a time. A record, array
+ * or map is skipped, and its bytes are read again when the format asks for its content.
+ *
+ * <p>It walks the schema itself, because the library's datum readers allocate what a length field
+ * declares, and recurse as deep as the data says.
+ */
+final class AvroReader {
+  private static final int MAX_NESTING_DEPTH = 64;
+  private static final int NOT_READ = -1;
+  private static final List<String> ELEMENT_NAMES = List.of("element");
+  private static final List<String> ENTRY_NAMES = List.of("key", "value");
+  private static final Schema KEY_SCHEMA = Schema.create(Schema.Type.STRING);
+
+  private interface Step {
+    void runStep() throws IOException, InvalidRecordException;
+  }
+
+  private final Schema writerSchema;
+
+  /** By the format's field names and the writer's record. */
+  private final IdentityHashMap<List<String>, IdentityHashMap<Schema, int[]>> indexes =
+      new IdentityHashMap<>();
+
+  private BinaryDecoder input = DecoderFactory.get().binaryDecoder(new byte[0], null);
+  private byte[] data = {};
+  private int dataEnd;
+  private int dataBytes;
+
+  /** Bounds the time for skipped items that take no bytes, such as nulls. */
+  private long remainingItemCount;
+
+  /** Bounds the memory for such items that are read. */
+  private long remainingReadCount;
+
+  AvroReader(Schema writerSchema) {
+    this.writerSchema = writerSchema;
+  }
+
+  void readData(byte[] bytes, int offset, int length, AvroFields fields)
+      throws InvalidRecordException {
+    input = DecoderFactory.get().binaryDecoder(bytes, offset, length, input);
+    data = bytes;
+    dataEnd = offset + length;
+    dataBytes = length;
+    remainingReadCount = RecordDecoder.MAX_RECORD_BYTES + (long) length;
+    remainingItemCount = remainingReadCount;
+    readToEnd(
+        () -> {
+          Schema schema = readBranch(writerSchema);
+          if (schema.getType() == Schema.Type.RECORD) readFields(schema, fields);
+          else readField(schema, fields, fields.getNames().size() == 1 ? 0 : NOT_READ);
+        });
+  }
+
+  AvroFields readRecord(Schema schema, byte[] content, List<String> names)
+      throws InvalidRecordException {
+    AvroFields fields = new AvroFields(names, this);
+    readContent(content, () -> readFields(schema, fields));
+    return fields;
+  }
+
+  /** Reads the elements of an array or the entries of a map. */
+  void readItems(Schema schema, byte[] content, ItemConsumer consumer)
+      throws InvalidRecordException {
+    boolean isMap = schema.getType() == Schema.Type.MAP;
+    AvroFields item = new AvroFields(isMap ? ENTRY_NAMES : ELEMENT_NAMES, this);
+    readContent(
+        content,
+        () -> {
+          for (long count = input.readLong(); count != 0; count = input.readLong()) {
+            if (count < 0) input.readLong(); // The block states its size.
+            for (long index = 0; index != Math.abs(count); index++) {
+              if (--remainingReadCount < 0) throw createItemExcess();
+              if (isMap) readField(KEY_SCHEMA, item, 0);
+              readField(
+                  isMap ? schema.getValueType() : schema.getElementType(), item, isMap ? 1 : 0);
+              consumer.acceptItem(item);
+            }
+          }
+        });
+  }
+
+  /** Runs {@code step} on {@code content}, and then continues the enclosing value. */
+  private void readContent(byte[] content, Step step) throws InvalidRecordException {
+    BinaryDecoder outerInput = input;
+    byte[] outerData = data;
+    int outerEnd = dataEnd;
+    input = DecoderFactory.get().binaryDecoder(content, null);
+    data = content;
+    dataEnd = content.length;
+    remainingItemCount += content.length; // Each level skips the bytes of the next again.
+    try {
+      readToEnd(step);
+    } finally {
+      input = outerInput;
+      data = outerData;
+      dataEnd = outerEnd;
+    }
+  }
+
+  private void readToEnd(Step step) throws InvalidRecordException {
+    try {
+      step.runStep();
+      if (!input.isEnd()) throw createMalformed("bytes follow its end");
+    } catch (IOException | AvroRuntimeException | UnsupportedOperationException _) {
+      throw createMalformed("it is truncated, or has an invalid number or length");
+    }
+  }
+
+  private void readFields(Schema record, AvroFields fields)
+      throws IOException, InvalidRecordException {
+    List<String> names = fields.getNames();
+    int[] fieldIndexes =
+        indexes
+            .computeIfAbsent(names, _ -> new IdentityHashMap<>())
+            .computeIfAbsent(record, _ -> resolveFields(record, names));
+    for (Schema.Field field : record.getFields())
+      readField(field.schema(), fields, fieldIndexes[field.pos()]);
+  }
+
+  /** Returns the format's index of each of the writer's fields. */
+  private static int[] resolveFields(Schema record, List<String> names) {
+    int[] indexes = new int[record.getFields().size()];
+    Arrays.fill(indexes, NOT_READ);
+    bindFields(record, indexes, (name, field) -> field.name().equals(name), names);
+    bindFields(record, indexes, (name, field) -> field.aliases().contains(name), names);
+    bindFields(
+        record,
+        indexes,
+        (name, field) -> normalizeName(field.name()).equals(normalizeName(name)),
+        names);
+    return indexes;
+  }
+
+  /** Binds each name that has no field yet to the first unbound field that matches it. */
+  private static void bindFields(
+      Schema record, int[] indexes, BiPredicate<String, Schema.Field> isMatch, List<String> names) {
+    for (Schema.Field field : record.getFields()) {
+      if (indexes[field.pos()] != NOT_READ) continue;
+      indexes[field.pos()] =
+          IntStream.range(0, names.size())
+              .filter(index -> isMatch.test(names.get(index), field))
+              .filter(index -> Arrays.stream(indexes).noneMatch(bound -> bound == index))
+              .findFirst()
+              .orElse(NOT_READ);
+    }
+  }
+
+  private static String normalizeName(String name) {
+    return name.replace("_", "").toLowerCase(Locale.ROOT);
+  }
+
+  private void readField(Schema declared, AvroFields fields, int index)
+      throws IOException, InvalidRecordException {
+    Schema schema = readBranch(declared);
+    if (index == NOT_READ) {
+      skipValue(schema, 1);
+      return;
+    }
+    switch (schema.getType()) {
+      case BOOLEAN -> fields.setNumber(index, schema, input.readBoolean() ? 1 : 0);
+      case INT -> fields.setNumber(index, schema, input.readInt());
+      case LONG -> fields.setNumber(index, schema, input.readLong());
+      case FLOAT -> fields.setNumber(index, schema, Double.doubleToLongBits(input.readFloat()));
+      case DOUBLE -> fields.setNumber(index, schema, Double.doubleToLongBits(input.readDouble()));
+      case ENUM -> fields.setNumber(index, schema, readIndex(schema.getEnumSymbols().size()));
+      case STRING, BYTES -> fields.setBytes(index, schema, readBytes(input.readLong()));
+      case FIXED -> fields.setBytes(index, schema, readBytes(schema.getFixedSize()));
+      case NULL -> fields.setNumber(index, schema, 0);
+      case RECORD, ARRAY, MAP, UNION -> {
+        int start = getPosition();
+        skipValue(schema, 1);
+        fields.setBytes(index, schema, Arrays.copyOfRange(data, start, getPosition()));
+      }
+    }
+  }
+
+  private int getPosition() throws IOException {
+    return dataEnd - input.inputStream().available();
+  }
+
+  private void skipValue(Schema schema, int depth) throws IOException, InvalidRecordException {
+    if (depth > MAX_NESTING_DEPTH)
+      throw createMalformed("it has more than " + MAX_NESTING_DEPTH + " levels");
+    if (--remainingItemCount < 0) throw createItemExcess();
+    switch (schema.getType()) {
+      case NULL -> {}
+      case BOOLEAN -> input.skipFixed(1);
+      case INT, LONG, ENUM -> input.readLong();
+      case FLOAT -> input.skipFixed(Float.BYTES);
+      case DOUBLE -> input.skipFixed(Double.BYTES);
+      case STRING, BYTES -> input.skipFixed(checkLength(input.readLong()));
+      case FIXED -> input.skipFixed(schema.getFixedSize());
+      case UNION -> skipValue(readBranch(schema), depth);
+      case RECORD -> {
+        for (Schema.Field field : schema.getFields()) skipValue(field.schema(), depth + 1);
+      }
+      case ARRAY, MAP -> skipItems(schema, depth + 1);
+    }
+  }
+
+  private InvalidRecordException createItemExcess() {
+    return createMalformed("it has too many items for its size");
+  }
+
+  private void skipItems(Schema schema, int depth) throws IOException, InvalidRecordException {
+    boolean isMap = schema.getType() == Schema.Type.MAP;
+    for (long count = input.readLong(); count != 0; count = input.readLong()) {
+      if (count < 0) input.skipFixed(checkLength(input.readLong())); // The block states its size.
+      for (long item = 0; item < count; item++) {
+        if (isMap) input.skipFixed(checkLength(input.readLong()));
+        skipValue(isMap ? schema.getValueType() : schema.getElementType(), depth);
+      }
+    }
+  }
+
+  private Schema readBranch(Schema schema) throws IOException, InvalidRecordException {
+    return schema.isUnion() ? schema.getTypes().get(readIndex(schema.getTypes().size())) : schema;
+  }
+
+  private int readIndex(int count) throws IOException, InvalidRecordException {
+    int index = input.readInt();
+    if (index >= 0 && index < count) return index;
+    throw createMalformed("a union or enum of size %d has index %d".formatted(count, index));
+  }
+
+  private byte[] readBytes(long length) throws IOException, InvalidRecordException {
+    byte[] bytes = new byte[checkLength(length)];
+    input.readFixed(bytes);
+    return bytes;
+  }
+
+  private int checkLength(long length) throws InvalidRecordException {
+    if (length >= 0 && length <= dataBytes) return (int) length;
+    throw createMalformed("it has %d bytes, and a length of %d".formatted(dataBytes, length));
+  }
+
+  private InvalidRecordException createMalformed(String cause) {
+    return new InvalidRecordException(
+        "malformed Avro data of the schema %s: %s".formatted(writerSchema.getFullName(), cause));
+  }
+}
