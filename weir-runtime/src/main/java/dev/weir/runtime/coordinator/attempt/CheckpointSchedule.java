@@ -8,14 +8,18 @@ import java.util.BitSet;
  * Decides when one attempt's next checkpoint is due: after the interval, during a replay, at the
  * end of input, or on a worker's request.
  *
- * <p>After a recovery, the lag peaks before the first publications. A checkpoint that covers less
- * input than arrives while it is saved and published only postpones that peak, and one that waits
- * for more raises it. So the first is due when replay has covered that <em>latency</em>, or has
- * lasted as long. Each later interval is as long as the replay so far (journal/rollback.md).
+ * <p>After a recovery, the lag peaks before the first publications. A first checkpoint that covers
+ * less input than arrives until the second is published only postpones that peak, and a larger one
+ * raises it. So it is due when replay has covered that input, and at the latest after a steady
+ * checkpoint's <em>latency</em>. Each later interval is as long as the replay so far
+ * (journal/rollback.md).
  */
 final class CheckpointSchedule {
   /** The latency of a job of which this leader has published no checkpoint. */
   private static final Duration DEFAULT_LATENCY = Duration.ofSeconds(1);
+
+  /** The second checkpoint has the rest of the backlog, so it is slower than a steady one. */
+  private static final double SECOND_LATENCY_FACTOR = 1.5;
 
   private final long intervalNanos;
   private final long latencyNanos;
@@ -38,9 +42,10 @@ final class CheckpointSchedule {
     this.workerCount = workerCount;
   }
 
-  /** Returns the part of a backlog of {@code backlogAge} that arrived within the latency. */
+  /** Returns the part of a backlog of {@code backlogAge} that the first checkpoint should cover. */
   double computeBacklogFraction(Duration backlogAge) {
-    return (double) latencyNanos / (double) Math.max(latencyNanos, backlogAge.toNanos());
+    double targetNanos = SECOND_LATENCY_FACTOR * (double) latencyNanos;
+    return isRecovery ? targetNanos / Math.max(targetNanos, (double) backlogAge.toNanos()) : 1;
   }
 
   /** Starts the first interval, and returns its length. */

@@ -30,6 +30,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   /** The pace watermark of a partition that has a backlog and has not delivered a record yet. */
   static final long UNKNOWN_PACE = Long.MIN_VALUE;
 
+  private static final long UNKNOWN_TARGET = Long.MAX_VALUE;
   private static final String AHEAD_EVENT = "ahead_record";
 
   private final int partition;
@@ -43,6 +44,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   private final PartitionPosition restoredPosition;
   private long firstWatermark;
   private long recordCount;
+  private long targetRecordCount = UNKNOWN_TARGET;
   private ReadStatus status;
   private boolean hasCaughtUp;
   private @Nullable String haltMessage;
@@ -173,17 +175,25 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   }
 
   /**
-   * Returns whether {@code fraction} of the records up to its end in {@code ends} are read, or none
-   * is left.
+   * Sets the target to {@code fraction} of the backlog, the first time that {@code ends} has it.
    */
-  boolean hasReadFraction(double fraction, List<EndOffset> ends) {
-    if (hasCaughtUp) return true;
-    long backlogCount =
-        ends.stream()
-            .filter(end -> end.partition() == partition)
-            .mapToLong(end -> end.offset() - restoredPosition.offset())
-            .sum();
-    return recordCount > 0 && recordCount >= fraction * (double) backlogCount;
+  void initializeReplayTarget(double fraction, List<EndOffset> ends) {
+    for (EndOffset end : ends) {
+      if (end.partition() != partition || targetRecordCount != UNKNOWN_TARGET) continue;
+      double backlogCount = (double) (end.offset() - restoredPosition.offset());
+      targetRecordCount = Math.max(1, (long) Math.ceil(fraction * backlogCount));
+    }
+  }
+
+  /** If the source tells no end, any record reaches the target. */
+  boolean hasReachedReplayTarget() {
+    return hasCaughtUp
+        || recordCount >= (targetRecordCount == UNKNOWN_TARGET ? 1 : targetRecordCount);
+  }
+
+  /** Returns how many of {@code maxCount} records can be read without passing the target. */
+  int limitToReplayTarget(int maxCount) {
+    return hasCaughtUp ? maxCount : Math.clamp(targetRecordCount - recordCount, 0, maxCount);
   }
 
   boolean isReadable() {

@@ -169,7 +169,9 @@ public final class SourceTask<T> extends Task {
       int index = nextCursorIndex;
       PartitionCursor<T> cursor = cursors.get(index);
       nextCursorIndex = (nextCursorIndex + 1) % cursors.size();
-      if (cursor.isReadable() && !cursor.isTooFarAhead(paceWatermark, driftLimit))
+      if (cursor.isReadable()
+          && computeReadCount(cursor) > 0
+          && !cursor.isTooFarAhead(paceWatermark, driftLimit))
         hasProgress = readPartition(openReader, index);
     }
     publishPace();
@@ -179,10 +181,25 @@ public final class SourceTask<T> extends Task {
 
   private void checkReplayTarget() {
     List<EndOffset> ends = listEndOffsets();
+    cursors.forEach(cursor -> cursor.initializeReplayTarget(backlogFraction, ends));
     hasReachedReplayTarget =
-        checkpoint > environment.layout().firstCheckpoint()
-            || cursors.stream().allMatch(cursor -> cursor.hasReadFraction(backlogFraction, ends));
+        !isBeforeFirstBarrier()
+            || cursors.stream().allMatch(PartitionCursor::hasReachedReplayTarget);
     if (hasReachedReplayTarget) environment.listener().handleIntakeChange();
+  }
+
+  private boolean isBeforeFirstBarrier() {
+    return checkpoint == environment.layout().firstCheckpoint();
+  }
+
+  /**
+   * A partition waits at its replay target for the first barrier, because more records would only
+   * delay the first publication.
+   */
+  private int computeReadCount(PartitionCursor<T> cursor) {
+    return backlogFraction < 1 && !isTable && isBeforeFirstBarrier()
+        ? cursor.limitToReplayTarget(readRecordCount)
+        : readRecordCount;
   }
 
   /** Returns whether anything changed, so that another step is worthwhile. */
@@ -191,7 +208,7 @@ public final class SourceTask<T> extends Task {
     long previousPace = cursor.getPaceWatermark();
     long startNanos = getNanos();
     long startByteCount = chain.countShuffledBytes();
-    int count = cursor.readRecords(openReader, readRecordCount);
+    int count = cursor.readRecords(openReader, computeReadCount(cursor));
     recordCount += count;
     if (count > 0)
       resizeReads(count, getNanos() - startNanos, chain.countShuffledBytes() - startByteCount);

@@ -24,14 +24,15 @@ class CheckpointScheduleTest {
   void firstAttemptUsesTheWholeInterval() {
     CheckpointSchedule first = new CheckpointSchedule(INTERVAL, Duration.ZERO, false, 1);
     assertThat(first.recordStart(0)).isEqualTo(INTERVAL);
+    assertThat(first.computeBacklogFraction(Duration.ofDays(1))).isEqualTo(1);
     first.recordIntake(0, AT_TARGET);
     assertThat(first.isDue(1, 0)).isFalse();
     assertThat(first.recordTrigger(0)).isEqualTo(INTERVAL);
   }
 
   @Test
-  void firstCheckpointIsDueOnceAllWorkersHaveReplayedOneLatency() {
-    assertThat(schedule.computeBacklogFraction(LATENCY.multipliedBy(4))).isEqualTo(0.25);
+  void firstCheckpointIsDueOnceAllWorkersHaveReachedTheReplayTarget() {
+    assertThat(schedule.computeBacklogFraction(LATENCY.multipliedBy(6))).isEqualTo(0.25);
     assertThat(schedule.computeBacklogFraction(Duration.ofSeconds(-5))).isEqualTo(1);
     schedule.recordStart(0);
     schedule.recordIntake(0, AT_TARGET);

@@ -2,6 +2,7 @@ package dev.weir.runtime.task.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
@@ -12,6 +13,7 @@ import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.exchange.RecordPosition;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +70,23 @@ class PartitionCursorTest {
     assertThat(cursor.isTooFarAhead(1040, limit)).isFalse();
     readClocks(ReadStatus.CAUGHT_UP);
     assertThat(cursor.isTooFarAhead(1000, limit)).isFalse();
+  }
+
+  @Test
+  void readsUpToItsFirstReplayTargetUntilItHasCaughtUp() throws IOException {
+    cursor.initializeReplayTarget(0.25, List.of(new EndOffset(START.partition() + 1, 4, 0)));
+    assertThat(cursor.limitToReplayTarget(16)).isEqualTo(16);
+    for (long backlogCount : new long[] {12, 400})
+      cursor.initializeReplayTarget(
+          0.25, List.of(new EndOffset(START.partition(), START.offset() + backlogCount, 0)));
+    readClocks(ReadStatus.AVAILABLE, 1000, 1001);
+    assertThat(cursor.hasReachedReplayTarget()).isFalse();
+    assertThat(cursor.limitToReplayTarget(16)).isOne();
+    readClocks(ReadStatus.AVAILABLE, 1002);
+    assertThat(cursor.hasReachedReplayTarget()).isTrue();
+    assertThat(cursor.limitToReplayTarget(16)).isZero();
+    readClocks(ReadStatus.CAUGHT_UP);
+    assertThat(cursor.limitToReplayTarget(16)).isEqualTo(16);
   }
 
   private void readClocks(ReadStatus status, long... clocks) throws IOException {
