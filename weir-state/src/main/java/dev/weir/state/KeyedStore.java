@@ -57,11 +57,6 @@ public interface KeyedStore extends StateRegistry, AutoCloseable {
    */
   @Nullable CompletableFuture<?> prefetchDueTimer(long watermark);
 
-  /** Returns false only if no timer has {@code timestamp <= watermark}. It does not block. */
-  default boolean mayHaveDueTimer(long watermark) {
-    return true;
-  }
-
   /**
    * Removes the earliest timer with {@code timestamp <= watermark} and selects its key. Returns
    * false if there is none.

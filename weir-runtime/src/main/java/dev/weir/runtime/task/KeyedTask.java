@@ -112,20 +112,11 @@ public final class KeyedTask<K, T, R> extends Task {
       phase = Phase.PROCESSING_BATCH;
     } else if (message instanceof Progress next) {
       progress = next;
-      if (!canSkipProgress(next)) phase = Phase.FIRING_TIMERS;
+      phase = Phase.FIRING_TIMERS;
     } else if (message instanceof ExchangeMessage.CreditRequest) {
       environment.exchange().returnCredit(stage, task);
     }
     return message != null;
-  }
-
-  /**
-   * A watermark must wait for the deferred records, which may register earlier timers, and all
-   * input would wait behind it. If it fires no timer yet, a later watermark or barrier can stand
-   * for it.
-   */
-  private boolean canSkipProgress(Progress next) {
-    return !deferred.isEmpty() && !next.isBarrier() && !store.mayHaveDueTimer(next.watermark());
   }
 
   private boolean processBatch(Batch current) {

@@ -254,11 +254,6 @@ public final class TieredStore implements KeyedStore {
   }
 
   @Override
-  public boolean mayHaveDueTimer(long dueWatermark) {
-    return timerSet.mayLackTimers(dueWatermark) || timers.peekDueKey(dueWatermark) != null;
-  }
-
-  @Override
   public boolean selectDueTimer(long dueWatermark) {
     if (!timers.removeDueTimer(dueWatermark, selection.getKey())) return false;
     prepareSelection();
