@@ -81,6 +81,20 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /** MinIO places an object by the SipHash of its name. */
+  @Test
+  void storageUsesBouncyCastleOnlyForMinioLayout() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(expandPackages("runtime.storage"))
+        .and()
+        .doNotHaveSimpleName("MinioLayout")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.bouncycastle..")
+        .check(CLASSES);
+  }
+
   @Test
   void tasksUseNoCommand() {
     noClasses()

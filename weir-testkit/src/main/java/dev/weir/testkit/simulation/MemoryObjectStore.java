@@ -23,10 +23,20 @@ public final class MemoryObjectStore implements ObjectStore {
   private Consumer<String> deletionObserver = _ -> {};
   private final Map<String, Integer> requestCounts = new TreeMap<>();
   private long rangeReadCount;
+  private boolean refusesDeletions;
 
   /** Adds one who is told the name of each object that a deletion removes. */
   public void addDeletionObserver(Consumer<String> observer) {
     deletionObserver = deletionObserver.andThen(observer);
+  }
+
+  /** While this is set, each deletion by a simulated process fails. Other requests succeed. */
+  public void setRefusesDeletions(boolean refusesDeletions) {
+    this.refusesDeletions = refusesDeletions;
+  }
+
+  boolean refusesDeletions() {
+    return refusesDeletions;
   }
 
   MemoryObjectStore createCopy() {

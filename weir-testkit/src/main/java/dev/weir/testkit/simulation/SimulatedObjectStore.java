@@ -63,6 +63,7 @@ record SimulatedObjectStore(RemoteService service, MemoryObjectStore content)
         "delete",
         copy,
         () -> {
+          if (content.refusesDeletions()) throw new IOException("Simulated refusal of a deletion");
           content.deleteObjects(copy);
           return true;
         });

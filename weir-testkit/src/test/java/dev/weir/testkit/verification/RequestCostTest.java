@@ -2,6 +2,7 @@ package dev.weir.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.testkit.simulation.ClusterClient;
@@ -10,6 +11,7 @@ import dev.weir.testkit.simulation.EventLoop;
 import dev.weir.testkit.simulation.MemoryObjectStore;
 import dev.weir.testkit.simulation.SimulatedCluster;
 import dev.weir.testkit.simulation.SimulatedSink;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -70,13 +72,9 @@ final class RequestCostTest {
                       () -> operator.superviseJob().isPresent() && job.findLastCommit().isPresent(),
                       TIMEOUT))
               .isTrue();
+          cluster.getMetadata().addWriteObserver((_, key, value) -> countRecordWrite(key, value));
           waitUntilPublished(WARM_UP_COUNT);
           objects.takeRequestCounts();
-          cluster
-              .getMetadata()
-              .addWriteObserver(
-                  (_, key, _) ->
-                      recordWriteCount += key.equals(JobRecord.getKey("ledger")) ? 1 : 0);
           waitUntilPublished(WARM_UP_COUNT + CHECKPOINT_COUNT);
           checkRequests(objects.takeRequestCounts());
         });
@@ -91,7 +89,6 @@ final class RequestCostTest {
         .isLessThan(CHECKPOINT_COUNT / 3);
     assertThat(counts.get("list")).as("the pauses between sweeps double").isLessThanOrEqualTo(3);
     assertThat(counts.get("delete")).isLessThanOrEqualTo(CHECKPOINT_COUNT + 3);
-    assertThat(recordWriteCount).isLessThanOrEqualTo(2 * CHECKPOINT_COUNT);
 
     List<JobStatus.CheckpointStatus> checkpoints =
         new ClusterClient(cluster).findJobStatus("ledger").orElseThrow().checkpoints();
@@ -105,6 +102,23 @@ final class RequestCostTest {
 
     loop.sleepFor(Duration.ofMillis(300).toNanos());
     assertThat(job.getStorageChecker().listGarbage()).as("without a sweep").isEmpty();
+    assertThat(recordWriteCount).as("a save and a publication").isEqualTo(2 * CHECKPOINT_COUNT);
+  }
+
+  /**
+   * Attributes a write to the record's saved checkpoint. The write of a publication follows the
+   * sink's commit, so it may fall on either side of {@link #waitUntilPublished}.
+   */
+  private void countRecordWrite(String key, byte[] value) {
+    if (!key.equals(JobRecord.getKey("ledger"))) return;
+    try {
+      CheckpointRef saved = JobRecord.FORMAT.decodeDocument(key, value).checkpoints().saved();
+      if (saved != null
+          && saved.checkpoint() > WARM_UP_COUNT
+          && saved.checkpoint() <= WARM_UP_COUNT + CHECKPOINT_COUNT) recordWriteCount++;
+    } catch (IOException exception) {
+      throw new AssertionError("Cannot decode the metadata of " + key, exception);
+    }
   }
 
   private void waitUntilPublished(long checkpoint) {

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The faults that random seeds omit, most because the job must then stop making progress. */
@@ -107,10 +108,14 @@ final class ScriptedFaultTest {
         });
   }
 
-  /** The running workers have intact roots in their memory, but no copy of a table. */
+  /**
+   * Each running worker has its own task's intact root in memory, but no copy of a table. A single
+   * task also needs the other worker's root.
+   */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void publishesOnlyExactOutputWhenRunningWorkersResumeDamagedState(boolean damagesTables) {
+  @CsvSource({"false, 2, false", "true, 2, true", "false, 1, true", "true, 1, true"})
+  void publishesOnlyExactOutputWhenRunningWorkersResumeDamagedState(
+      boolean damagesTables, int parallelism, boolean expectsHalt) {
     loop.runScenario(
         () -> {
           startJob();
@@ -118,11 +123,10 @@ final class ScriptedFaultTest {
               client.sendRequest(control -> control.stopJob(job.getName()), TIMEOUT).orElseThrow();
           invertState(damagesTables);
 
-          // With another parallelism, a task may need a root that its worker has never had.
-          operator.resumeJob(SETTINGS.parallelism());
+          operator.resumeJob(parallelism);
           loop.waitUntil(() -> !getStatus().state().isActive(), TIMEOUT);
 
-          if (damagesTables) {
+          if (expectsHalt) {
             assertThat(getStatus().state()).isEqualTo(JobState.HALTED);
             assertThat(getStatus().message()).contains("is damaged");
             assertThat(job.findLastCommit().orElseThrow().checkpoint()).isEqualTo(savepoint);

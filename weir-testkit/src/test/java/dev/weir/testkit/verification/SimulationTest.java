@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 final class SimulationTest {
   @Test
   void keepsPromisesInFixedSeeds() {
-    SeedRunner.Report report = SeedRunner.runSeeds(0, 1000, 5);
+    // 1,000 seeds of the ledger job, and 83 of the job with tables.
+    SeedRunner.Report report = SeedRunner.runSeeds(0, 1083, 5);
 
     assertThat(report.failures()).as("failed seeds; see scripts/simulate --trace SEED").isEmpty();
     // The seeds prove little unless they reach every step, fault and operation.

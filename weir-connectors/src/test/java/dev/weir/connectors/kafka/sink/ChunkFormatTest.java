@@ -45,7 +45,8 @@ class ChunkFormatTest {
       @ForAll @IntRange(min = 1, max = 12) int chunkCount,
       @ForAll @IntRange(min = 110_000, max = 400_000) int maxMessageBytes,
       @ForAll boolean isZstd,
-      @ForAll boolean isRecompressed)
+      @ForAll boolean isRecompressed,
+      @ForAll boolean isBatchChunk)
       throws IOException {
     Random random = new Random(seed);
     RowFormat<Row> format = TestOutput.FORMAT;
@@ -66,7 +67,8 @@ class ChunkFormatTest {
             "%d {\"id\":%d,\"text\":\"%s\"} checkpoint=42"
                 .formatted(row.id(), row.id(), row.text()));
       }
-      chunks.add(encoder.finishChunk());
+      if (isBatchChunk) chunks.addAll(convertToBatchChunks(encoder.finishChunk()));
+      else chunks.add(encoder.finishChunk());
       assertThat(encoder.getBufferedByteCount()).isZero();
     }
     BatchIterator batches =
@@ -80,6 +82,22 @@ class ChunkFormatTest {
       records.addAll(sealAndDescribeRecords(batch));
     }
     assertThat(records).isEqualTo(expectedRecords);
+  }
+
+  /**
+   * Returns the rows as earlier releases staged them, in batches that may exceed a topic's limit.
+   */
+  private static List<byte[]> convertToBatchChunks(byte[] chunk) throws IOException {
+    BatchIterator batches =
+        new BatchIterator(
+            new ArrayDeque<>(List.of(chunk))::poll,
+            new OutputTopic("topic", 1, 1 << 20, false),
+            Compression.lz4().build());
+    List<byte[]> chunks = new ArrayList<>();
+    for (ByteBuffer batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
+      chunks.add(ByteBuffer.allocate(5 + batch.limit()).put((byte) 1).putInt(0).put(batch).array());
+    }
+    return chunks;
   }
 
   @Example
