@@ -116,7 +116,19 @@ With 64 workers in four JVMs, 256 tasks, TLS, Kafka and MinIO, a frozen leader w
 | Restored | 623, 462, 473 | 239, 249, 243 |
 
 Detection took 1.25 to 1.75 s from the last ping, and is now the largest phase. Its floor is the timeout plus a renewal period. One read fewer would save 0.25 s, and would tolerate a shorter pause of the leader than of a worker; it was not tried.
-The standby's first upload of a manifest is still cold.
+
+On 200 workers with that standby (`db4b179`), two takeovers gave a worst lag of 7.5 and 5.8 s, so one **missed the target of 6 s**. A two-core coordinator was still much slower in its first term:
+
+| Milliseconds | The two takeovers | A leader that has run, after the loss of a worker |
+| --- | --- | --- |
+| From the new term to the deployment | 961, 777 | Mostly 50 to 240, from the decision |
+| From the last acknowledgement to the first save | 489, 567 | Mostly 35 to 70 |
+
+The standby therefore also uploads two objects. With 64 workers, that cut the time to the first save from 74, 108 and 75 ms to 91, 40 and 32 ms; it has not been measured on 200.
+
+A coordinator does not use the JVM's startup cache, whose object layout is that of a worker. With that layout, the time to the deployment fell from 143, 153 and 179 ms to 139, 138 and 113 ms.
+That was not adopted, because each object then takes at least 64 bytes, and the leader's heap was not measured.
+What remains cold is the first use of the leader's own classes and of each report. Only a complete rehearsal of a term, with simulated workers and stores, would reach those.
 
 ## A cut between two workers
 

@@ -38,7 +38,7 @@ The collector and heap options come from the design (off-heap state, short-lived
 ## Processes
 
 A pid file is locked by its process. A pid with a start time would also work, but reports a zombie as running where nothing reaps it.
-Servers have no shutdown sequence, so the path that tests exercise with SIGKILL is the only one.
+Servers had no shutdown sequence at first, so that the path that tests exercise with SIGKILL was the only one; see [planned-changes.md](planned-changes.md).
 
 A first version refused a `--state-memory` above four times the heap. `cluster start` derives that flag, so any `-Xmx` of the user ended
 all workers. The worker now lowers the budget and says so.

@@ -11,6 +11,8 @@ import dev.weir.runtime.protocol.CachedRange;
 import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.WorkerAddress;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -23,8 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has a standby read each active job and build its deployments, as a new leader does, so that a
- * takeover finds that code compiled and the connections to the stores open. It writes and sends
- * nothing. See journal/failure-detection.md.
+ * takeover finds that code compiled and the connections to the stores open. It changes no job. See
+ * journal/failure-detection.md.
  */
 final class StandbyWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyWarmUp.class);
@@ -34,10 +36,16 @@ final class StandbyWarmUp {
   /** The number of rounds with an active job after which the JIT has compiled their code. */
   private static final int SHORT_PERIOD_COUNT = 10;
 
+  private static final int UPLOAD_COUNT = 2;
+  private static final String UPLOAD_PREFIX = "warm-up/";
+
   private final Platform platform;
   private final EventLoop loop;
   private final BooleanSupplier isStandby;
   private int roundCount;
+
+  /** Used by one round at a time, on the blocking executor. */
+  private int uploadCount;
 
   /** {@code isStandby} is called in {@code loop}. */
   StandbyWarmUp(Platform platform, EventLoop loop, BooleanSupplier isStandby) {
@@ -105,7 +113,20 @@ final class StandbyWarmUp {
               MessageCodec.COMMANDS.encodeMessage(
                   DeploymentBuilder.buildDeployment(record, placement, manifest, index)));
     }
-    var _ = CheckpointManifest.FORMAT.encodeDocument(manifest);
+    byte[] manifestBytes = CheckpointManifest.FORMAT.encodeDocument(manifest);
+    if (uploadCount < UPLOAD_COUNT) uploadAndDelete(manifestBytes);
     var _ = JobRecord.FORMAT.encodeDocument(record);
+  }
+
+  /** The first upload of a process takes ten times as long as a later one. */
+  private void uploadAndDelete(byte[] bytes) throws IOException {
+    uploadCount++;
+    UploadNames names = new UploadNames(UPLOAD_PREFIX + platform.scheduler().createUniqueId());
+    var _ = platform.objects().uploadObject(names, bytes);
+    // The listing also finds what a hedged request or an earlier process has left.
+    platform
+        .objects()
+        .deleteObjects(
+            platform.objects().listObjects(UPLOAD_PREFIX).stream().map(ObjectInfo::name).toList());
   }
 }
