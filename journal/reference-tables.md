@@ -59,4 +59,4 @@ A job without tables runs no new code for each record. Its tasks check one or tw
 
 ## Not done
 
-The rows of a removed or renamed keyed table stay in state, because the store cannot drop a state. Only keyed functions can read a table.
+Only keyed functions can read a table.

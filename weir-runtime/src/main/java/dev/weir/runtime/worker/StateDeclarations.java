@@ -55,6 +55,7 @@ final class StateDeclarations implements StateRegistry {
             : new StateDeclarations(operator.adaptKeyCodec(node), operator.collectSchemas());
     var _ = node.factory().apply(collected);
     for (String name : collected.declarations.keySet()) {
+      if (TableUpgrade.isTableState(name)) continue;
       if (collected.droppedNames.contains(name) || collected.requestedDrops.contains(name)) {
         throw new ConfigurationException(
             "The function %s declares the state %s, which this or an earlier version drops. Use another state name to start empty."

@@ -21,10 +21,6 @@ import org.jspecify.annotations.Nullable;
  * and no others.
  */
 final class TableUpgrade {
-  /** The shape of a state whose table was removed or disconnected. Its rows are outdated. */
-  private static final JobShape.StateShape REMOVED_STATE =
-      new JobShape.StateShape("removed table", "", null);
-
   private TableUpgrade() {}
 
   static boolean isTableState(String stateName) {
@@ -57,7 +53,7 @@ final class TableUpgrade {
     }
   }
 
-  /** Checks the table states of {@code shape}, and returns it with those that were removed. */
+  /** Checks the table states of {@code shape}, and returns it with the removed ones as dropped. */
   static JobShape.OperatorShape continueFunction(
       @Nullable CheckpointManifest saved, String functionName, JobShape.OperatorShape shape) {
     if (saved == null) return shape;
@@ -68,12 +64,12 @@ final class TableUpgrade {
         .states()
         .forEach(
             (name, state) -> {
-              if (isTableState(name))
+              if (isTableState(name) && !state.equals(JobShape.StateShape.DROPPED))
                 checkState(saved, functionName, name, state, savedStates.get(name));
             });
     Map<String, JobShape.StateShape> states = new TreeMap<>(shape.states());
     for (String name : savedStates.keySet()) {
-      if (isTableState(name)) states.putIfAbsent(name, REMOVED_STATE);
+      if (isTableState(name)) states.putIfAbsent(name, JobShape.StateShape.DROPPED);
     }
     return new JobShape.OperatorShape(shape.keySchema(), states);
   }
@@ -90,7 +86,7 @@ final class TableUpgrade {
     String cause =
         savedState == null
             ? "has none of the rows that the job has already read"
-            : savedState.equals(REMOVED_STATE)
+            : savedState.equals(JobShape.StateShape.DROPPED)
                 ? "has outdated rows of an earlier table with that name"
                 : "saved its rows as %s, not %s"
                     .formatted(savedState.valueSchema(), state.valueSchema());

@@ -135,6 +135,24 @@ final class TableLifecycleTest {
   }
 
   @Test
+  void deletesRowsOfRemovedKeyedTable() {
+    runScript(
+        Kind.KEYED,
+        () -> {
+          addPartition(changes, createChanges(2, 5000));
+          long tableBytes = getStatus().checkpoints().getLast().stateByteCount();
+          stopJob();
+          tableName = null;
+          submitJob();
+          addPartition(keys, List.of(1L));
+
+          assertThat(readRows("first")).containsExactly(10L, NO_ROW);
+          assertThat(getStatus().checkpoints().getLast().stateByteCount())
+              .isLessThan(tableBytes / 10);
+        });
+  }
+
+  @Test
   void refusesNewFunctionForKeyedTableThatWasRead() {
     runScript(
         Kind.KEYED,
