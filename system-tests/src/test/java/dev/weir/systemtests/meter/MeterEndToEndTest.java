@@ -128,8 +128,9 @@ class MeterEndToEndTest {
       plain.scanPartition(
           0,
           record -> {
-            ByteBuffer value = ByteBuffer.allocate(6 + record.value().length);
-            value.put(new byte[] {0, 0, 0, 0, 7, 0}).put(record.value());
+            byte[] indexes = record.offset() % 100 == 0 ? new byte[] {2, 2} : new byte[] {0};
+            ByteBuffer value = ByteBuffer.allocate(5 + indexes.length + record.value().length);
+            value.put(new byte[] {0, 0, 0, 0, 7}).put(indexes).put(record.value());
             var _ = producer.send(new ProducerRecord<>(framed.topic(), value.array()));
           });
       producer.send(new ProducerRecord<>(framed.topic(), new byte[] {8, 1})).get();

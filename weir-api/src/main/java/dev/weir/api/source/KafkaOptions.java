@@ -52,6 +52,19 @@ public final class KafkaOptions {
     return withOption("key-format", formatName);
   }
 
+  /**
+   * Sets the type of {@code confluent-protobuf} values: {@code 1} is their schema's second message,
+   * and {@code 1.0} the first message that is declared in that one. The default is {@code 0}.
+   */
+  public KafkaOptions withMessageIndex(String indexes) {
+    return withOption("message-index", indexes);
+  }
+
+  /** Like {@link #withMessageIndex}, for keys. */
+  public KafkaOptions withKeyMessageIndex(String indexes) {
+    return withOption("key-message-index", indexes);
+  }
+
   /** Sets the URL of the Schema Registry, without credentials. */
   public KafkaOptions withSchemaRegistry(String url) {
     return withOption("registry", url);

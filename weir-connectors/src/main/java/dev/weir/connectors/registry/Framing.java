@@ -6,13 +6,22 @@ import dev.weir.connectors.avro.AvroRecordDecoder;
 import dev.weir.connectors.text.RecordDecoder;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** Decoders of data that follows the registry's prefix: a zero byte and a 32-bit schema id. */
 public final class Framing {
+  /** The indexes of a schema's first message, which a count of 0 abbreviates. */
+  public static final List<Integer> FIRST_MESSAGE_INDEXES = List.of(0);
+
   private static final int PREFIX_BYTES = 1 + Integer.BYTES;
+
+  /** Exceeds the depth to which Protobuf declarations can nest. */
+  private static final int MAX_MESSAGE_INDEX_COUNT = 100;
 
   private Framing() {}
 
@@ -30,13 +39,36 @@ public final class Framing {
     };
   }
 
-  /** Protobuf numbers its fields, so neither the schema nor the message indexes are needed. */
-  public static <T> RecordDecoder<T> createProtobufDecoder(RecordDecoder<T> decoder) {
+  /**
+   * Protobuf numbers its fields, so the schema is not needed, and a message of any type would be
+   * decoded. The result therefore accepts only {@code expectedIndexes}, which are the path to the
+   * message's declaration in its schema.
+   */
+  public static <T> RecordDecoder<T> createProtobufDecoder(
+      RecordDecoder<T> decoder, List<Integer> expectedIndexes) {
+    boolean expectsFirstMessage = expectedIndexes.equals(FIRST_MESSAGE_INDEXES);
     return (bytes, offset, length) -> {
       readSchemaId(bytes, offset, length);
       int endIndex = offset + length;
-      int messageIndex = skipMessageIndexes(bytes, offset + PREFIX_BYTES, endIndex);
+      int index = offset + PREFIX_BYTES;
+      int messageIndex =
+          expectsFirstMessage && index < endIndex && bytes[index] == 0
+              ? index + 1
+              : checkMessageIndexes(
+                  ByteBuffer.wrap(bytes, index, endIndex - index), expectedIndexes);
       return decoder.decodeRecord(bytes, messageIndex, endIndex - messageIndex);
+    };
+  }
+
+  /** Returns {@code decoder}, for which data with one of {@code invalidIds} is invalid. */
+  public static <T> RecordDecoder<T> rejectSchemaIds(
+      RecordDecoder<T> decoder, Set<Integer> invalidIds) {
+    if (invalidIds.isEmpty()) return decoder;
+    return (bytes, offset, length) -> {
+      int schemaId = readSchemaId(bytes, offset, length);
+      if (!invalidIds.contains(schemaId)) return decoder.decodeRecord(bytes, offset, length);
+      throw new InvalidRecordException(
+          "schema id %d is one of invalid-schema-ids".formatted(schemaId));
     };
   }
 
@@ -63,13 +95,18 @@ public final class Framing {
         "the data lacks the Schema Registry prefix, which is a zero byte and a positive schema id");
   }
 
-  /** Returns the index after a count and that many indexes, which are all zigzag varints. */
-  private static int skipMessageIndexes(byte[] bytes, int index, int endIndex)
+  /** Returns the position after a count and that many indexes, which are all zigzag varints. */
+  private static int checkMessageIndexes(ByteBuffer buffer, List<Integer> expectedIndexes)
       throws InvalidRecordException {
-    if (index < endIndex && bytes[index] == 0) return index + 1; // The schema's first message.
-    ByteBuffer buffer = ByteBuffer.wrap(bytes, index, endIndex - index);
-    for (int count = readMessageIndex(buffer); count > 0; count--) readMessageIndex(buffer);
-    return buffer.position();
+    int count = readMessageIndex(buffer);
+    if (count > MAX_MESSAGE_INDEX_COUNT) throw createMalformedIndexesException();
+    List<Integer> indexes = count == 0 ? FIRST_MESSAGE_INDEXES : new ArrayList<>(count);
+    while (indexes.size() < count) indexes.add(readMessageIndex(buffer));
+    if (indexes.equals(expectedIndexes)) return buffer.position();
+    throw new InvalidRecordException(
+        ("the message has another type: its indexes are %s, expected %s, which the option"
+                + " message-index or key-message-index sets")
+            .formatted(indexes, expectedIndexes));
   }
 
   private static int readMessageIndex(ByteBuffer buffer) throws InvalidRecordException {
@@ -79,7 +116,11 @@ public final class Framing {
     } catch (BufferUnderflowException | IllegalArgumentException _) {
       // The varint is incomplete or too long.
     }
-    throw new InvalidRecordException(
+    throw createMalformedIndexesException();
+  }
+
+  private static InvalidRecordException createMalformedIndexesException() {
+    return new InvalidRecordException(
         "the message indexes after the Schema Registry prefix are malformed");
   }
 }

@@ -7,7 +7,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -16,8 +15,8 @@ import org.apache.avro.Schema;
 /**
  * The schemas of one registry, which the readers of a source share. Thread-safe; never blocks.
  *
- * <p>Invariant: only a schema, or the operator's list of invalid ids, decides about a record. No
- * failure does, not even "not found", because a replay could get another answer.
+ * <p>Invariant: only a schema decides about a record. No failure does, not even "not found",
+ * because a replay could get another answer.
  */
 public final class SchemaRegistry {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -29,15 +28,13 @@ public final class SchemaRegistry {
   }
 
   private final URI url;
-  private final Set<Integer> invalidIds;
   private final PropertyLoader propertyLoader;
   private final Map<Integer, Optional<Schema>> schemasById = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<Void>> lookupsById = new ConcurrentHashMap<>();
   private final Map<Integer, String> failuresById = new ConcurrentHashMap<>();
 
-  public SchemaRegistry(URI url, Set<Integer> invalidIds, PropertyLoader propertyLoader) {
+  public SchemaRegistry(URI url, PropertyLoader propertyLoader) {
     this.url = url;
-    this.invalidIds = invalidIds;
     this.propertyLoader = propertyLoader;
   }
 
@@ -48,8 +45,6 @@ public final class SchemaRegistry {
 
   /** Returns the schema, or starts one try to look it up and throws SchemaPendingException. */
   Schema getAvroSchema(int id) throws InvalidRecordException {
-    if (invalidIds.contains(id))
-      throw new InvalidRecordException("schema id %d is one of invalid-schema-ids".formatted(id));
     Optional<Schema> schema = schemasById.get(id);
     if (schema == null) throw new SchemaPendingException(startLookup(id));
     return schema.orElseThrow(

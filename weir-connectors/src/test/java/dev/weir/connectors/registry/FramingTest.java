@@ -16,12 +16,13 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class FramingTest {
@@ -31,11 +32,23 @@ final class FramingTest {
       (bytes, offset, length) -> new String(bytes, offset, length, UTF_8);
 
   @ParameterizedTest
-  @ValueSource(strings = {"00", "0202", "060002d804"})
-  void skipsMessageIndexes(String indexes) throws Exception {
-    assertThat(
-            decodeHex(Framing.createProtobufDecoder(TEXT_DECODER), "0000000007" + indexes + "61"))
-        .isEqualTo("a");
+  @CsvSource({"00, 0", "0200, 0", "0202, 1", "040000, 0.0", "060002d804, 0.1.300"})
+  void acceptsOnlyTheExpectedMessageIndexes(String indexesHex, String indexesText)
+      throws Exception {
+    String hex = "0000000007" + indexesHex + "61";
+    for (String expectedText : List.of("0", "1", "0.0", "0.1.300")) {
+      RecordDecoder<String> decoder =
+          Framing.createProtobufDecoder(
+              TEXT_DECODER,
+              Stream.of(expectedText.split("\\.", -1)).map(Integer::valueOf).toList());
+      if (expectedText.equals(indexesText)) {
+        assertThat(decodeHex(decoder, hex)).isEqualTo("a");
+      } else {
+        assertThatThrownBy(() -> decodeHex(decoder, hex))
+            .isInstanceOf(InvalidRecordException.class)
+            .hasMessageContaining("has another type");
+      }
+    }
   }
 
   @ParameterizedTest
@@ -52,7 +65,8 @@ final class FramingTest {
         "0000000007ffffffffff01"
       })
   void rejectsMalformedPrefix(String hex) {
-    assertThatThrownBy(() -> decodeHex(Framing.createProtobufDecoder(TEXT_DECODER), hex))
+    assertThatThrownBy(
+            () -> decodeHex(Framing.createProtobufDecoder(TEXT_DECODER, List.of(0)), hex))
         .isInstanceOf(InvalidRecordException.class)
         .hasMessageContaining("Schema Registry prefix");
   }
@@ -73,9 +87,7 @@ final class FramingTest {
       server.addDocument("/schemas/ids/8", Map.of("schemaType", "PROTOBUF", "schema", "message"));
       SchemaRegistry registry =
           new SchemaRegistry(
-              server.getUrl(),
-              Set.of(),
-              () -> Map.of("schema.registry.basic.auth.user.info", "a:b"));
+              server.getUrl(), () -> Map.of("schema.registry.basic.auth.user.info", "a:b"));
       RecordDecoder<Row> decoder =
           Framing.createAvroDecoder(InputFormat.forRecord(Row.class), registry);
 
@@ -90,7 +102,7 @@ final class FramingTest {
   @Test
   void waitsForAStoppedRegistry() throws Exception {
     MockRegistry server = new MockRegistry("a:b");
-    SchemaRegistry registry = new SchemaRegistry(server.getUrl(), Set.of(), Map::of);
+    SchemaRegistry registry = new SchemaRegistry(server.getUrl(), Map::of);
     server.close();
     RecordDecoder<Row> decoder =
         Framing.createAvroDecoder(InputFormat.forRecord(Row.class), registry);
@@ -107,7 +119,7 @@ final class FramingTest {
     try (MockRegistry server = new MockRegistry("a:b", https)) {
       server.addDocument("/schemas/ids/7", Map.of("schema", "\"string\""));
       Map<String, Object> properties = new HashMap<>(Map.of("basic.auth.user.info", "a:b"));
-      SchemaRegistry registry = new SchemaRegistry(server.getUrl(), Set.of(), () -> properties);
+      SchemaRegistry registry = new SchemaRegistry(server.getUrl(), () -> properties);
       RecordDecoder<Row> decoder =
           Framing.createAvroDecoder(InputFormat.forRecord(Row.class), registry);
 

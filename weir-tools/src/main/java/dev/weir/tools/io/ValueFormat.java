@@ -24,6 +24,9 @@ public enum ValueFormat {
 
   /** Returns the format in the option {@code format} of {@code location}, or else the flag's. */
   public static ValueFormat selectFormat(String location, String flagValue) {
+    if (location.matches("kafka://.*[?&](message-index|invalid-schema-ids)=.*"))
+      throw new ConfigurationException(
+          "The verifier cannot read an input with the option message-index or invalid-schema-ids");
     Matcher option = FORMAT_OPTION.matcher(location);
     String name = option.find() ? option.group(1) : flagValue;
     return switch (name) {
@@ -59,8 +62,10 @@ public enum ValueFormat {
     try {
       CodedInputStream input = CodedInputStream.newInstance(value);
       int count = input.readSInt32();
-      while (count > 0 && input.readSInt32() >= 0) count--;
-      return count == 0 ? Arrays.copyOfRange(value, input.getTotalBytesRead(), value.length) : null;
+      boolean isFirstMessage = count == 0 || (count == 1 && input.readSInt32() == 0);
+      return isFirstMessage
+          ? Arrays.copyOfRange(value, input.getTotalBytesRead(), value.length)
+          : null;
     } catch (IOException _) {
       return null;
     }

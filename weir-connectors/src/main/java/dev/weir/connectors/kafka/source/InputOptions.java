@@ -22,7 +22,15 @@ import java.util.stream.Collectors;
  */
 public final class InputOptions {
   private static final List<String> NAMES =
-      List.of("start", "group", "format", "key-format", "registry", "invalid-schema-ids");
+      List.of(
+          "start",
+          "group",
+          "format",
+          "key-format",
+          "message-index",
+          "key-message-index",
+          "registry",
+          "invalid-schema-ids");
 
   private final KafkaLocation location;
   private final Map<String, String> valuesByName = new HashMap<>();
@@ -85,6 +93,12 @@ public final class InputOptions {
     } catch (NumberFormatException _) {
       throw new IllegalArgumentException("expected ID[,ID]");
     }
+  }
+
+  static List<Integer> parseMessageIndexes(String text) {
+    if (!text.matches("\\d{1,9}(\\.\\d{1,9}){0,99}"))
+      throw new IllegalArgumentException("expected INDEX[.INDEX]");
+    return Arrays.stream(text.split("\\.", -1)).map(Integer::valueOf).toList();
   }
 
   /** A plus sign stands for itself, as in the offset of a time. */

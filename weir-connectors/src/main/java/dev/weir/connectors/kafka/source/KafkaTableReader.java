@@ -52,6 +52,7 @@ final class KafkaTableReader<T> implements SourceReader<T> {
   KafkaTableReader(
       List<PartitionPosition> positions,
       boolean isBounded,
+      NonDecreasingClock clock,
       Observer observer,
       ReaderOpener<T> opener)
       throws IOException {
@@ -66,7 +67,7 @@ final class KafkaTableReader<T> implements SourceReader<T> {
     reader =
         opener.openReader(
             positions.stream().map(TombstoneWindow::unwrapPosition).toList(),
-            partition -> getWindow(partition).containsTime(System.currentTimeMillis()));
+            partition -> getWindow(partition).containsTime(clock.getEpochMillis()));
     observerThread =
         Thread.ofPlatform()
             .daemon()

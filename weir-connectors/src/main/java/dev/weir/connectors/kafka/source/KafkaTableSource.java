@@ -9,6 +9,7 @@ import dev.weir.api.source.SourceReader;
 import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.MonotonicTime;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,22 +71,58 @@ public final class KafkaTableSource<T> implements Source<T> {
   @Override
   public SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
       throws IOException {
+    NonDecreasingClock clock =
+        new NonDecreasingClock(System::currentTimeMillis, MonotonicTime.INSTANCE::milliseconds);
     return new KafkaTableReader<>(
-        positions,
+        expireWindows(positions),
         isBounded,
-        () -> observeTopic(positions),
+        clock,
+        () -> observeTopic(positions, clock.getEpochMillis()),
         (starts, gapPolicy) ->
             topic.openReader(starts, InputMemory.PROCESS, gapPolicy, dataListener));
   }
 
-  private KafkaTableReader.Observation observeTopic(List<PartitionPosition> positions)
+  /**
+   * Empties each window after whose end an unread record was written. The log thus bounds the time
+   * since the save even if this machine's wall clock stood still while it was off.
+   */
+  private List<PartitionPosition> expireWindows(List<PartitionPosition> positions)
       throws IOException {
-    long startMillis = System.currentTimeMillis();
     try (BrokerClient client = new BrokerClient(location, config)) {
       TopicInspector inspector = new TopicInspector(client, location);
-      TopicMetadata metadata =
-          inspector.describeTopic(
-              unwrapPositions(positions).stream().map(KafkaPosition::decodePosition).toList());
+      TopicMetadata metadata = describeTopic(inspector, positions);
+      List<PartitionPosition> checkedPositions = new ArrayList<>();
+      for (PartitionPosition position : positions) {
+        TombstoneWindow window = TombstoneWindow.decodeWindow(position);
+        int partition = position.partition();
+        boolean hasEnded =
+            !window.equals(TombstoneWindow.UNREAD)
+                && inspector
+                        .listOffsets(metadata, List.of(partition), window.computeEndMillis())
+                        .getOrDefault(partition, -1L)
+                    >= position.offset();
+        checkedPositions.add(
+            hasEnded
+                ? window
+                    .limitRetention(0)
+                    .wrapPosition(TombstoneWindow.unwrapPosition(position), position.isFinished())
+                : position);
+      }
+      return checkedPositions;
+    }
+  }
+
+  private static TopicMetadata describeTopic(
+      TopicInspector inspector, List<PartitionPosition> positions) throws IOException {
+    return inspector.describeTopic(
+        unwrapPositions(positions).stream().map(KafkaPosition::decodePosition).toList());
+  }
+
+  private KafkaTableReader.Observation observeTopic(
+      List<PartitionPosition> positions, long startMillis) throws IOException {
+    try (BrokerClient client = new BrokerClient(location, config)) {
+      TopicInspector inspector = new TopicInspector(client, location);
+      TopicMetadata metadata = describeTopic(inspector, positions);
       String retention = inspector.fetchConfig(TopicConfig.DELETE_RETENTION_MS_CONFIG);
       return new KafkaTableReader.Observation(
           new TombstoneWindow(startMillis, retention.isEmpty() ? 0 : Long.parseLong(retention)),

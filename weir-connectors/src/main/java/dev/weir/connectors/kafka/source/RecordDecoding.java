@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the decoders of a source's values and keys from its format and its options. */
@@ -34,6 +35,9 @@ final class RecordDecoding<T> {
   private final InputOptions options;
   private final String valueFormatName;
   private final String keyFormatName;
+  private final List<Integer> valueMessageIndexes;
+  private final List<Integer> keyMessageIndexes;
+  private final Set<Integer> invalidIds;
   private final @Nullable SchemaRegistry registry;
 
   /** {@code --input-format} applies only to streams, so that a table can have another format. */
@@ -62,7 +66,9 @@ final class RecordDecoding<T> {
                 List.of(JSON, PROTOBUF, FRAMED_JSON, FRAMED_PROTOBUF, FRAMED_AVRO),
                 arguments)
             .orElse(valueFormatName);
-    Set<Integer> invalidIds =
+    valueMessageIndexes = getMessageIndexes("message-index", arguments);
+    keyMessageIndexes = getMessageIndexes("key-message-index", arguments);
+    invalidIds =
         options.findOption("invalid-schema-ids", InputOptions::parseSchemaIds).orElse(Set.of());
     registry =
         options
@@ -71,7 +77,6 @@ final class RecordDecoding<T> {
                 url ->
                     new SchemaRegistry(
                         url,
-                        invalidIds,
                         () -> config.createClient(options.getLocation(), properties -> properties)))
             .orElse(null);
     if (registry == null && List.of(valueFormatName, keyFormatName).contains(FRAMED_AVRO))
@@ -96,14 +101,16 @@ final class RecordDecoding<T> {
     if (format instanceof MessageFormat<?, T> messageFormat)
       return RecordGroup.forMessages(createMessageDecoder(messageFormat));
     if (isFramed(valueFormatName))
-      return RecordGroup.forFramedValues(createDecoder(format, valueFormatName));
+      return RecordGroup.forFramedValues(
+          createDecoder(format, valueFormatName, valueMessageIndexes));
     return valueFormatName.equals(JSON) || format.getProtobufSchema().isPresent()
-        ? RecordGroup.forDecoder(createDecoder(format, valueFormatName))
+        ? RecordGroup.forDecoder(createDecoder(format, valueFormatName, valueMessageIndexes))
         : RecordGroup.forBinary(format);
   }
 
   private <V> RecordDecoder<T> createMessageDecoder(MessageFormat<V, T> messageFormat) {
-    RecordDecoder<V> valueDecoder = createPartDecoder(messageFormat.valueFormat(), valueFormatName);
+    RecordDecoder<V> valueDecoder =
+        createPartDecoder(messageFormat.valueFormat(), valueFormatName, valueMessageIndexes);
     Map<InputFormat<?>, RecordDecoder<?>> keyDecoders = new HashMap<>();
     return (bytes, offset, length) -> {
       if (keyDecoders.size() > MAX_KEY_DECODER_COUNT) keyDecoders.clear();
@@ -121,7 +128,8 @@ final class RecordDecoding<T> {
 
   private RecordDecoder<?> createKeyDecoder(InputFormat<?> keyFormat) {
     List<String> names = listFormatNames(keyFormat);
-    if (names.contains(keyFormatName)) return createPartDecoder(keyFormat, keyFormatName);
+    if (names.contains(keyFormatName))
+      return createPartDecoder(keyFormat, keyFormatName, keyMessageIndexes);
     throw options.createError(
         "key-format",
         "the job cannot read a key as %s; expected %s"
@@ -129,8 +137,9 @@ final class RecordDecoding<T> {
   }
 
   /** Returns the decoder of a message's key or value, whose failure names an unexpected prefix. */
-  private <V> RecordDecoder<V> createPartDecoder(InputFormat<V> partFormat, String formatName) {
-    RecordDecoder<V> decoder = createDecoder(partFormat, formatName);
+  private <V> RecordDecoder<V> createPartDecoder(
+      InputFormat<V> partFormat, String formatName, List<Integer> messageIndexes) {
+    RecordDecoder<V> decoder = createDecoder(partFormat, formatName, messageIndexes);
     if (isFramed(formatName)) return decoder;
     return (bytes, offset, length) -> {
       try {
@@ -142,31 +151,48 @@ final class RecordDecoding<T> {
     };
   }
 
-  private <V> RecordDecoder<V> createDecoder(InputFormat<V> partFormat, String formatName) {
-    return switch (formatName) {
-      case JSON -> new JsonRecordDecoder<>(partFormat);
-      case FRAMED_JSON -> Framing.createJsonDecoder(createDecoder(partFormat, JSON));
-      case FRAMED_PROTOBUF -> Framing.createProtobufDecoder(createDecoder(partFormat, PROTOBUF));
-      case FRAMED_AVRO -> Framing.createAvroDecoder(partFormat, Objects.requireNonNull(registry));
-      default ->
-          partFormat
-              .getProtobufSchema()
-              .<RecordDecoder<V>>map(schema -> new ProtobufRecordDecoder<>(partFormat, schema))
-              .orElse(partFormat::decodeBinary);
-    };
+  private <V> RecordDecoder<V> createDecoder(
+      InputFormat<V> partFormat, String formatName, List<Integer> messageIndexes) {
+    if (!isFramed(formatName)) return createUnframedDecoder(partFormat, formatName);
+    return Framing.rejectSchemaIds(
+        switch (formatName) {
+          case FRAMED_JSON -> Framing.createJsonDecoder(createUnframedDecoder(partFormat, JSON));
+          case FRAMED_PROTOBUF ->
+              Framing.createProtobufDecoder(
+                  createUnframedDecoder(partFormat, PROTOBUF), messageIndexes);
+          default -> Framing.createAvroDecoder(partFormat, Objects.requireNonNull(registry));
+        },
+        invalidIds);
   }
 
-  /** A format affects results, so it is saved as the parameter {@code TOPIC.NAME}. */
+  private static <V> RecordDecoder<V> createUnframedDecoder(
+      InputFormat<V> partFormat, String formatName) {
+    if (formatName.equals(JSON)) return new JsonRecordDecoder<>(partFormat);
+    return partFormat
+        .getProtobufSchema()
+        .<RecordDecoder<V>>map(schema -> new ProtobufRecordDecoder<>(partFormat, schema))
+        .orElse(partFormat::decodeBinary);
+  }
+
   private Optional<String> findFormatOption(
       String name, List<String> choices, JobArguments arguments) {
+    return findSavedOption(name, text -> InputOptions.checkChoice(text, choices), arguments);
+  }
+
+  private List<Integer> getMessageIndexes(String name, JobArguments arguments) {
+    return findSavedOption(name, InputOptions::parseMessageIndexes, arguments)
+        .orElse(Framing.FIRST_MESSAGE_INDEXES);
+  }
+
+  /** An option that affects results is saved as the parameter {@code TOPIC.NAME}. */
+  private <V> Optional<V> findSavedOption(
+      String name, Function<String, V> parser, JobArguments arguments) {
     return options
-        .findOption(name, text -> InputOptions.checkChoice(text, choices))
+        .findOption(name, parser)
+        .flatMap(_ -> options.findOption(name, text -> text))
         .map(
-            value ->
-                arguments.getParameter(
-                    options.getLocation().name() + "." + name,
-                    value,
-                    text -> InputOptions.checkChoice(text, choices)));
+            text ->
+                arguments.getParameter(options.getLocation().name() + "." + name, text, parser));
   }
 
   private static boolean isFramed(String formatName) {

@@ -23,6 +23,11 @@ record TombstoneWindow(long startMillis, long retentionMillis) {
     return Math.abs(nowMillis - startMillis) < retentionMillis / 2;
   }
 
+  /** Returns the first time after the window. */
+  long computeEndMillis() {
+    return startMillis + retentionMillis / 2;
+  }
+
   /** A retention that is raised does not bring back the tombstones that were removed before. */
   TombstoneWindow limitRetention(long currentRetentionMillis) {
     return new TombstoneWindow(startMillis, Math.min(retentionMillis, currentRetentionMillis));

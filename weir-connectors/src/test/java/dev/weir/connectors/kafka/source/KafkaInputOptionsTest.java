@@ -11,6 +11,7 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.OffsetListener;
 import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.ProtobufSchema;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.Source;
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
@@ -171,6 +172,61 @@ final class KafkaInputOptionsTest {
           .isInstanceOf(JobHaltedException.class)
           .hasMessageContaining("has removed offset=1, which may have been a delete");
       assertThat(driver.reader.getPosition(0).offset()).isEqualTo(1);
+    }
+  }
+
+  /** The last record's timestamp shows that the worker's clock is two days behind. */
+  @Test
+  void haltsAtAGapIfAnUnreadRecordIsLaterThanTheWindow() throws Exception {
+    createCompactedTopic(Duration.ofDays(1));
+    Source<String> source = createTable("direct", false);
+    List<PartitionPosition> positions;
+    try (var producer = topic.createProducer(Map.of())) {
+      sendRecords(producer, "a", "1");
+      try (ReaderDriver driver = new ReaderDriver(source)) {
+        driver.readToOffset(0, 1);
+        positions = List.of(driver.reader.getPosition(0));
+      }
+      sendRecords(producer, "a", "2", "a", "3");
+      compactPast(producer, 1);
+      try (ReaderDriver driver = new ReaderDriver(source, positions)) {
+        assertThat(driver.readRecords(0, 1)).containsExactly("2=a:3");
+      }
+      long laterMillis = System.currentTimeMillis() + Duration.ofDays(2).toMillis();
+      producer.send(new ProducerRecord<>(topic.name, 0, laterMillis, "b", "1")).get();
+    }
+    try (ReaderDriver driver = new ReaderDriver(source, positions)) {
+      assertThatThrownBy(() -> driver.readRecords(0, 1))
+          .hasMessageContaining("has removed offset=1, which may have been a delete");
+    }
+  }
+
+  @Test
+  void rejectsFramedValuesOfAnotherMessageType() throws Exception {
+    topic.createTopic(1);
+    try (var producer = topic.createProducer(Map.of())) {
+      for (String value : List.of("\7\0\n\1a", "\7\2\2\n\1b", "\11\0\n\1c"))
+        sendRecords(producer, "k", "\0\0\0\0" + value);
+    }
+    InputFormat<String> format =
+        new TextFormat()
+            .withProtobufSchema(
+                new ProtobufSchema().withField(ProtobufSchema.Type.STRING, "text", 1));
+    String query = "?format=confluent-protobuf&invalid-schema-ids=9";
+    try (ReaderDriver driver = new ReaderDriver(createStream(query, format, "direct"))) {
+      assertThat(driver.readToOffset(0, 3))
+          .satisfiesExactly(
+              record -> assertThat(record).isEqualTo("0=a"),
+              record -> assertThat(record).startsWith("1!").contains("[1], expected [0]"),
+              record -> assertThat(record).startsWith("2!schema id 9"));
+    }
+    try (ReaderDriver driver =
+        new ReaderDriver(createStream(query + "&message-index=1", format, "direct"))) {
+      assertThat(driver.readToOffset(0, 3))
+          .satisfiesExactly(
+              record -> assertThat(record).startsWith("0!").contains("[0], expected [1]"),
+              record -> assertThat(record).isEqualTo("1=b"),
+              record -> assertThat(record).startsWith("2!"));
     }
   }
 
@@ -359,10 +415,16 @@ final class KafkaInputOptionsTest {
         new NewTopic(topic.name, 1, (short) 1)
             .configs(
                 Map.of(
-                    "cleanup.policy", "compact",
-                    "min.cleanable.dirty.ratio", "0",
-                    "segment.ms", "1",
-                    "delete.retention.ms", "" + tombstoneRetention.toMillis())));
+                    "cleanup.policy",
+                    "compact",
+                    "min.cleanable.dirty.ratio",
+                    "0",
+                    "segment.ms",
+                    "1",
+                    "message.timestamp.after.max.ms",
+                    "" + Long.MAX_VALUE,
+                    "delete.retention.ms",
+                    "" + tombstoneRetention.toMillis())));
   }
 
   /** Starts new segments until compaction has removed every record up to {@code offset}. */
