@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.weir.api.codec.ByteArrayOutput;
-import dev.weir.api.codec.LittleEndian;
 import dev.weir.api.codec.Utf8;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.RowFormat;
@@ -20,8 +19,6 @@ import java.util.List;
  */
 public final class JsonRowEncoder<T> {
   private static final int MAX_LONG_BYTES = 20;
-  private static final long WORD_LIMIT = 100_000_000;
-  private static final long ASCII_ZEROS = 0x3030_3030_3030_3030L;
   private static final byte[] TRUE = "true".getBytes(UTF_8);
   private static final byte[] FALSE = "false".getBytes(UTF_8);
 
@@ -79,33 +76,7 @@ public final class JsonRowEncoder<T> {
   /** Appends the decimal digits of {@code value} to {@code output}. */
   public static void writeLong(long value, ByteArrayOutput output) {
     int offset = output.reserveBytes(MAX_LONG_BYTES);
-    byte[] bytes = output.getArray();
-    if (value < 0 || value >= WORD_LIMIT * WORD_LIMIT) {
-      output.truncateTo(NumberOutput.outputLong(value, bytes, offset));
-      return;
-    }
-    long digits = splitDigits(value < WORD_LIMIT ? value : value / WORD_LIMIT);
-    // The last digit stays even if it is 0.
-    int zeroBits = Long.numberOfTrailingZeros(digits | (1L << 56)) & -Byte.SIZE;
-    LittleEndian.putLong(bytes, offset, (digits | ASCII_ZEROS) >>> zeroBits);
-    offset += Long.BYTES - zeroBits / Byte.SIZE;
-    if (value >= WORD_LIMIT) {
-      LittleEndian.putLong(bytes, offset, splitDigits(value % WORD_LIMIT) | ASCII_ZEROS);
-      offset += Long.BYTES;
-    }
-    output.truncateTo(offset);
-  }
-
-  /**
-   * Returns the eight digits of {@code value}, one in each byte from the lowest on. It has no
-   * branch on their count, which would be unpredictable. The factors divide by 100 and by 10.
-   */
-  private static long splitDigits(long value) {
-    long halves = (value / 10_000) | ((value % 10_000) << 32);
-    long hundreds = ((halves * 10_486) >>> 20) & 0x0000_007F_0000_007FL;
-    long pairs = hundreds | ((halves - 100 * hundreds) << 16);
-    long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
-    return tens | ((pairs - 10 * tens) << 8);
+    output.truncateTo(NumberOutput.outputLong(value, output.getArray(), offset));
   }
 
   private static void writeDouble(double value, ByteArrayOutput output) {

@@ -10,7 +10,6 @@ import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.sink.RowFormat;
 import java.io.IOException;
 import java.util.List;
-import java.util.stream.LongStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -38,22 +37,6 @@ class JsonRowEncoderTest {
     assertThat(parsed.get("ratio").doubleValue()).isEqualTo(ratio);
     assertThat(parsed.get("is \"valid\"").booleanValue()).isEqualTo(isValid);
     assertThat(parsed.get("label").textValue()).isEqualTo(label);
-  }
-
-  @Example
-  void writesIntegersOfEachLengthAndEveryGroupOfFourDigits() {
-    LongStream boundaries =
-        LongStream.iterate(1, power -> power * 10)
-            .limit(19)
-            .flatMap(power -> LongStream.of(power - 1, power, -power, Long.MAX_VALUE / power));
-    LongStream groups =
-        LongStream.range(0, 10_000)
-            .flatMap(group -> LongStream.of(group, group * 10_001, group * 1_0001_0001_0001L));
-    for (long value : LongStream.concat(boundaries, groups).toArray()) {
-      ByteArrayOutput output = new ByteArrayOutput(0);
-      JsonRowEncoder.writeLong(value, output);
-      assertThat(output.toByteArray()).asString().isEqualTo(Long.toString(value));
-    }
   }
 
   @Example
