@@ -59,19 +59,23 @@ The lag peaks just before one of the first publications. A first checkpoint that
 The old rule triggered it after a twentieth of the interval, or a third of a recent checkpoint's duration. A new leader knew no duration, so on 200 workers its first checkpoint had 0.13 s of input.
 On 7 vCPUs, the worst lag was 0.3 to 0.4 s above that at the first publication in all three old runs below, and -0.1 to 0.2 s in the new ones.
 
-The leader now sends the fraction of the backlog that arrived within one checkpoint's duration, and triggers when each partition has read it. That replaces three constants.
-Event time would need no end offsets, but it need not advance with the input's arrival. **Not built:** pausing each partition at its target. The early ones read on, so the first checkpoint has 200,000 rows instead of 60,000,
-which costs about 0.1 s on 7 vCPUs and nothing measurable on 16.
+The leader now sends the fraction of the backlog that the first checkpoint should cover, and triggers when each partition has read it.
+Event time would need no end offsets, but it need not advance with the input's arrival.
+
+At first the target was one checkpoint's duration, and early partitions read on. On 200 workers the first checkpoint then had 0.5 to 1.0 million rows, and took 1.1 to 2.6 s to be published, against 0.8 s for a steady one.
+Its time grew by about 1.5 ms for each thousand rows, so by arithmetic the lowest peak needs 220,000 to 290,000 rows, which is about one and a half durations. That is the target now, and a partition waits there.
+On one loaded machine with 8 vCPUs, the rows fell from 211,000, 198,000 and 216,000 to 81,000, 82,000 and 94,000. **No gain in lag showed there**: 3.56, 3.71 and 3.36 s without the wait, and 3.46, 3.61 and 3.81 s with it.
 
 A checkpoint that was saved and unpublished waited for the restore, although its rows are in the store. In one run with 7.5 million meters, the sink was fenced after 0.8 s and its transaction began after 1.7 s.
 
 ### A replay that was slower than the input
 
 On 8 four-core workers, the first checkpoint had 6,199 rows after half a second, which is one initial send window for each worker. The next 3 s replayed 3 million events, with the workers a third busy.
-Two causes were found by reading the code, and **neither was measured by itself**.
 
-- Each watermark made a task wait for all of its remote reads, with all input and credit requests behind it. The lost worker's tasks have such reads for every late reading. A watermark that fires no timer is now skipped while records wait.
-- The windows started at 4 KiB for each task, and grow at most fourfold in a round trip. They now start at their size in the previous attempt.
+- The windows started at 4 KiB for each task, and grow at most fourfold in a round trip. They now start at their size in the previous attempt. **That was not measured by itself.**
+- Each watermark makes a task wait for all of its remote reads, and the lost worker's tasks have such reads for every late reading. **A failed attempt** skipped a watermark that fires no timer while records wait.
+  With 2% dirty and 0.1% late readings and a loss 10 s after a close, the first alignment took 1,474, 1,839 and 1,002 ms instead of 274, 206 and 440. The worst lag was 7.4, 6.0 and 5.4 s instead of 4.6, 4.1 and 3.8.
+  The presumed cause is that the wait also limits how many lookups read one table's index at once. The skip was removed, and those reads remain a bottleneck.
 
 ### Together
 
@@ -88,7 +92,10 @@ The host withheld 93, 25 and 2 vCPU-seconds from the old runs, and 42, 0 and 3 f
 **The floor** at a 1 s interval is 2.2 to 2.3 s before the decision, about 0.1 s to load one task, and a steady checkpoint's 0.2 s: 2.5 to 2.6 s. What remains above it is the lost tasks' 25 cold requests each,
 and a first publication on new connections.
 
-**Not built: keeping connections to brokers.** Sources open in 30 to 80 ms and the sink is fenced in 0.2 to 0.6 s, both beside the restore, so neither delayed a run above.
+On 200 one-core workers, the median worker restored in 40 to 155 ms. The slowest took 0.4 to 1.2 s, nearly all of it in 19 to 64 reads of less than 1 MB in total, at 11 to 24 ms each.
+That is one request for each checkpoint in the delta chain, so fewer or cheaper requests are the next gain there.
+
+**Not built: keeping connections to brokers.** Sources open in 30 to 80 ms (at most 0.2 s on 200 workers) and the sink is fenced in 0.2 to 0.9 s. Both overlap the restore or the first checkpoint.
 
 ### A silent broker
 
