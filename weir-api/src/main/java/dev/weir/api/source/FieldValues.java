@@ -19,6 +19,11 @@ public interface FieldValues {
     return false;
   }
 
+  /** Returns whether the record is a JSON object with a field that the format does not name. */
+  default boolean hasUnknownJsonField() {
+    return false;
+  }
+
   /** Returns an integer, which may be quoted or have a zero fraction, as {@code 24690.0} does. */
   long getLong(int index) throws InvalidRecordException;
 

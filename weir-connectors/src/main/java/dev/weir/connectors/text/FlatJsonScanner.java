@@ -41,6 +41,7 @@ final class FlatJsonScanner {
       index = skipSpace(bytes, index + 1, end);
       int fieldIndex = findField(bytes, index, end, expectedIndex);
       if (fieldIndex == NO_MATCH) {
+        fields.recordUnknownJsonField();
         index = skipUnknownName(bytes, index, end);
         if (index == NO_MATCH) return false;
       } else {

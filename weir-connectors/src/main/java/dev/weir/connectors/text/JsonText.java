@@ -72,9 +72,14 @@ final class JsonText {
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       parser.nextToken();
       int index = indexFunction.applyAsInt(name);
-      if (index < 0) parser.skipChildren();
-      else if (fields.isPresent(index)) throw new InvalidRecordException(name + " is repeated");
-      else readValue(fields, index);
+      if (index < 0) {
+        fields.recordUnknownJsonField();
+        parser.skipChildren();
+      } else if (fields.isPresent(index)) {
+        throw new InvalidRecordException(name + " is repeated");
+      } else {
+        readValue(fields, index);
+      }
     }
   }
 

@@ -45,6 +45,7 @@ final class TextFields implements FieldValues {
   private final Kind[] kinds;
   private final long[] integers;
   private final String[] texts;
+  private boolean hasUnknownJsonField;
 
   TextFields(List<String> names) {
     this.names = names;
@@ -65,6 +66,16 @@ final class TextFields implements FieldValues {
 
   void clearFields() {
     Arrays.fill(kinds, Kind.ABSENT);
+    hasUnknownJsonField = false;
+  }
+
+  void recordUnknownJsonField() {
+    hasUnknownJsonField = true;
+  }
+
+  @Override
+  public boolean hasUnknownJsonField() {
+    return hasUnknownJsonField;
   }
 
   /** Drops the last record's strings, which each of many open files would otherwise retain. */

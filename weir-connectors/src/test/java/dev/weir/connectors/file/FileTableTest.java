@@ -52,6 +52,24 @@ class FileTableTest {
     }
   }
 
+  /** The space before a colon selects the full parser. */
+  @Test
+  void rejectsRecordWhoseOtherFieldsAreUnknown(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("contracts.jsonl"),
+            """
+            {"meter":1,"tariff_name":"free","rebate":5}
+            {"meter":1}
+            {"meter":1,"contract" :{"tariff":"free","discount":5}}
+            {"meter" :1}
+            """);
+
+    assertThat(readChanges(file, Long.class, Contract.class))
+        .containsExactly(
+            INVALID, TableChange.createDeletion(1L), INVALID, TableChange.createDeletion(1L));
+  }
+
   @Test
   void keepsValidRowThatHasNothingButItsKey(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("notes.csv"), "meter,text\na,\n");

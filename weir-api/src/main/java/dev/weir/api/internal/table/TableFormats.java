@@ -69,6 +69,7 @@ public final class TableFormats {
       try {
         return new TableChange<>(key, rowFormat.decodeFields(fields));
       } catch (InvalidRecordException exception) {
+        if (fields.hasUnknownJsonField()) throw exception;
         for (int index = 0; index < names.size(); index++) {
           if (index != keyIndex && fields.isPresent(index) && !fields.isNull(index))
             throw exception;
