@@ -73,6 +73,29 @@ final class StoredFormatTest {
     assertThat(directory.resolve("objects").resolve("clusters").toFile().list()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @MethodSource("listTableArchives")
+  void continuesWithStoredTableRowsAndPositions(Path archive) throws Exception {
+    extractArchive(archive, directory);
+    try (StoredTables job = new StoredTables(directory)) {
+      List<String> expectedTotals = job.readTotals();
+      assertThat(expectedTotals)
+          .containsExactlyInAnyOrder("1 1 2.5", "2 1 1.0", "3 1 2.5", "4 1 0.0");
+      job.deleteTableRecords();
+      job.writeTariff("night", "0.2");
+      job.writeContract(3, null);
+
+      job.runRound(/* parallelism= */ 3);
+
+      expectedTotals.addAll(List.of("1 2 5.0", "2 2 3.0", "3 2 2.5", "4 2 0.0"));
+      assertThat(job.readTotals()).containsExactlyInAnyOrderElementsOf(expectedTotals);
+    }
+  }
+
+  private static List<Path> listTableArchives() throws IOException {
+    return listArchives(StoredTables.ARCHIVE_NAME);
+  }
+
   private static List<Arguments> listJobArchives() throws IOException {
     List<Arguments> arguments = new ArrayList<>();
     for (Kind kind : Kind.values()) {

@@ -96,6 +96,21 @@ final class StoredFormatWriter {
     writeArchive(directory, StoredCluster.ARCHIVE_NAME);
   }
 
+  @Test
+  void writeTableFixture() throws Exception {
+    Path directory = Files.createDirectory(scratchDirectory.resolve("job"));
+    try (StoredTables job = new StoredTables(directory)) {
+      job.writeTariff("day", "0.25");
+      job.writeTariff("night", "0.1");
+      for (int meterId = 1; meterId <= StoredTables.METER_COUNT; meterId++) {
+        job.writeContract(meterId, meterId == 2 ? "night" : "day");
+      }
+      job.writeContract(4, null);
+      job.runRound(/* parallelism= */ 2);
+    }
+    writeArchive(directory, StoredTables.ARCHIVE_NAME);
+  }
+
   /** Each third of the readings closes a window, so that each checkpoint has all kinds of state. */
   private List<String> generateReadings() throws IOException {
     Path directory = scratchDirectory.resolve("generated");
