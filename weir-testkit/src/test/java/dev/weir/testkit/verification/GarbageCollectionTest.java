@@ -2,6 +2,7 @@ package dev.weir.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.MemoryObjectStore;
 import java.time.Duration;
 import java.util.Map;
@@ -11,8 +12,10 @@ import org.junit.jupiter.api.Test;
  * A snapshot store that refuses only deletions, as MinIO does while some of its servers are down.
  */
 final class GarbageCollectionTest {
+  /** There is no standby, whose warm-up would also list and delete objects. */
   private static final ScenarioSettings SETTINGS =
-      ScriptedRun.createSettings(2, 1, 1, Duration.ofSeconds(1), 500);
+      ScriptedRun.createSettings(
+          new ClusterSettings(1, 2, 1, 16 << 20, 0, 64 << 20), 2, 1, 1, Duration.ofSeconds(1), 500);
 
   @Test
   void backsOffWhileDeletionsFailAndCollectsAllGarbageAfterwards() {
