@@ -127,16 +127,19 @@ def compare_rows_with_upgrades(job, sends, commits, rows, upgrades):
 
 
 def check_statuses(statuses, commits):
-    """A replaced leader may report its old view, so a sample is compared only with epochs up to its own."""
+    """A replaced leader may report its old view, so a sample is compared only with checkpoints that preceded its end."""
     published = {0, *(commit["checkpoint"] for commit in commits)}
+    statuses = sorted(statuses, key=lambda status: (status["epoch"], status["request_time"]))
+    last_checkpoints = {status["epoch"]: status["latest_checkpoint"] for status in statuses}
     saved = 0
-    for status in sorted(statuses, key=lambda status: (status["epoch"], status["request_time"])):
+    for status in statuses:
         require(status["state"] != "halted", f"P5: the job halted: {status['message']}")
         require(status["latest_checkpoint"] >= saved, f"P1: checkpoint={saved} was saved before {status}")
         saved = status["latest_checkpoint"]
         require(saved in published, f"P1: the saved checkpoint={saved} was never published")
-        visible = max((commit["checkpoint"] for commit in commits
-                       if commit["time"] < status["request_time"] and commit["epoch"] < status["epoch"]), default=0)
+        visible = max((commit["checkpoint"] for commit in commits if commit["time"] < status["request_time"]
+                       and (commit["epoch"] < status["epoch"] or commit["checkpoint"] < last_checkpoints[status["epoch"]])),
+                      default=0)
         require(visible <= saved, f"P2: checkpoint={visible} was visible, but not saved in {status}")
 
 

@@ -53,7 +53,11 @@ class Deployment:
             . {HOSTS_DIRECTORY}/defaults.sh {self.configuration}
             directory=$DATA_DIRECTORY/{service} pid=$(cat $LOG_DIRECTORY/{service}.pid 2>/dev/null)
             peers=$(getent ahostsv4 {peers} | cut -d' ' -f1 | sort -u)
-            start_service() {{ {HOSTS_DIRECTORY}/start-service {self.configuration} {service} {host}; }}
+            start_service() {{ # A node reads MinIO's layout at its start, so it may have to wait for MinIO.
+              until {HOSTS_DIRECTORY}/start-service {self.configuration} {service} {host}; do
+                ((SECONDS < 60)) && sleep 1 || return
+              done
+            }}
             start_with_clock() {{
               LD_PRELOAD=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) FAKETIME_ONLY_CMDS=java \\
                 FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME_FORCE_MONOTONIC_FIX=0 start_service
@@ -79,6 +83,4 @@ class Deployment:
         # A process that has exited by itself fails the run here.
         self.run_on_all(processes, f"grep -q '^State:.[^Z]' /proc/$pid/status || exit; {start_command}")
         time.sleep(seconds)
-        # A node reads MinIO's layout at its start, so the servers come first.
-        for is_node in (False, True):
-            self.run_on_all([process for process in processes if (process[0] in SERVICES[3:]) == is_node], end_command)
+        self.run_on_all(processes, end_command)

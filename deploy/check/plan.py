@@ -79,10 +79,18 @@ class Run:
             len(self.client.get_status()[f"{service}s"]) == len(hosts[service]) for service in ("coordinator", "worker")))
         wait_until("all brokers are in sync", self.is_kafka_replicated)
 
+    def has_published(self, name, checkpoint):
+        job = self.client.get_job(name)
+        if job["state"] == "halted":
+            raise RuntimeError(f"P5: job={name} halted: {job['message']}")
+        return job["published_checkpoint"] >= checkpoint
+
     def wait_for_progress(self):
-        for name, saved in [(job["name"], job["latest_checkpoint"]) for job in self.client.get_status()["jobs"]]:
-            wait_until(f"job={name} publishes again", lambda: any(
-                job["name"] == name and job["published_checkpoint"] > saved + 1 for job in self.client.status["jobs"]))
+        def wait_for_job(name):
+            checkpoint = self.client.get_job(name)["latest_checkpoint"] + 2
+            wait_until(f"job={name} publishes checkpoint={checkpoint}", lambda: self.has_published(name, checkpoint))
+
+        map_in_parallel(wait_for_job, list(self.jobs))
 
     def create_parameters(self, name, generator):
         """Returns random parameters for a job, and the flags that set them."""
@@ -214,15 +222,16 @@ class Run:
         for index, (fault, targets) in enumerate(steps):
             self.run_step(index, fault, targets, OPERATIONS[index % len(OPERATIONS)])
 
-    def finish_jobs(self):
+    def drain_input(self):
         self.load_stop.set()
         self.load.join()
         self.wait_for_progress()
         self.wait_for_progress()
-        map_in_parallel(lambda name: self.client.repeat_weir("stop", name), list(self.jobs))
 
     def finish_record(self):
         self.load_stop.set()
+        map_in_parallel(lambda name: self.client.run_weir("stop", name), list(self.jobs))
+        self.load.join()
         self.recorder_stop.set()
         for name, output in self.jobs.items():
             path = self.directory / f"{name}.final.gz"
@@ -256,8 +265,9 @@ def main():
     run.start_jobs()
     try:
         run.run_steps()
-        run.finish_jobs()
+        run.drain_input()
     except Exception as error:  # The record up to the failure is still checked.
+        print(repr(error), flush=True)
         run.client.record_event("failure", message=repr(error))
     run.finish_record()
     return check_record(options.directory)
