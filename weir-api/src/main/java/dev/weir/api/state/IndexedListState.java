@@ -3,6 +3,7 @@ package dev.weir.api.state;
 import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.internal.SortableMapState;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -35,7 +36,11 @@ final class IndexedListState<V> implements ListState<V> {
   @Override
   public void forEachValue(Consumer<? super V> action) {
     long elementCount = getSize();
-    for (long index = 0; index < elementCount; index++) {
+    long visitedCount =
+        elementCount > 0 && elements instanceof SortableMapState<Long, V> sortableElements
+            ? sortableElements.visitLeadingValues(Long::longValue, action)
+            : 0;
+    for (long index = visitedCount; index < elementCount; index++) {
       action.accept(Objects.requireNonNull(elements.getValue(index)));
     }
   }

@@ -4,6 +4,7 @@ import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.state.KeyGroups;
+import dev.weir.state.table.TemporaryFile.AccessException;
 import java.util.Arrays;
 
 /** Reads a map bucket. An entry is key length, key, value length and value; lengths are varints. */
@@ -68,6 +69,10 @@ final class BucketCursor {
   <V> V decodeValue(Codec<V> codec) {
     input.setPosition(valueStart);
     return codec.readValue(input);
+  }
+
+  void addValueTo(ElementSorter sorter, long index) throws AccessException {
+    sorter.addElement(index, bytes, valueStart, entryEnd - valueStart);
   }
 
   void copyEntry(ByteArrayOutput target) {

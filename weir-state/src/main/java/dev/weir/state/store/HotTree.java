@@ -108,6 +108,11 @@ final class HotTree {
     return entry == null ? NO_ROW : insertLoadedRow(key, entry.getValue(), entry.getValueLength());
   }
 
+  /** Returns whether {@link #loadRow} needs no lookup in the runs. */
+  boolean isInMemory(EntryKey key) {
+    return isResident || table.findRow(key) != NO_ROW;
+  }
+
   /** Adds the runs' current entry, unless its key has a row. */
   void addLoadedEntry(ColdReader.LoadedEntry entry) {
     if (table.findRow(entry.key()) == NO_ROW)

@@ -326,7 +326,8 @@ final class KeySelection {
     return tree.loadRow(selectBucket(stateId, bucketIndex), blocks);
   }
 
-  private EntryKey selectBucket(int stateId, int bucketIndex) {
+  /** Returns the key of one of the selected key's map buckets, valid until the next call. */
+  EntryKey selectBucket(int stateId, int bucketIndex) {
     if (table.hasGrown()) {
       // One record may visit a map that is larger than memory.
       tree.reclaimMemory();

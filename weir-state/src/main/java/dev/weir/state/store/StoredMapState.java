@@ -3,10 +3,16 @@ package dev.weir.state.store;
 import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
-import dev.weir.api.state.MapState;
+import dev.weir.api.internal.SortableMapState;
 import dev.weir.state.KeyGroups;
+import dev.weir.state.table.DiskCache;
+import dev.weir.state.table.TemporaryFile;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A map state as a linear hash table, which grows and shrinks by one bucket at a time. Every
@@ -15,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Bucket 0 is the slot {@code stateId + 1} of the key's row; the others are rows of their own.
  * With more than one bucket, the slot {@code stateId} holds the {@link Header}.
  */
-final class StoredMapState<K, V> implements MapState<K, V> {
+final class StoredMapState<K, V> implements SortableMapState<K, V> {
+  private static final Logger LOG = LoggerFactory.getLogger(StoredMapState.class);
+
   /** The size up to which a map stays in the key's row. */
   private static final int MAX_INLINE_BYTES = 512;
 
@@ -28,6 +36,12 @@ final class StoredMapState<K, V> implements MapState<K, V> {
     }
   }
 
+  private interface EntryVisitor<E extends Exception> {
+    void visitEntry(BucketCursor entry) throws E;
+  }
+
+  private final BucketScan.Context scanContext;
+  private final DiskCache.JobFiles files;
   private final KeySelection selection;
   private final int stateId;
   private final Codec<K> keyCodec;
@@ -36,8 +50,15 @@ final class StoredMapState<K, V> implements MapState<K, V> {
   private final ByteArrayOutput encodedValue = new ByteArrayOutput(16);
   private final ByteArrayOutput output = new ByteArrayOutput(16);
 
-  StoredMapState(KeySelection selection, int stateId, Codec<K> keyCodec, Codec<V> valueCodec) {
-    this.selection = selection;
+  StoredMapState(
+      BucketScan.Context scanContext,
+      DiskCache.JobFiles files,
+      int stateId,
+      Codec<K> keyCodec,
+      Codec<V> valueCodec) {
+    this.scanContext = scanContext;
+    this.files = files;
+    selection = scanContext.selection();
     this.stateId = stateId;
     this.keyCodec = keyCodec;
     this.valueCodec = valueCodec;
@@ -63,12 +84,61 @@ final class StoredMapState<K, V> implements MapState<K, V> {
 
   @Override
   public void forEachEntry(BiConsumer<? super K, ? super V> action) {
-    int bucketCount = readBucketCount();
-    for (int index = 0; index < bucketCount; index++) {
-      for (BucketCursor cursor = new BucketCursor(readBucket(index)); cursor.advanceEntry(); ) {
-        action.accept(cursor.decodeKey(keyCodec), cursor.decodeValue(valueCodec));
-      }
+    visitEntries(entry -> action.accept(entry.decodeKey(keyCodec), entry.decodeValue(valueCodec)));
+  }
+
+  private <E extends Exception> void visitEntries(EntryVisitor<E> visitor) throws E {
+    Header header = readHeader();
+    visitBucket(readBucket(0), visitor);
+    if (header == null) return;
+    BucketScan scan = new BucketScan(scanContext, stateId, header.byteCount());
+    for (int index = 1; index < header.bucketCount(); index++)
+      visitBucket(scan.readBucket(index), visitor);
+  }
+
+  private static <E extends Exception> void visitBucket(byte[] bucket, EntryVisitor<E> visitor)
+      throws E {
+    for (BucketCursor cursor = new BucketCursor(bucket); cursor.advanceEntry(); )
+      visitor.visitEntry(cursor);
+  }
+
+  /**
+   * Consecutive elements are in unrelated buckets. So one scan either loads all buckets for the
+   * caller's lookups, or feeds an external sort.
+   */
+  @Override
+  public long visitLeadingValues(
+      ToLongFunction<? super K> indexFunction, Consumer<? super V> action) {
+    if (scanContext.tree().isResident()) return 0;
+    Header header = readHeader();
+    if (header == null || header.bucketCount() <= BucketScan.MIN_LOOKUP_COUNT) return 0;
+    if (!scanContext.cachesMap(header.byteCount()))
+      return visitSortedValues(header, indexFunction, action);
+    visitEntries(_ -> {});
+    return 0;
+  }
+
+  /** The local disk is only a cache, so its failure ends the visit early and is no error. */
+  private long visitSortedValues(
+      Header header, ToLongFunction<? super K> indexFunction, Consumer<? super V> action) {
+    long maxFileBytes = header.byteCount() + header.entryCount() * ElementSorter.HEADER_BYTES;
+    long visitedCount = 0;
+    try (TemporaryFile file = files.createTemporaryFile(maxFileBytes)) {
+      if (file == null) return 0;
+      ElementSorter sorter = new ElementSorter(file, maxFileBytes);
+      visitEntries(
+          entry -> entry.addValueTo(sorter, indexFunction.applyAsLong(entry.decodeKey(keyCodec))));
+      sorter.beginMerge();
+      for (; visitedCount < header.entryCount(); visitedCount++)
+        action.accept(valueCodec.readValue(sorter.readNextValue()));
+    } catch (TemporaryFile.AccessException e) {
+      LOG.warn(
+          "Cannot sort a list with entryCount={} on the local disk; its elements from index={} are looked up one by one: {}",
+          header.entryCount(),
+          visitedCount,
+          e.getMessage());
     }
+    return visitedCount;
   }
 
   @Override

@@ -19,6 +19,7 @@ import dev.weir.state.snapshot.SharedResources;
 import dev.weir.state.snapshot.SnapshotWriter;
 import dev.weir.state.snapshot.StateDescriptor;
 import dev.weir.state.snapshot.StateDescriptor.Kind;
+import dev.weir.state.table.DiskCache;
 import dev.weir.state.table.Run;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,6 +49,8 @@ public final class TieredStore implements KeyedStore {
   private final RowTable keyTable;
   private final HotTree timerTree;
   private final KeySelection selection;
+  private final BucketScan.Context scanContext;
+  private final DiskCache.JobFiles files;
   private final TimerTree timerSet;
   private final TimerQueue timers;
   private final TimerPrefetcher timerPrefetcher;
@@ -73,6 +76,10 @@ public final class TieredStore implements KeyedStore {
     keyTable = keyTree.getTable();
     timerTree = new HotTree(Run.TIMER_TREE, account, coldReader, DroppedStates.NONE);
     selection = new KeySelection(keyTree);
+    scanContext =
+        new BucketScan.Context(
+            selection, keyTree, coldReader, resources.memoryBudget().getLimitBytes());
+    files = resources.diskCache().getJobFiles(spec.jobId());
     timerSet = new TimerTree(timerTree, account, coldReader);
     timers = new TimerQueue(timerSet, keyTable, new TimerHeap(account));
     timerPrefetcher = new TimerPrefetcher(timers, timerSet, keyTree, coldReader);
@@ -130,7 +137,7 @@ public final class TieredStore implements KeyedStore {
     Codec<K> keyCodec = schemas.adaptMapKeyCodec(name, declaredKeyCodec);
     Codec<V> valueCodec = schemas.adaptValueCodec(name, declaredValueCodec);
     int stateId = catalog.declareState(name, Kind.MAP, keyCodec, valueCodec, 0).getId();
-    return new StoredMapState<>(selection, stateId, keyCodec, valueCodec);
+    return new StoredMapState<>(scanContext, files, stateId, keyCodec, valueCodec);
   }
 
   @Override

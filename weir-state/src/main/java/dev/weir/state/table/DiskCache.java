@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Local copies of tables, one file for each, within a byte budget. Thread-safe.
  *
- * <p>Invariant: every file is also in the snapshot store, and readers verify what they read. So
- * files are not synced, and a local failure only causes a remote read.
+ * <p>Invariant: every named file is also in the snapshot store, and readers verify what they read.
+ * So files are not synced, and a local failure only causes a remote read.
  *
  * <p>Open stores pin the names that they use. An unpinned file survives a recovery, and is deleted
  * once the job has saved another checkpoint or the budget is full.
@@ -114,6 +114,10 @@ public final class DiskCache {
       evictedFiles.addAll(removeFiles(List.of(key)));
     }
     return evictedFiles;
+  }
+
+  private synchronized void releaseBytes(long byteCount) {
+    usedBytes -= byteCount;
   }
 
   private synchronized void registerHandle(FileKey key, CachedFile file) {
@@ -225,6 +229,25 @@ public final class DiskCache {
         }
       }
       return isWritten;
+    }
+
+    /**
+     * Returns a file for up to {@code byteCount} bytes, which count against the budget until it is
+     * closed. Returns null if they do not fit beside the tables in use.
+     */
+    public @Nullable TemporaryFile createTemporaryFile(long byteCount)
+        throws TemporaryFile.AccessException {
+      synchronized (DiskCache.this) {
+        if (directory == null || !hasSpaceFor(byteCount)) return null;
+        usedBytes += byteCount;
+      }
+      evictFiles().forEach(CachedFile::deleteFile);
+      try {
+        return new TemporaryFile(directory.resolve(directoryName), () -> releaseBytes(byteCount));
+      } catch (IOException e) {
+        releaseBytes(byteCount);
+        throw new TemporaryFile.AccessException(e);
+      }
     }
 
     public void pinName(String objectName) {
