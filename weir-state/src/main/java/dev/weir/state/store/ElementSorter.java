@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
 /**
  * An external merge sort of a list's encoded elements by their index. It writes sorted
  * <em>segments</em> to one file, and merges them in one pass. A record is the index (8 bytes), the
- * value's length (4), the value's CRC32C (4) and the value.
+ * value's length (4), the value's CRC32C xor the index (4), and the value.
  *
  * <p>Invariant: an element is returned only if it has the next index and its checksum matches.
  */
@@ -59,18 +59,18 @@ final class ElementSorter {
     sortKeys[recordCount++] = (index << OFFSET_BITS) | records.getLength();
     records.writeLong(index);
     records.writeInt(length);
-    records.writeInt(computeChecksum(bytes, offset, length));
+    records.writeInt(computeChecksum(index, bytes, offset, length));
     records.writeBytes(bytes, offset, length);
     if (records.getLength() >= bufferBytes) writeSegment();
   }
 
-  private int computeChecksum(byte[] bytes, int offset, int length) {
+  private int computeChecksum(long index, byte[] bytes, int offset, int length) {
     checksum.reset();
     checksum.update(bytes, offset, length);
-    return (int) checksum.getValue();
+    return (int) (checksum.getValue() ^ index);
   }
 
-  private void writeSegment() throws AccessException {
+  void writeSegment() throws AccessException {
     Arrays.sort(sortKeys, 0, recordCount);
     for (int i = 0; i < recordCount; i++) {
       int offset = (int) sortKeys[i] & (MAX_BUFFER_BYTES - 1);
@@ -131,7 +131,7 @@ final class ElementSorter {
       byte[] bytes = records.getArray();
       input.readBytes(bytes, length);
       remainingBytes -= length;
-      if (computeChecksum(bytes, 0, length) != LittleEndian.getInt(header, CHECKSUM_OFFSET))
+      if (computeChecksum(index, bytes, 0, length) != LittleEndian.getInt(header, CHECKSUM_OFFSET))
         throw new AccessException(
             "The element with index=%d has a wrong checksum".formatted(index));
       value.resetTo(bytes, 0);

@@ -243,7 +243,8 @@ public final class DiskCache {
       }
       evictFiles().forEach(CachedFile::deleteFile);
       try {
-        return new TemporaryFile(directory.resolve(directoryName), () -> releaseBytes(byteCount));
+        return TemporaryFile.createFile(
+            directory.resolve(directoryName), () -> releaseBytes(byteCount));
       } catch (IOException e) {
         releaseBytes(byteCount);
         throw new TemporaryFile.AccessException(e);

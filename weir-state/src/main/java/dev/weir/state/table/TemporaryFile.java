@@ -25,11 +25,16 @@ public final class TemporaryFile implements AutoCloseable {
   private final Runnable releaseBudget;
   private long length;
 
-  TemporaryFile(Path directory, Runnable releaseBudget) throws IOException {
+  /** Takes over the empty file {@code handle}, and runs {@code releaseBudget} when it is closed. */
+  public TemporaryFile(RandomAccessFile handle, Runnable releaseBudget) {
+    this.handle = handle;
     this.releaseBudget = releaseBudget;
+  }
+
+  static TemporaryFile createFile(Path directory, Runnable releaseBudget) throws IOException {
     Path path = Files.createTempFile(Files.createDirectories(directory), "temporary-", "");
     try {
-      handle = new RandomAccessFile(path.toFile(), "rw");
+      return new TemporaryFile(new RandomAccessFile(path.toFile(), "rw"), releaseBudget);
     } finally {
       Files.delete(path);
     }
