@@ -61,6 +61,7 @@ public final class JarJobLoader implements JobLoader {
    */
   public <T> T applyToJob(String jobType, @Nullable String jarObject, Function<Job, T> function)
       throws IOException {
+    boolean isLoaderReused = jarObject != null && loadersByObjectName.containsKey(jarObject);
     ClassLoader loader = jarObject == null ? getClass().getClassLoader() : getLoader(jarObject);
     Thread thread = Thread.currentThread();
     ClassLoader previousLoader = thread.getContextClassLoader();
@@ -69,6 +70,8 @@ public final class JarJobLoader implements JobLoader {
       return function.apply(findJob(jobType, loader));
     } catch (ServiceConfigurationError | LinkageError error) {
       forgetLoader(jarObject);
+      // The cached file may have been lost since. A new loader verifies it, or fetches it again.
+      if (isLoaderReused) return applyToJob(jobType, jarObject, function);
       throw new ConfigurationException(
           "Cannot load the job %s: %s".formatted(jobType, error), error);
     } finally {

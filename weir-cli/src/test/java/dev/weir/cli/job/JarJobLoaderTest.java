@@ -43,6 +43,18 @@ class JarJobLoaderTest {
   }
 
   @Test
+  void fetchesAgainIfTheFileOfALoadedJarIsLost() throws IOException {
+    JarJobLoader loader = createLoader(jar.getContent());
+    Path file = directory.resolve(jar.getObjectName());
+    loadClass(loader);
+    Files.delete(file);
+    assertThat(loadClass(loader).getName()).isEqualTo(CountingJob.class.getName());
+    Files.writeString(file, "damaged");
+    assertThat(loadClass(loader).getName()).isEqualTo(CountingJob.class.getName());
+    assertThat(fetchCount).isEqualTo(3);
+  }
+
+  @Test
   void refusesDamagedObject() {
     assertThatThrownBy(() -> loadClass(createLoader(new byte[1])))
         .isInstanceOf(CorruptObjectException.class);
