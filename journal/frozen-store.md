@@ -39,7 +39,7 @@ was limited to 27 MB/s in each direction. Its lag is the interval plus the time 
 | **Also pairs** | 0.4; 0.5 to 0.9; 0.5 | 2.4; 3.5; 4.4 |
 | The same, with the server killed instead | 0.5 to 0.6 | 2.8 |
 
-Each figure is one run. The second row is no gain, and may be a loss: these runs are too short to spend the budget, so they show only the cost of the longer delay.
+Each figure is one run. The second row is no gain, and may be a loss: these runs are too short to spend the budget, so they show only the cost of the longer delay. Runs side by side did not confirm a loss (review.md).
 The 4.4 s came from one checkpoint of 3.0 s, 12 s into the freeze, whose cause is not known.
 
 - **Guessing** costs 250 ms for each wrong name, and the slowest of 200 uploads needs about nine. It ends after 16 names, and a probe that is merely slow counts as wrong.

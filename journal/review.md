@@ -81,3 +81,46 @@ lookup is repeated unless the memory was unmapped or overwritten. `StoreSimulati
 
 The later scan for old runs costs space: `StoreCostTest`'s snapshot may now hold three runs instead of two, and its bound rose from 5,000 to 7,000 entries.
 Its bound on uploaded bytes is unchanged.
+
+## The changes after a82cd0e
+
+Somebody who wrote none of them read their production code. Each test below failed before its fix.
+
+| Fault | Effect | Fix and test |
+| --- | --- | --- |
+| `confluent-protobuf` skipped the message indexes, and `invalid-schema-ids` applied only to Avro | **A message of another type was decoded as the job's** | A value is invalid unless its indexes equal `message-index`, and the ids apply to all framed formats; `KafkaInputOptionsTest` |
+| A JSON line of a table with its key and only unknown fields counted as a deletion | **A file with other field names gave an empty table, with no error** | It is invalid; `FileTableTest` |
+| A table passed a compacted offset by the worker's wall clock alone | A machine whose clock stood still while it was off **could miss a delete** | See below; `KafkaInputOptionsTest` |
+| The rows of a removed or renamed keyed table stayed in state | Each reload added a copy of the table | The state is dropped; `TableLifecycleTest` |
+| A worker kept a jar's class loader after its cached file was deleted (found by a fault run) | The job halted at its next attempt | A reused loader that fails is replaced once; `JarJobLoaderTest` |
+
+A type that has a schema of its own has the index 0 too, and its id looks like that of a new version. Only `invalid-schema-ids` rejects it. A check by the
+message's name would need the registry, a parser of `.proto` files and a name in the job's schema, and was not built.
+
+### Removed tombstones
+
+Only a second load that compares the keys can find a lost delete without a clock (kafka-input-options.md), and a halt at every gap after a restore would
+let a worker's loss during the first load halt the job. Neither was built. Instead, the window ends when any of three clocks says so: the wall clock, the monotonic
+clock, and at a restore the timestamp of an unread record. A delete can still be missed if a broker's clock jumps forward by half of the retention, if the
+producers' clocks are as wrong as the worker's, or if leadership moves during a load from a replica that has not compacted for that long to one that has.
+
+### Suspicions that were wrong
+
+- **The growing hedge delay without a layout.** Three clients of 60 workers each ran `StoreLoadBenchmark` at the same time against eight MinIO processes in sets of 3+1,
+  with their drives in memory and no limit on the links. Six servers were frozen in turn for 14 s. The table has the worst lag of each freeze, in seconds.
+
+  | Client | 1 | 2 | 3 | 4 | 5 | 6 |
+  | --- | --- | --- | --- | --- | --- | --- |
+  | `a82cd0e` | 2.1 | 2.0 | 1.8 | 13.3 | 1.8 | 1.7 |
+  | Growing delay | 3.3 | 1.9 | 1.7 | 2.0 | 1.7 | 2.0 |
+  | The same code with a constant delay | 2.7 | 1.8 | 1.9 | 2.1 | 1.7 | 1.9 |
+
+  Two earlier runs overlapped by mistake on an overloaded machine. Their four freezes gave 3.6, 3.7, 3.3 and 4.2 s, against 3.2, 4.8, 4.3 and 5.9 s with the growing delay and
+  3.6, 2.4, 4.2 and 6.0 s with the constant one. So the delay is not the cause of a loss, and it stays. A smaller loss under overload is not excluded.
+- **LZ4 sequences.** The `lz4` program decoded the batches of 400 random schemas to the uncompressed records. All 2,563 blocks end with at least 5 literals and at least
+  12 bytes after the start of their last match, and liblz4 decodes each into a buffer of exactly its size.
+- **Start times of timers.** A timer that is registered again goes into a newer run, whose start time is its own. A compaction filters each input by its own start time,
+  and an older run's is never below a newer one's, so no deletion expires before its timer.
+- **The meter's unchanged row** needs each record's watermark to be at least the job watermark. Added partitions, replaced inputs and upgrades all start at or above it.
+
+Reading found nothing in bit packing, staged Kafka rows, the batched restore and its rehearsal, publication during a restore, the handovers, the 404 rule and start offsets.
