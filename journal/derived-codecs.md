@@ -76,4 +76,4 @@ because it cannot know that every task has finished, and a new state of that nam
 
 With 5 million list elements and 64 MiB of state memory, checkpoints still stopped for 62 s, which looked like the slow `clearValues` that bounded-memory.md describes.
 Without the `forEachValue` before it, the stop was under 5 s. A list is a map from index to element, so a visit in order is one cold lookup for each element, about 12 microseconds.
-Only a layout that keeps neighbors together would help, and that changes the stored format.
+The guess that only a new stored layout could help was wrong; see [collection-visits.md](collection-visits.md).

@@ -55,6 +55,17 @@ moved to a free tariff, 100,000 that pay and 10,000 deleted ones. Each meter had
 | The rerun, 3 tasks | 0 | 30,060,000,000 | 0 | 40,000 | 8.5 s |
 | 3 workers and 6 tasks; one killed during the load, and one during the stream | 0 | 30,060,000,000 | 0 | 40,000 | |
 
+After the example's prices and charges became `BigDecimal`, the check was repeated at a42cfca in the same way, with prices of 0.4213 and 0.1807 a kWh and a model in exact decimals.
+By the rerun, the broker had compacted the contracts to 1,164,064 records.
+
+| Run | Free meters charged | Sum of charges | Totals that differ from a model | Unrated readings | Time |
+| --- | --- | --- | --- | --- | --- |
+| `weir run`, 4 tasks | 0 | 60,079.1904801 | 0 | 40,000 | 6.0 s |
+| The rerun, 3 tasks | 0 | 60,079.1904801 | 0 | 40,000 | 6.3 s |
+| 3 workers and 6 tasks; one killed after 54% of the contracts were published, and one after 18% of the readings | 0 | 60,079.1904801 | 0 | 40,000 | |
+
+No documented step failed, but the docs had no command for tables in Kafka. They have one now.
+
 A job without tables runs no new code for each record. Its tasks check one or two fields in each step.
 
 ## Not done
