@@ -188,7 +188,7 @@ class Run:
     def run_step(self, index, fault, targets, operation):
         generator = random.Random(f"{self.options.seed} {index}")
         processes = [process for target in targets for process in self.select_processes(target, generator)]
-        delay_seconds, outage_seconds = generator.uniform(0.5, 3.5), generator.choice([1, 4, 8])
+        delay_seconds, outage_seconds = generator.uniform(0.5, 3.5), generator.choice([2, 5, 10])
         if operation == "close":
             # With a short allowed delay, the windows close just after the end of their quarter hour.
             period = 900 / load.EVENT_TIME_FACTOR
