@@ -42,3 +42,17 @@ Servers had no shutdown sequence at first, so that the path that tests exercise 
 
 A first version refused a `--state-memory` above four times the heap. `cluster start` derives that flag, so any `-Xmx` of the user ended
 all workers. The worker now lowers the budget and says so.
+
+## A deadlock of virtual threads
+
+In one cold start of 201 one-core workers, the job stayed in `restoring` for 135 s, until a planned fault of the leader. A thread dump of every worker found the cause on one of them.
+S3 requests run on virtual threads. One was loading a class of the SDK, which pins it to its carrier, and waited for the monitor of the jar file. That monitor could only be passed on by
+another virtual thread, and one core means one carrier. The request's timeout could not end the wait. The parallel reads of a restore had made this likely; it was possible before.
+
+| Option | Verdict |
+| --- | --- |
+| Platform threads for requests | An interrupt would not close the socket of an abandoned hedge, which would keep sending to a slow store. Not built |
+| Load the SDK's classes in advance | The thread was on the path for retries. No warm-up reaches every path |
+| **More carriers than concurrent requests** | Chosen. The scheduler starts them on demand, and it covers every library. `VirtualThreadTest` deadlocks without it |
+
+The leader still sets no time limit on a restore, and the status did not name the worker that it waited for.
