@@ -68,7 +68,9 @@ def create_table_change(generator, topic, key):
 def produce_load(servers, seed, rate, start_time, path, stop_event):
     """Writes [send time, confirmation time, topic, partition, offset, record] for each send to path."""
     generator = random.Random(seed)
+    # With several requests in flight, librdkafka 2.0 can skip a sequence number after NOT_ENOUGH_REPLICAS.
     producer = Producer({"bootstrap.servers": servers, "enable.idempotence": True, "message.timeout.ms": 0,
+                         "max.in.flight.requests.per.connection": 1, "linger.ms": 20,
                          "socket.timeout.ms": 3000, "request.timeout.ms": 3000, "reconnect.backoff.max.ms": 500,
                          "queue.buffering.max.messages": 1_000_000, "log_level": 0})
     with gzip.open(path, "wt", 1) as log:

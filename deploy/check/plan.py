@@ -221,6 +221,8 @@ class Run:
         self.deployment.run_on_all(self.deployment.list_processes("worker"), "cp -a $directory $directory.backup; :")
         for index, (fault, targets) in enumerate(steps):
             self.run_step(index, fault, targets, OPERATIONS[index % len(OPERATIONS)])
+            if not self.load.is_alive():
+                raise RuntimeError(f"the load ended with exit_code={self.load.exitcode}, so the run proves nothing")
 
     def drain_input(self):
         self.load_stop.set()
