@@ -10,7 +10,7 @@ PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 HOSTS_DIRECTORY = PROJECT_DIRECTORY / "deploy/hosts"
 SERVICES = ("zookeeper", "kafka", "minio", "coordinator", "worker")
 
-KILL = "kill -9 $pid; while [[ -s /proc/$pid/status ]] && ! grep -q '^Threads:.1$' /proc/$pid/status; do sleep 0.05; done"
+KILL = "kill -9 $pid; while [[ -e /proc/$pid/status ]] && ! grep -q '^Threads:.1$' /proc/$pid/status; do sleep 0.05; done"
 STOP = KILL.replace("-9", "-TERM")
 # For each fault: the command that starts it, and the one that ends it. start_service is defined in run_command.
 FAULTS = {
