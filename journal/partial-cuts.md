@@ -40,8 +40,8 @@ Random seeds now include permanent cuts of a worker from a server (3% of seeds) 
 | 2 | The only other worker was draining, so the cut-off one kept the tasks or the submissions | A cut-off worker is the very last resort; a submission goes to the worker with the fewest failed ones |
 
 `PartialCutTest` also showed a fault that was there before: with the store down for all, each failed read of cold state restarted the job
-(6 outages, 6 recoveries), and twelve failures at one record halt it. Such reads now wait (`RetryingReadStore`). The price is that an
-unannounced read holds its task thread through the outage; no job on that thread could save a checkpoint then anyway.
+(6 outages, 6 recoveries), and twelve failures at one record halt it. Such reads now wait (`RetryingReadStore`). The price is that a
+read without a prefetch holds its task thread through the outage; no job on that thread could save a checkpoint then anyway.
 
 ## On real processes
 

@@ -84,7 +84,7 @@ Its bound on uploaded bytes is unchanged.
 
 ## The changes after a82cd0e
 
-Somebody who wrote none of them read their production code. Each test below failed before its fix.
+A review that was independent of their implementation covered their production code. Each test below failed before its fix.
 
 | Fault | Effect | Fix and test |
 | --- | --- | --- |
