@@ -1,6 +1,7 @@
 #!/usr/bin/python3 -B
 """Checks the record of a run against docs/guarantees.md. Usage: checker.py RECORD_DIRECTORY"""
 
+import gc
 import gzip
 import itertools
 import json
@@ -12,14 +13,16 @@ from pathlib import Path
 
 from models import COLUMNS, MeterModel, RatingModel
 
+ROW_DECODER = json.JSONDecoder(parse_float=Decimal)
+
 
 class Violation(Exception):
     pass
 
 
-def require(condition, message):
+def require(condition, message, *arguments):
     if not condition:
-        raise Violation(message)
+        raise Violation(message % arguments if arguments else message)
 
 
 def read_lines(path):
@@ -28,9 +31,11 @@ def read_lines(path):
 
 
 def parse_row(stream, text):
-    row = json.loads(text, parse_float=Decimal)
-    require(set(row) - {"detail"} == set(COLUMNS[stream]), f"unexpected columns in stream={stream}: {text}")
-    return stream, *(Decimal(row[name]) if name == "charge" else row[name] for name in COLUMNS[stream])
+    row = ROW_DECODER.decode(text)
+    require(len(row) == len(COLUMNS[stream]) + (stream == "rejected"), "unexpected columns in stream=%s: %s", stream, text)
+    if stream == "totals":
+        row["charge"] = Decimal(row["charge"])
+    return stream, *map(row.__getitem__, COLUMNS[stream])
 
 
 def read_sends(directory, job):
@@ -40,7 +45,7 @@ def read_sends(directory, job):
         if topic in job["topics"]:
             log = sends[str(partition) if topic == job["topics"][0] else f"{topic}/{partition}"]
             # Kafka may confirm a repeated batch without an offset.
-            require(offset in (len(log), None), f"input: topic={topic} answered {offset}, expected offset={len(log)}")
+            require(offset in (len(log), None), "input: topic=%s answered %s, expected offset=%d", topic, offset, len(log))
             log.append((send_time, confirmation_time, record))
     return sends
 
@@ -57,12 +62,12 @@ def read_output(path):
         rows[checkpoint].append(row)
         if partition is None:
             continue
-        require(checkpoint >= last_checkpoints.get((stream, partition), 0), f"P2: {row} follows a later checkpoint")
+        require(checkpoint >= last_checkpoints.get((stream, partition), 0), "P2: %s follows a later checkpoint", row)
         last_checkpoints[stream, partition] = checkpoint
         if stream not in ("rejected", "unrated"):
-            require(partitions.setdefault(row[:2], partition) == partition, f"P3: the key of {row} changed its partition")
+            require(partitions.setdefault(row[:2], partition) == partition, "P3: the key of %s changed its partition", row)
         if stream == "usage":
-            require(row[3] > revisions.get(row[1:3], -1), f"P3: {row} follows a later revision")
+            require(row[3] > revisions.get(row[1:3], -1), "P3: %s follows a later revision", row)
             revisions[row[1:3]] = row[3]
     require(commits, "P5: no commit record")
     orphans = set(rows) - {commit["checkpoint"] for commit in commits}
@@ -107,7 +112,7 @@ def compare_rows(job, sends, commits, rows, parameters_by_savepoint):
             actual += rows.get(checkpoint, [])
             offsets, parameters = commit["offsets"], parameters_by_savepoint.get(checkpoint, parameters)
         expected, actual = Counter(keep_last_billing_rows(expected)), Counter(actual)
-        if expected != actual:
+        if expected.items() != actual.items():
             missing, unexpected = list(expected - actual), list(actual - expected)
             raise Violation(f"P2: checkpoint={checkpoint} lacks {len(missing)} rows, such as {missing[:3]},"
                             f" and has {len(unexpected)} unexpected rows, such as {unexpected[:3]}")
@@ -150,7 +155,7 @@ def check_second_read(job, rows, commits, path):
     first, second = ([row for key in sorted(table) for row in table[key]] for table in (rows, final_rows))
     if job["output"].startswith("postgresql:"):
         first = keep_last_billing_rows(first)
-    require(Counter(first) == Counter(second), "P2: rows changed after they were visible")
+    require(Counter(first).items() == Counter(second).items(), "P2: rows changed after they were visible")
 
 
 def measure_lags(sends, commits, steps):
@@ -186,7 +191,7 @@ def check_record(directory):
     """Prints the verdict, and returns the exit code."""
     events = list(read_lines(directory / "events.jsonl"))
     jobs, steps, failures = ([event for event in events if event["kind"] == kind] for kind in ("job", "step", "failure"))
-    with ProcessPoolExecutor() as executor:
+    with ProcessPoolExecutor(initializer=gc.disable) as executor:
         results = list(executor.map(check_job, itertools.repeat(directory), jobs, itertools.repeat(events)))
     print("Worst lag in seconds of", ", ".join(job["job"] for job in jobs))
     for index, step in enumerate(steps):
