@@ -5,13 +5,65 @@ and no fault halted a job. Each part ran once at that commit: 453 broker kills a
 
 **This check is smaller than [the third](#the-third-check)**, whose run on 21 machines was of `aa1ce04`. The Kafka sink has changed since.
 
-The code has changed since; [the latest check](#the-check-of-the-redesigned-checkpoint-path) is of `a034293`.
+The code has changed since; [the latest check](#the-check-of-one-second-checkpoints) is of `60a21bc`, and found one kind of wrong row.
 
 P5's two intervals hold without faults at a 10 s interval, but not always at shorter ones. The check confirmed a silent loss of rows at `cf33f06`, finding 14, which is fixed.
 
+## The check of one-second checkpoints
+
+This check was made by somebody who had written no engine code. Its recorder, models and plan are in `deploy/check`; [docs/testing.md](../docs/testing.md#the-independent-check)
+lists what it checks for each promise. **At `60a21bc` the plan failed, because of finding 1.** With those rows left out, the same record passes every check.
+
+| Run on one machine, 8 cores, load average 30 to 90 | Steps | Readings | Commit records | Rows | Result |
+| --- | --- | --- | --- | --- | --- |
+| `60a21bc`: `deploy/check/run-local DIRECTORY --seed 3` | All 26, with 39 changes of parameters | 1,543,562 | 2,617 | 9.0 M | 29 rows of finding 1; otherwise exact. No halt. All 20 mistaken commands were refused |
+| `019298e`: selected steps of seed 2 | 10, with 15 changes of parameters | 779,289 | 1,330 | 4.5 M | 17 rows of finding 1; otherwise exact |
+
+A second checker that shares no code with Weir or `deploy/check` accepted the job with fixed parameters in both runs.
+Nine corruptions of a passing record tested the checker. It missed one, output that is visible too early, until it also compared samples within an epoch.
+
+| Promise | Result at `60a21bc` |
+| --- | --- |
+| P1: the saved checkpoint never decreases, and each one is published | Held, in status samples 0.3 s apart |
+| P2: each checkpoint has exactly the model's rows | **Violated by finding 1** |
+| P2: nothing is visible before it is saved, at the same resolution; visible rows never change | Held |
+| P3 and P4: order for each key; every confirmed send is covered | Held |
+| P5: output resumes without an operator | Held. The worst lag of a step was 2 to 24 s, but 50 s when everything was killed, and 87 s in finding 3 |
+| P5: about two intervals without faults | Not shown: 5 to 17 s in the first 15 s of cold processes on the overloaded machine |
+| An upgrade takes effect at its savepoint; start offsets are resolved once; tables apply at the previous commit record | Held |
+
+### Findings
+
+1. **A wrong row, open at `60a21bc`.** After an upgrade changes `--time-zone`, a duplicate whose timestamp now lies in a later month emits a billing row for that month,
+   with a `reading_count` and totals of zero. No total is wrong. `MeterFunction.advanceState` starts the period before the duplicate is recognized. It needs no fault:
+   accept a reading of 2025-03-31T15:00Z under `America/New_York`, upgrade to `Pacific/Auckland`, and send it again.
+2. **A halt, fixed in `3131d10`.** After the files of a running worker's directory were deleted, a job with `--jar` halted at its next attempt, because the worker
+   did not fetch the jar again. The step passes in both runs above.
+3. **A replaced MinIO drive stopped two jobs for 87 s.** A rescale came half a minute after the drive, and MinIO answered 404 for objects that it listed.
+   The jobs said so, waited, and continued by themselves.
+4. The shorter run had lags of up to 73 s after two faults, while a build ran on the same machine. Its logs were not kept, so the cause is not established.
+5. Two messages mislead. A healthy job without event time says that it "can fire no timer". The refusal of a table's changed input advises a new job, where renaming the table suffices.
+
+### Other experiments
+
+These ran once each with `weir run` or `weir cluster`, at `4f4f668` or `8ff9179`, and were not repeated at `60a21bc`. All were exact, or halted with the right cause.
+
+- For each sink: an old copy of the state, a copy taken while it ran, two copies at once, a clock three days behind with a 128 MiB heap, and a disk that was full for 15 s.
+- A cluster directory, or only its ZooKeeper data, restored from a backup. Five crashes and five freezes of PostgreSQL.
+- Killed jobs of `4bcc293` and `a82cd0e`, resumed and killed five times, with zstd and LZ4 in turn.
+- `start=latest` with a kill, an added partition, an open transaction, a savepoint and `--replace-input`.
+- A table whose topic was written while the job was down, with a short and a long `delete.retention.ms`; a recreated topic, another topic, and an edited file.
+
+### Mistakes of the check itself
+
+Three runs were void. In one, nodes started before MinIO answered. In one, librdkafka 2.0 skipped a sequence number after all brokers were killed, and the plan continued without load.
+In one, the rolling restart did not wait for exits, because a file in `/proc` has size 0.
+
+Not checked: separate machines, power loss, one-way cuts, large state, an upgrade to another jar, Avro and the Schema Registry, and the meter job's clock halts.
+
 ## The check of the redesigned checkpoint path
 
-This is the latest check. It followed the redesign of snapshots, the exchange, publication, failure detection and restore, and was made by somebody
+This check followed the redesign of snapshots, the exchange, publication, failure detection and restore, and was made by somebody
 who had written none of them. **At `a034293` it found no wrong, lost, repeated or early row, no halt and no hang.** Reading that code found no hole either.
 
 The independent checker compared Kafka and directory output at every commit record; `weir verify` alone checked PostgreSQL.
