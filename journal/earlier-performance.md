@@ -1,9 +1,11 @@
-# Performance up to 4bcc293
+# Earlier performance
 
-These runs were in docs/performance.md at `4bcc293`, with the targets of that time. They remain the only comparison with `baseline` (`a58c177`, the first complete version),
-and the only one-machine runs of scaling and of faults with 30 GB of state. The machine had 32 AMD EPYC vCPUs, and was otherwise idle unless a figure is called "loaded".
+## Up to 4bcc293
 
-## Throughput
+These runs were in docs/performance.md at `4bcc293`, with the targets of that time. `baseline` is `a58c177`, the first complete version.
+They remain the only one-machine runs of scaling and of faults with 30 GB of state. The machine had 32 AMD EPYC vCPUs, and was otherwise idle unless a figure is called "loaded".
+
+### Throughput
 
 The meter job drains a Kafka backlog to Kafka on 8 vCPUs, with default settings and a 10 s interval; one broker has 8 other vCPUs. The engines ran
 alternately. Weir is commit `aa1ce04` on the first input and `7e1e93e` on the second; the baseline and the roofline ran separately. One run of each input had its output checked, and was exact. Weir has the broker flush each batch of its output, and Flink does not.
@@ -42,7 +44,7 @@ Scaling was measured on 512 million events of the first input. The mid-run rate 
 
 16 vCPUs exceed their target mid-run, and lose it to start-up, warm-up and the last checkpoint. Mid-run, the four workers reach 84%, 68% and 74%.
 
-## Output lag and checkpoints
+### Output lag and checkpoints
 
 3 million meters at 200,000 events/s, 4 workers on 16 vCPUs, a 10 s interval, and MinIO, with all storage in memory. A worker is lost, with its disk, just before it
 acknowledges a checkpoint. Weir is commit `5d9f237`, and all of its output was verified.
@@ -69,7 +71,7 @@ with local recovery and Weir's 3 s heartbeat timeout. Its figures are three cycl
 With compaction, the worst checkpoint uploads 1.28 times the changed bytes at 3 GB and 1.12 times at 30 GB, and all together about half of them
 (`benchmarks/state/uploads`, `92d2756`, loaded). [State](../docs/state.md#checkpoints) lists the exceptions to the limit of 1.5.
 
-## Checkpoints under skew and overload
+### Checkpoints under skew and overload
 
 `bin/benchmark alignment CASE` verifies all output. Up to nine cases ran at once, on disjoint vCPUs. The target is 2 s at p99 and 5 s at worst.
 The runs with fixed buffers are from `d7ae6f1`, loaded.
@@ -86,3 +88,91 @@ The runs with fixed buffers are from `d7ae6f1`, loaded.
 | `closing-windows`: 3 million at once | `5d6b324` | 1.37 | |
 
 An idle job of 512 tasks uses 2.7% of a core on each worker (`121717b`).
+
+## At 3d1d4b3
+
+These runs were in docs/performance.md at `a82cd0e`, from the same kind of machine. Weir is commit `3d1d4b3`.
+Flink 2.2.1 runs a hand-tuned DataStream version of the meter job, on its
+fastest state backend (heap), with the exactly-once Kafka sink. Weir runs the plainly written job; `4bcc293` runs a hand-tuned one.
+
+In the next three sections the engines ran alternately, three times each, and every run is listed. All of Weir's output was verified. Up to three benchmarks ran at once on disjoint vCPUs of an otherwise idle machine,
+so they shared caches and memory bandwidth. The input had 0.1% dirty records, no added skew and no aged state. The live and lag runs kept all storage in memory.
+
+### Live cost
+
+Four workers with 16 tasks read a paced load from Kafka and write Kafka. CPU time counts from 60 to 120 s after the load starts, and no window closes in that time.
+
+```sh
+bin/benchmark live --cores 8 --checkout previous=DIR --peer 'flink=COMMAND' -- --parallelism 16
+bin/benchmark live --cores 6 --rate 1000000 --meters 9000000 --checkpoint-interval 5s --checkout previous=DIR -- --parallelism 16
+```
+
+| Load | Engine | Thousand events per CPU-second | Median lag, s | Worst lag, s |
+| --- | --- | --- | --- | --- |
+| 200,000/s, 3 million meters, 1 s interval, 8 vCPUs | **Weir** | **232, 237, 241** | 0.6, 0.6, 0.6 | 1.3, 1.2, 1.2 |
+| | `4bcc293` | 174, 173, 172 | 0.8, 0.8, 0.7 | 1.4, 1.3, 1.3 |
+| | Flink, 4 TaskManagers with 4 slots and 4 GiB each | 45, 51, 48 | | |
+| 1,000,000/s, 9 million meters, 5 s interval, 6 vCPUs | **Weir** | **464, 499, 470** | 4.2, 4.1, 4.2 | 7.4, 6.9, 7.1 |
+| | `4bcc293` | 369, 393, 417 | 4.5, 4.4, 4.4 | 7.4, 7.2, 7.5 |
+
+At 200,000/s Weir does 4.9 times Flink's events per CPU-second, so **the target of 8 times is missed**. Flink's billing rows were counted, at 1.0 for each event like Weir's, but not checked.
+JIT compilation is still a fifth of Weir's CPU time in that minute.
+
+At 1,000,000/s **the target of 750,000 is missed**. Flink was not run at that rate, so the target of 6 times Flink is untested. Tasks take 42% of the CPU time, and the I/O threads 43%.
+The estimated roofline is 1.45 million events per CPU-second.
+
+### Draining a backlog
+
+One process drains 256 million events of 1 million meters from Kafka to Kafka on 8 vCPUs, with default settings and a 10 s interval. Start-up counts.
+
+```sh
+bin/benchmark drain --meters 1000000 --rounds 256
+```
+
+That command uses Weir's own generator; the table's input came from an independent one with the same sizes. One of Flink's runs had its output checked, and was exact.
+Weir has the broker flush each batch of its output, and Flink does not.
+
+| Engine | CPU s | Wall s | Median events per CPU-second | Median events/s |
+| --- | --- | --- | --- | --- |
+| **Weir** | 111, 111, 104 | 16.7, 16.7, 15.5 | **2.31 million** | 15.4 million |
+| `4bcc293` | 106, 112, 101 | 15.9, 16.9, 15.2 | 2.42 million | 16.1 million |
+| Flink | 224, 213, 198 | 34.0, 32.9, 30.4 | 1.20 million | 7.8 million |
+
+Weir does 1.9 times Flink's events per CPU-second, so **the target of 3 times is missed**. It takes 5% more CPU time than `4bcc293` in the median, which is within the range of that release's runs.
+The plain job costs about 13% more than the tuned one in `benchmarks` (measured at `61029ed`; [journal](plain-job.md)).
+The target of 4 times on input that Kafka's default partitioner placed is untested.
+
+### Output lag
+
+Four workers with 16 tasks take 200,000 events/s from 3 million meters, with snapshots on MinIO. The engine has 7 vCPUs, and the broker, MinIO and the generator share 3.
+The silent loss pauses a worker and removes its disk, just before it acknowledges a checkpoint.
+
+```sh
+bin/benchmark failure --cores 7 --fault stop --warmup 15s --fault-after 32s --duration 45s -- --parallelism 16 --checkpoint-interval 1s
+bin/benchmark failure --cores 7 --fault none --warmup 30s --duration 75s -- --parallelism 16 --checkpoint-interval 200ms
+```
+
+| Interval | Figure, s | Weir | `4bcc293` | Target |
+| --- | --- | --- | --- | --- |
+| 1 s | Worst lag through a silent loss | 4.0, 3.5, 3.8 | 5.8, 5.9, 5.8 | 3: **missed** |
+| | From the loss until all tasks run | 2.3, 1.9, 2.0 | 4.0, 4.2, 4.3 | |
+| 200 ms | Worst lag after the first 15 s, without the 5 s of the close | 0.4, 0.4, 0.4 | 0.6, 0.5, 0.5 | 0.5 |
+| | Worst lag when 3 million windows close | 3.3, 3.4, 3.1 | 3.0, 2.6, 2.7 | 2: **missed** |
+
+The targets at 200 ms are for 30 GB of state, skew, late readings and 15 minutes of load. These runs had none of those, so they do not show that the steady target is met.
+The close is slower than in `4bcc293`; its checkpoint takes 2.4 to 2.6 s to save.
+Flink's lag through a silent loss at a 1 s interval was 7.0 s, in one earlier run on 16 vCPUs with a 3 s heartbeat timeout. The target of half of that is **missed** too.
+
+### Other jobs
+
+`bin/benchmark orders` runs an untuned job with JSON input, a join, windows and upserts to PostgreSQL. On 10 million events, a revision before `3d1d4b3` ran 229, 254 and 205 thousand events
+per CPU-second, in turns with 125, 149 and 152 thousand at `4bcc293`. That is a third less CPU time, so **the target of half is missed**.
+
+| Nexmark query | Events | Weir, million events per CPU-second | Flink | Ratio of medians |
+| --- | --- | --- | --- | --- |
+| 3 | 600 million | 11.40, 10.80, 10.23 | 5.60, 4.85, 3.67 | 2.2 |
+| 5 | 90 million | 1.51, 1.44, 1.53 | 0.45, 0.43, 0.42 | 3.5 |
+| 8 | 600 million | 9.04, 8.86, 9.69 | 3.97, 4.16, 4.34 | 2.2 |
+| 11 | 90 million | 3.26, 2.87, 3.10 | 0.69, 0.64, 0.68 | 4.5 |
+
+That is `benchmarks/nexmark/compare --concurrent` at `5aae718`. Both engines ran at once, on 3 vCPUs each, with the same in-process generator and equal result checksums.
