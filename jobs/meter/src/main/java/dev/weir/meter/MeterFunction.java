@@ -109,12 +109,13 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     return meterState.getValueOrDefault(MeterState.INITIAL);
   }
 
-  /**
-   * Starts the reading's window and period, and returns false if neither is later than the latest.
-   */
+  /** Starts the reading's window and period, and returns false if it starts neither. */
   private boolean advanceState(Reading reading, Tariff tariff, KeyedContext<Long, ?> context) {
     MeterState state = getState();
     if (!state.precedesReading(reading, tariff)) return false;
+    // A duplicate changes no state, also if another time zone puts it into a later period.
+    if (reading.computeWindowIndex() <= state.windowIndex()
+        && findWindow(reading.computeWindowIndex(), context).hasReading(reading)) return false;
     if (reading.computeWindowIndex() > state.windowIndex()) {
       removeObsoleteWindow(state.windowIndex() - 1, context);
       if (!state.window().isEmpty()) storeEarlierWindow(state.windowIndex(), state.window());

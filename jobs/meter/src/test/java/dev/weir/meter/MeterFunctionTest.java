@@ -62,6 +62,30 @@ class MeterFunctionTest {
   }
 
   @Test
+  void duplicateStartsNoPeriodAfterTheTimeZoneChanges() {
+    long timestamp = Instant.parse("2027-01-31T15:00:00Z").toEpochMilli();
+    long earlierTimestamp = timestamp - Intervals.WINDOW_MILLIS;
+    task.processReading(earlierTimestamp, earlierTimestamp);
+    task.processReading(timestamp, earlierTimestamp);
+    task.runCheckpointCallback();
+
+    task.changeTimeZone("Pacific/Auckland");
+    for (long duplicateTimestamp : new long[] {earlierTimestamp, timestamp}) {
+      task.processReading(duplicateTimestamp, timestamp);
+      task.runCheckpointCallback();
+    }
+    assertThat(task.selectRows(RejectedRow.class)).hasSize(2);
+    assertThat(task.selectRows(BillingRow.class)).hasSize(1);
+
+    task.processReading(timestamp + 15_000, timestamp);
+    task.runCheckpointCallback();
+    assertThat(task.selectRows(BillingRow.class))
+        .extracting(BillingRow::readingCount)
+        .map(Number::longValue)
+        .containsExactly(2L, 1L);
+  }
+
+  @Test
   void readingFromSlowerPartitionOpensWindowThatWasNotEmitted() {
     task.processReading(END, END + Intervals.WINDOW_MILLIS);
     task.processReading(START, START);
@@ -273,7 +297,7 @@ class MeterFunctionTest {
     private final TreeSet<Long> timers = new TreeSet<>();
     private final List<Object> rows = new ArrayList<>();
     private final List<Runnable> migrations = new ArrayList<>();
-    private final MeterFunction function;
+    private MeterFunction function;
     private final Map<Object, Object> mapEntries = new HashMap<>();
     private long watermark;
     private long jobWatermark = Long.MIN_VALUE;
@@ -289,6 +313,14 @@ class MeterFunctionTest {
       savedValues.forEach((key, hex) -> encodedValues.put(key, HexFormat.of().parseHex(hex)));
       function =
           new MeterFunction(this, MeterParameters.parseArguments(new JobArguments(Map.of())));
+    }
+
+    /** Replaces the function and keeps its state, as an upgrade does. */
+    void changeTimeZone(String timeZone) {
+      function =
+          new MeterFunction(
+              this,
+              MeterParameters.parseArguments(new JobArguments(Map.of("time-zone", timeZone))));
     }
 
     void processReading(long timestamp, long recordWatermark) {
