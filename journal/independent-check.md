@@ -5,27 +5,29 @@ and no fault halted a job. Each part ran once at that commit: 453 broker kills a
 
 **This check is smaller than [the third](#the-third-check)**, whose run on 21 machines was of `aa1ce04`. The Kafka sink has changed since.
 
-The code has changed since; [the latest check](#the-check-of-one-second-checkpoints) is of `60a21bc`, and found one kind of wrong row.
+The code has changed since; [the latest check](#the-check-of-one-second-checkpoints) found one kind of wrong row at `60a21bc`, and passed at `d563988`, which fixes it.
 
 P5's two intervals hold without faults at a 10 s interval, but not always at shorter ones. The check confirmed a silent loss of rows at `cf33f06`, finding 14, which is fixed.
 
 ## The check of one-second checkpoints
 
-This check was made by somebody who had written no engine code. Its recorder, models and plan are in `deploy/check`; [docs/testing.md](../docs/testing.md#the-independent-check)
-lists what it checks for each promise. **At `60a21bc` the plan failed, because of finding 1.** With those rows left out, the same record passes every check.
+This check was independent of the work on the engine. Its recorder, models and plan are in `deploy/check`; [docs/testing.md](../docs/testing.md#the-independent-check)
+lists what it checks for each promise. **At `d563988` the plan passed, in one run.** At `60a21bc` the same plan, seed and checker failed, because of finding 1.
+With those rows left out, that record passes every check.
 
-| Run on one machine, 8 cores, load average 30 to 90 | Steps | Readings | Commit records | Rows | Result |
+| Run on one machine, 8 cores, load average about 20 at `d563988`, otherwise 30 to 90 | Steps | Readings | Commit records | Rows | Result |
 | --- | --- | --- | --- | --- | --- |
-| `60a21bc`: `deploy/check/run-local DIRECTORY --seed 3` | All 26, with 39 changes of parameters | 1,543,562 | 2,617 | 9.0 M | 29 rows of finding 1; otherwise exact. No halt. All 20 mistaken commands were refused |
+| `d563988`: `deploy/check/run-local DIRECTORY --seed 3` | All 26, with 39 changes of parameters | 913,578 | 2,211 | 5.6 M | Exact. No halt. The worst lag of a step was 1.8 to 18 s, and 2.1 s without faults |
+| `60a21bc`: the same command | All 26, with 39 changes of parameters | 1,543,562 | 2,617 | 9.0 M | 29 rows of finding 1; otherwise exact. No halt. All 20 mistaken commands were refused |
 | `019298e`: selected steps of seed 2 | 10, with 15 changes of parameters | 779,289 | 1,330 | 4.5 M | 17 rows of finding 1; otherwise exact |
 
-A second checker that shares no code with Weir or `deploy/check` accepted the job with fixed parameters in both runs.
+A second checker that shares no code with Weir or `deploy/check` accepted the job with fixed parameters in the two earlier runs; at `d563988`, the second checker was `weir verify`.
 Nine corruptions of a passing record tested the checker. It missed one, output that is visible too early, until it also compared samples within an epoch.
 
 | Promise | Result at `60a21bc` |
 | --- | --- |
 | P1: the saved checkpoint never decreases, and each one is published | Held, in status samples 0.3 s apart |
-| P2: each checkpoint has exactly the model's rows | **Violated by finding 1** |
+| P2: each checkpoint has exactly the model's rows | **Violated by finding 1**; held at `d563988` |
 | P2: nothing is visible before it is saved, at the same resolution; visible rows never change | Held |
 | P3 and P4: order for each key; every confirmed send is covered | Held |
 | P5: output resumes without an operator | Held. The worst lag of a step was 2 to 24 s, but 50 s when everything was killed, and 87 s in finding 3 |
@@ -34,11 +36,13 @@ Nine corruptions of a passing record tested the checker. It missed one, output t
 
 ### Findings
 
-1. **A wrong row, open at `60a21bc`.** After an upgrade changes `--time-zone`, a duplicate whose timestamp now lies in a later month emits a billing row for that month,
-   with a `reading_count` and totals of zero. No total is wrong. `MeterFunction.advanceState` starts the period before the duplicate is recognized. It needs no fault:
+1. **A wrong row, fixed in `d563988`.** After an upgrade changed `--time-zone`, a duplicate whose timestamp then lay in a later month emitted a billing row for that month,
+   with a `reading_count` and totals of zero. No total was wrong. `MeterFunction.advanceState` started the period before the duplicate was recognized. It needed no fault:
    accept a reading of 2025-03-31T15:00Z under `America/New_York`, upgrade to `Pacific/Auckland`, and send it again.
+   At `d563988` that emits no April row, for a duplicate in the latest or an earlier window, and a new reading still starts April.
+   The passing run had 54 such duplicates, counted once for each job, meter and month. The regression test in `MeterFunctionTest` fails without the fix.
 2. **A halt, fixed in `3131d10`.** After the files of a running worker's directory were deleted, a job with `--jar` halted at its next attempt, because the worker
-   did not fetch the jar again. The step passes in both runs above.
+   did not fetch the jar again. The step passes in all three runs above.
 3. **A replaced MinIO drive stopped two jobs for 87 s.** A rescale came half a minute after the drive, and MinIO answered 404 for objects that it listed.
    The jobs said so, waited, and continued by themselves.
 4. The shorter run had lags of up to 73 s after two faults, while a build ran on the same machine. Its logs were not kept, so the cause is not established.
@@ -63,8 +67,8 @@ Not checked: separate machines, power loss, one-way cuts, large state, an upgrad
 
 ## The check of the redesigned checkpoint path
 
-This check followed the redesign of snapshots, the exchange, publication, failure detection and restore, and was made by somebody
-who had written none of them. **At `a034293` it found no wrong, lost, repeated or early row, no halt and no hang.** Reading that code found no hole either.
+This check followed the redesign of snapshots, the exchange, publication, failure detection and restore, and was independent
+of that work. **At `a034293` it found no wrong, lost, repeated or early row, no halt and no hang.** Reading that code found no hole either.
 
 The independent checker compared Kafka and directory output at every commit record; `weir verify` alone checked PostgreSQL.
 It also generated the input, with 2 to 5% dirty records and a fifth of the meters added to one partition, except in `weir chaos`, which has its own load.
@@ -109,7 +113,7 @@ a writer whose clock is more than 30 minutes wrong, and directory or PostgreSQL 
 ## The check of the fixes after `4bcc293`
 
 This check is later than the fourth, and narrower: it repeats the reported faults on one machine, and varies each. It ran at `907e6ac` and `09c8e8d`,
-by somebody who had written none of the fixes. **It found no wrong, lost or repeated row.** The independent checker, a program that shares no code with Weir,
+independently of the work on the fixes. **It found no wrong, lost or repeated row.** The independent checker, a program that shares no code with Weir,
 compared Kafka and directory output at every commit record; `weir verify` alone checked PostgreSQL.
 
 | Experiment | Result |
@@ -405,7 +409,7 @@ every job caught up under load, and the worst lag was 115 s, against 356 s in [t
 ### Method
 
 A new recorder and new fault scripts, not in this repository, follow [the first check's method](#method-2). They share no code with Weir, and read ZooKeeper
-with the stock client. The meter model is that of the black-box kit that was written before the engine. The differences:
+with the stock client. The meter model is that of the independent checker, which this project wrote before the engine. The differences:
 
 - Five jobs share the workers. Three meter jobs read 600,000 meters at 20,000 records/s, with intervals of 2, 3 and 10 s, and reach about 270 MB of state each.
   The 3 s job writes to a single broker with default flush settings, and the 2 s job takes a savepoint or is rescaled every 75 s.
