@@ -1,6 +1,6 @@
 # Short checkpoints on 200 workers
 
-docs/capacity.md describes the cluster and the load. At 4bcc293, without aged state, the worst steady lag at a 1 s interval was about 6 s, and 11 to 12 s through a silent worker.
+docs/capacity.md describes the cluster and the load. The first series had MinIO with 3 + 1 erasure coding. At 4bcc293, without aged state, the worst steady lag at a 1 s interval was about 6 s, and 11 to 12 s through a silent worker.
 All runs below are one job, which was aged at 52558b3 and restarted on newer builds. Each run has all redesigns that had landed, so none isolates a gain.
 `weir verify` accepted its 2,688 commits, 402,588,440 records and 386,595,126 rows.
 
@@ -17,7 +17,7 @@ All runs below are one job, which was aged at 52558b3 and restarted on newer bui
 No recovery happened without a fault, also in four cold starts. Two machines disappeared unplanned in run 6.
 The last two source changes, 1ea39a1 and a034293, did not run on this cluster.
 
-## What limits it
+## What limited the first series
 
 - **Placement is forgotten when every process restarts.** The first placement follows the workers' names. In run 4 one worker joined late, which shifted the tasks of 71 others,
   and in run 6 those of over 180. Their caches were useless. Keeping that one worker out before run 6 was meant to preserve the placement, and did not. A worker should keep
@@ -29,3 +29,52 @@ The last two source changes, 1ea39a1 and a034293, did not run on this cluster.
 - **Rare slow commits** wait for several brokers at once. The hosts withheld 2 to 20% of the servers' CPU time, which is the suspect.
 
 `weir lag` takes no sample while a broker that it asks is frozen, so those figures come from the checkpoints' times.
+
+## The second series
+
+It has the close of window-close.md, the placement of placement.md, mirrored MinIO pairs (frozen-store.md) and the recovery of rollback.md. No run isolates one of them; those files have their own gains.
+Settings A and B ran at the same time on separate machines, without the JVM's start-up cache. Five of A's workers, one ZooKeeper server of each setting and one of B's store servers disappeared unplanned, and stayed down. The store server went in B's first run.
+
+| Run | Commit | Result: worst lag in seconds |
+| --- | --- | --- |
+| B, no aged state, 2 s interval, 3 + 1, 6 minutes, not verified | a82cd0e | Steady 4.3, close 17.6, loss 13.1. 250 k events per CPU-second. A worker sent 200 bytes for each event; at 3cbbd27 with zstd it sent 90 |
+| B 1, zstd | 3cbbd27 | Steady 3.7, close 10.2, loss 17.0. 278 k. It has the watermark skip that rollback.md withdrew. 1.93 billion records verified |
+| B 2, LZ4 | 06fc65a | Steady 3.2, close 8.5, loss 10.7. 286 k. 15.7 in its first 35 s. 1.90 billion verified |
+| B 3, LZ4 | 019298e | Steady 11.5, close 8.9, loss 19.9. 294 k. 1.88 billion verified. One worker had 37 to 59% of its CPU time withheld in the last three minutes, which cover the second spike (9.5) and the loss; the time of the first spike was not looked up |
+| A, one of each fault, 7 minutes | db4b179 | Worker 5.6 and 4.1, leader 7.5 and 5.8, store server 5.1, slow worker 8.3, a loss every 5 s for 40 s 6.4. The broker's 20.6 was a fault of `weir lag` |
+| A 1 | db4b179 | Steady 5.0, close 3.8. Every sample above 2.8 belongs to a lost ZooKeeper server or to silent workers. Two of those, silent for under 2 s at the same moment, came back; a pause of their host is only a guess |
+| A 2, directly after it | db4b179 | Steady 2.2, close 2.7. No recovery |
+| A, faults, 28 minutes | 8ff9179, then 019298e through a rolling restart | The table in docs/capacity.md |
+| A 3, the 14 minutes after the last rolling restart | 019298e | Steady @R3, close @C3 |
+
+All of A was one job. @AVERIFY
+
+**Fault runs that docs/capacity.md leaves out.** The job began that part with a deadlock (launcher.md), so the first worker, leader and store faults met a backlog of 62 to 101 s.
+The second three fell into the backlog of the first rolling restart, and gave 67, 61 and 21 s. All three were then repeated three times. One slow worker had no tasks, and cost nothing.
+After the first rolling restart, the other two were replaced by one at a slower pace, to learn whether the pace was the cause. It was not. A restart of one worker at a time, a slow disk and a slow link were not run.
+
+### What limits it now
+
+- **Cold workers.** A joining worker loads the job and opens its links, but its first restore and checkpoint still load classes and run interpreted. Traces show 4.3 to 5.0 s for loading state that takes a median of 45 ms,
+  3 s for opening sources, 4 to 6 s for the first save and 11 s for a first write to Kafka. Under a loss every 5 s the lag stayed near 6 s for 20 to 30 losses, and then rose at a restore that took over 4.7 s.
+  That is presumably when the idle warm workers ran out. A new leader uses cold workers at once (22.7), and a rescale and a rolling restart must. The next step is a rehearsal of a restore, a checkpoint and a write before a worker reports that it is ready.
+- **Planned moves add restarts.** In the second rolling restart, 9 of 24 restarts only gave tasks back to workers that had returned, while the job was already behind.
+- **Reads of a frozen pair.** With partly empty caches, one checkpoint waited for the whole freeze, four times out of four. The local model had predicted 6.3 s. `probe-store` printed nothing within 100 s on B's store, which had a dead server, so whether MinIO or the client waits is not known.
+- **B catches up at about 1.4 times its input rate**, on workers that are 40 to 60% busy. A checkpoint waits for its slowest worker, and their speeds differ by half.
+
+### A rehearsal of the production load
+
+At a82cd0e, on a 25th of it: 1.2 million meters with 35 days (55 GB), 80,000 events/s, 20 tasks on five two-core workers, four store servers with 3 + 1, and a 2 s interval.
+The steady lag was at most 2.9 s, the close 4.3 s and one silent loss 6.8 s, in six minutes. `weir verify` accepted all 29 million records. The start from the savepoint took 6 s.
+
+| Aging with | Thousand events a second and core | Uploaded bytes for each event |
+| --- | --- | --- |
+| `--max-drift 12h`, 10 s interval | 100 | 70 |
+| `--max-drift 1h`, 60 s interval | About 180 | 16 |
+| `--max-drift 10m`, 60 s interval | 210 | 14 |
+
+The last took 33 minutes. A large drift keeps many windows open, and each checkpoint rewrites them. At that rate the full 1.4 TB needs about 130 core-hours of workers, and as much for the store servers.
+
+### Flink in setting B
+
+Flink 2.2.1 with its heap backend kept up with 2 million events/s on 12.4 cores, without aged state. None of its checkpoints under load completed, because the pair of the dead store server refused writes. So this gives no lag and no valid cost.
