@@ -33,7 +33,7 @@ The last two source changes, 1ea39a1 and a034293, did not run on this cluster.
 ## The second series
 
 It has the close of window-close.md, the placement of placement.md, mirrored MinIO pairs (frozen-store.md) and the recovery of rollback.md. No run isolates one of them; those files have their own gains.
-Settings A and B ran at the same time on separate machines, without the JVM's start-up cache. Five of A's workers, one ZooKeeper server of each setting and one of B's store servers disappeared unplanned, and stayed down. The store server went in B's first run.
+Settings A and B ran at the same time on separate machines, without the JVM's start-up cache. Eight of A's workers, one ZooKeeper server of each setting and one of B's store servers disappeared unplanned, and stayed down. The store server went in B's first run.
 
 | Run | Commit | Result: worst lag in seconds |
 | --- | --- | --- |
@@ -44,21 +44,22 @@ Settings A and B ran at the same time on separate machines, without the JVM's st
 | A, one of each fault, 7 minutes | db4b179 | Worker 5.6 and 4.1, leader 7.5 and 5.8, store server 5.1, slow worker 8.3, a loss every 5 s for 40 s 6.4. The broker's 20.6 was a fault of `weir lag` |
 | A 1 | db4b179 | Steady 5.0, close 3.8. Every sample above 2.8 belongs to a lost ZooKeeper server or to silent workers. Two of those, silent for under 2 s at the same moment, came back; a pause of their host is only a guess |
 | A 2, directly after it | db4b179 | Steady 2.2, close 2.7. No recovery |
-| A, faults, 28 minutes | 8ff9179, then 019298e through a rolling restart | The table in docs/capacity.md |
-| A 3, the 14 minutes after the last rolling restart | 019298e | Steady @R3, close @C3 |
+| A, faults, 28 minutes before run 3 and 6 after it | 8ff9179, then 019298e through a rolling restart | The table in docs/capacity.md |
+| A 3, the 14 minutes after the last rolling restart | 019298e | Steady 4.1 and 3.3 at two lost machines, and otherwise 2.8; close 3.6. It began on 201 workers and ended on 199 |
 
-All of A was one job. @AVERIFY
+All of A was one job. `weir verify` accepted its 4,520 commits, 1,045,586,569 records and 1,044,786,703 rows.
 
 **Fault runs that docs/capacity.md leaves out.** The job began that part with a deadlock (launcher.md), so the first worker, leader and store faults met a backlog of 62 to 101 s.
-The second three fell into the backlog of the first rolling restart, and gave 67, 61 and 21 s. All three were then repeated three times. One slow worker had no tasks, and cost nothing.
+The second three fell into the backlog of the first rolling restart, and gave 67, 61 and 21 s. All three were then repeated three times. One slow worker had no tasks, and cost nothing, so the table has the figure of db4b179 instead.
+For empty caches, the files were deleted under the running workers, 45 s apart; the last time only nine of the ten victims still existed.
 After the first rolling restart, the other two were replaced by one at a slower pace, to learn whether the pace was the cause. It was not. A restart of one worker at a time, a slow disk and a slow link were not run.
 
 ### What limits it now
 
 - **Cold workers.** A joining worker loads the job and opens its links, but its first restore and checkpoint still load classes and run interpreted. Traces show 4.3 to 5.0 s for loading state that takes a median of 45 ms,
-  3 s for opening sources, 4 to 6 s for the first save and 11 s for a first write to Kafka. Under a loss every 5 s the lag stayed near 6 s for 20 to 30 losses, and then rose at a restore that took over 4.7 s.
+  3 s for opening sources, 4 to 6 s for the first save and 11 s for a first write to Kafka. Under a loss every 5 s the lag stayed between 4 and 11 s for 20 to 32 losses, and then rose at a restore that took over 4.7 s.
   That is presumably when the idle warm workers ran out. A new leader uses cold workers at once (22.7), and a rescale and a rolling restart must. The next step is a rehearsal of a restore, a checkpoint and a write before a worker reports that it is ready.
-- **Planned moves add restarts.** In the second rolling restart, 9 of 24 restarts only gave tasks back to workers that had returned, while the job was already behind.
+- **Planned moves add restarts.** In the second rolling restart, 12 of 28 restarts only gave tasks back to workers that had returned, while the job was already behind.
 - **Reads of a frozen pair.** With partly empty caches, one checkpoint waited for the whole freeze, four times out of four. The local model had predicted 6.3 s. `probe-store` printed nothing within 100 s on B's store, which had a dead server, so whether MinIO or the client waits is not known.
 - **B catches up at about 1.4 times its input rate**, on workers that are 40 to 60% busy. A checkpoint waits for its slowest worker, and their speeds differ by half.
 
