@@ -51,7 +51,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     super(chain, nodeIndex);
     this.store = store;
     this.deferred = deferred;
-    function = node.factory().apply(store);
+    function = node.factory().apply(new LatchedStateRegistry(store, latch));
     hasReadOnlyCallback = function.isCheckpointCallbackReadOnly();
     keyCodec = node.partitioning().keyCodec();
     recordCodec = node.partitioning().recordCodec();
@@ -109,6 +109,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
       }
       store.migrateSelectedKey();
       function.processRecord(deferred.removeRecord(key).record(), this);
+      latch.checkNoFailure();
       isLoaded = false;
     }
     position.partition = RecordPosition.NONE;
@@ -137,6 +138,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
       store.migrateSelectedKey();
       isInTimer = true;
       function.processTimer(timestamp, this);
+      latch.checkNoFailure();
       isInTimer = false;
     }
     return false;
@@ -185,6 +187,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     position.moveTo(RecordPosition.NONE, RecordPosition.NONE, barrierWatermark);
     setInCallback(true);
     function.processCheckpoint(this);
+    latch.checkNoFailure();
     setInCallback(false);
     position.moveTo(partition, offset, watermark);
   }
@@ -216,11 +219,15 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
 
   @Override
   public K getKey() {
-    return store.decodeSelectedKey(keyCodec);
+    return latch.computeResult(() -> store.decodeSelectedKey(keyCodec));
   }
 
   @Override
   public void registerTimer(long timestamp) {
+    latch.runCall(() -> addTimer(timestamp));
+  }
+
+  private void addTimer(long timestamp) {
     store.registerTimer(timestamp);
     if (isInTimer) {
       chainGuard.recordSuccessor(timestamp);
@@ -231,13 +238,20 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
 
   @Override
   public void deleteTimer(long timestamp) {
-    store.deleteTimer(timestamp);
+    latch.runCall(() -> store.deleteTimer(timestamp));
   }
 
   @Override
   public boolean requestCheckpointCallback() {
-    if (isInCheckpointCallback)
-      throw new IllegalStateException("processCheckpoint must not call requestCheckpointCallback");
-    return store.markSelectedKey();
+    latch.checkNoFailure();
+    try {
+      if (isInCheckpointCallback)
+        throw new IllegalStateException(
+            "processCheckpoint must not call requestCheckpointCallback");
+      return store.markSelectedKey();
+    } catch (Throwable thrown) {
+      latch.recordFailure(thrown);
+      throw thrown;
+    }
   }
 }

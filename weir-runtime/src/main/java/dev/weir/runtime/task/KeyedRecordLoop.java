@@ -47,11 +47,18 @@ final class KeyedRecordLoop<K, T, R> extends KeyedOperator<K, T, R> {
       } else {
         deferred.deferRecord(reader.getKey(index), record, reader.getLength(index), position, load);
       }
+      latch.checkNoFailure();
     }
   }
 
   @Override
   public void emitRecord(R record) {
-    mainConsumer.processRecord(checkRecord(record));
+    latch.checkNoFailure();
+    try {
+      mainConsumer.processRecord(checkRecord(record));
+    } catch (Throwable thrown) {
+      latch.recordFailure(thrown);
+      throw thrown;
+    }
   }
 }

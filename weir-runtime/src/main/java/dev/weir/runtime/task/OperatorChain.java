@@ -42,6 +42,7 @@ public final class OperatorChain {
   private final int stage;
   private final int task;
   private final RecordPosition position = new RecordPosition();
+  private final FailureLatch latch = new FailureLatch(position);
   private final TaskMeter meter = new TaskMeter();
   private final Map<Integer, Operator<Object>> operatorsByNode = new HashMap<>();
   private final SortedMap<Integer, GroupingOperator<?>> groupingsByNode = new TreeMap<>();
@@ -56,6 +57,10 @@ public final class OperatorChain {
 
   RecordPosition getPosition() {
     return position;
+  }
+
+  public FailureLatch getLatch() {
+    return latch;
   }
 
   TaskMeter getMeter() {
@@ -132,6 +137,7 @@ public final class OperatorChain {
 
   /** Sends all that is buffered, and then the watermarks and an optional barrier. */
   public void sendProgress(long barrier, long watermark, long paceWatermark) {
+    latch.checkNoFailure();
     groupingsByNode.values().forEach(GroupingOperator::flushGroups);
     for (ShuffleWriter<?> writer : writers) writer.sendProgress(barrier, watermark, paceWatermark);
     if (barrier != ExchangeMessage.Progress.NO_BARRIER) stagers.forEach(OutputStager::closeRows);
@@ -185,6 +191,7 @@ public final class OperatorChain {
       } catch (RuntimeException exception) {
         throw OperatorException.attributeTo(node.name(), exception);
       }
+      latch.checkNoFailure();
     };
   }
 

@@ -13,6 +13,7 @@ import java.util.Objects;
 /** Passes the results of one operator to its consumers. */
 public class OperatorOutputs<R> implements RecordContext<R> {
   final RecordPosition position;
+  final FailureLatch latch;
   private final TaskMeter meter;
   final Operator<Object> mainConsumer;
   private final OutputTag<?>[] tags;
@@ -20,6 +21,7 @@ public class OperatorOutputs<R> implements RecordContext<R> {
 
   public OperatorOutputs(OperatorChain chain, int nodeIndex) {
     position = chain.getPosition();
+    latch = chain.getLatch();
     meter = chain.getMeter();
     mainConsumer = chain.connectConsumers(new Port(nodeIndex, null));
     tags = chain.listConsumedTags(nodeIndex).toArray(OutputTag<?>[]::new);
@@ -53,19 +55,36 @@ public class OperatorOutputs<R> implements RecordContext<R> {
 
   @Override
   public final void countEvent(String name) {
-    meter.countEvent(name);
+    latch.runCall(() -> meter.countEvent(name));
   }
 
   @Override
   public void emitRecord(R record) {
-    mainConsumer.processRecord(checkRecord(record));
+    latch.checkNoFailure();
+    try {
+      mainConsumer.processRecord(checkRecord(record));
+    } catch (Throwable thrown) {
+      latch.recordFailure(thrown);
+      throw thrown;
+    }
   }
 
   @Override
   public final <S> void emitRecord(OutputTag<S> tag, S record) {
-    for (int index = 0; index < tags.length; index++) {
-      if (tags[index].equals(tag)) tagConsumers.get(index).processRecord(checkRecord(record));
+    latch.checkNoFailure();
+    try {
+      for (int index = 0; index < tags.length; index++) {
+        if (tags[index].equals(tag)) tagConsumers.get(index).processRecord(checkRecord(record));
+      }
+    } catch (Throwable thrown) {
+      latch.recordFailure(thrown);
+      throw thrown;
     }
+  }
+
+  /** Makes {@code thrown} fail the task, even if its caller catches it. */
+  public final void recordFailure(Throwable thrown) {
+    latch.recordFailure(thrown);
   }
 
   static Object checkRecord(Object record) {

@@ -133,11 +133,13 @@ public abstract class Task {
           step < MAX_STEPS_PER_SLICE && getNanos() - startNanos < SLICE_NANOS;
           step++) {
         sendPendingOutput();
-        if (!runStep()) return false;
+        boolean hasProgress = runStep();
+        chain.getLatch().checkNoFailure();
+        if (!hasProgress) return false;
       }
       return true;
     } catch (Throwable thrown) {
-      reportFailure(thrown);
+      reportFailure(chain.getLatch().recordFailure(thrown));
       stopTask();
       return false;
     } finally {
@@ -153,8 +155,9 @@ public abstract class Task {
     }
   }
 
-  private void reportFailure(Throwable thrown) {
+  private void reportFailure(FailureLatch.Cause first) {
     if (isCancelled) return;
+    Throwable thrown = first.thrown();
     String stageName = environment.plan().getStageName(stage);
     Failure failure;
     if (thrown instanceof IOException) {
@@ -163,9 +166,9 @@ public abstract class Task {
       String operatorName =
           thrown instanceof OperatorException attributed ? attributed.getOperatorName() : stageName;
       String location =
-          position.partition == RecordPosition.NONE
+          first.partition() == RecordPosition.NONE
               ? "outside any input record, in task " + task
-              : "at partition=%d offset=%d".formatted(position.partition, position.offset);
+              : "at partition=%d offset=%d".formatted(first.partition(), first.offset());
       Throwable cause =
           thrown instanceof OperatorException ? Objects.requireNonNull(thrown.getCause()) : thrown;
       failure =

@@ -85,6 +85,15 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
 
   @Override
   public boolean acceptRecord(long offset, T record) {
+    try {
+      return applyRecord(offset, record);
+    } catch (Throwable thrown) {
+      outputs.recordFailure(thrown); // The reader may be a job's own.
+      throw thrown;
+    }
+  }
+
+  private boolean applyRecord(long offset, T record) {
     position.moveTo(partition, offset, clock.getWatermark());
     long clockValue = clockFunction.applyAsLong(record);
     ClockGuard.Refusal refusal = guard.checkRecord(offset, record, clockValue);

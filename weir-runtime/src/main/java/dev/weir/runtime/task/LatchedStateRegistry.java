@@ -1,0 +1,118 @@
+package dev.weir.runtime.task;
+
+import dev.weir.api.codec.Codec;
+import dev.weir.api.internal.ClassCopies;
+import dev.weir.api.internal.SortableMapState;
+import dev.weir.api.state.MapState;
+import dev.weir.api.state.StateRegistry;
+import dev.weir.api.state.TimeMapState;
+import dev.weir.api.state.ValueState;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Declares states that record their exceptions in the task's {@link FailureLatch}. */
+record LatchedStateRegistry(StateRegistry store, FailureLatch latch) implements StateRegistry {
+  private static final ClassValue<MethodHandle> VALUE_STATE_COPIES =
+      ClassCopies.createCopyCache(MethodHandles.lookup(), LatchedValueState.class);
+
+  @Override
+  public <V> ValueState<V> declareValueState(String name, Codec<V> codec) {
+    ValueState<V> state = store.declareValueState(name, codec);
+    return ClassCopies.createInstance(VALUE_STATE_COPIES.get(state.getClass()), state, latch);
+  }
+
+  @Override
+  public <K, V> MapState<K, V> declareMapState(
+      String name, Codec<K> keyCodec, Codec<V> valueCodec) {
+    return new LatchedMap<>(store.declareMapState(name, keyCodec, valueCodec), latch);
+  }
+
+  @Override
+  public <V> TimeMapState<V> declareTimeMapState(String name, Codec<V> codec, Duration retention) {
+    return new LatchedTimeMap<>(store.declareTimeMapState(name, codec, retention), latch);
+  }
+
+  @Override
+  public void dropState(String savedName) {
+    store.dropState(savedName);
+  }
+
+  @Override
+  public boolean hasSavedState(String name) {
+    return store.hasSavedState(name);
+  }
+
+  @Override
+  public void addKeyMigration(Runnable migration) {
+    store.addKeyMigration(migration);
+  }
+
+  private record LatchedTimeMap<V>(TimeMapState<V> state, FailureLatch latch)
+      implements TimeMapState<V> {
+    @Override
+    public @Nullable V getValue(long time) {
+      return latch.computeResult(() -> state.getValue(time));
+    }
+
+    @Override
+    public void putValue(long time, V value) {
+      latch.runCall(() -> state.putValue(time, value));
+    }
+
+    @Override
+    public void prefetchValue(long time) {
+      latch.runCall(() -> state.prefetchValue(time));
+    }
+  }
+
+  private record LatchedMap<K, V>(MapState<K, V> state, FailureLatch latch)
+      implements SortableMapState<K, V> {
+    @Override
+    public @Nullable V getValue(K key) {
+      return latch.computeResult(() -> state.getValue(key));
+    }
+
+    @Override
+    public void putValue(K key, V value) {
+      latch.runCall(() -> state.putValue(key, value));
+    }
+
+    @Override
+    public void removeValue(K key) {
+      latch.runCall(() -> state.removeValue(key));
+    }
+
+    @Override
+    public void clearEntries() {
+      latch.runCall(state::clearEntries);
+    }
+
+    @Override
+    public void prefetchValue(K key) {
+      latch.runCall(() -> state.prefetchValue(key));
+    }
+
+    @Override
+    public void forEachEntry(BiConsumer<? super K, ? super V> action) {
+      latch.runCall(
+          () ->
+              state.forEachEntry(
+                  (key, value) -> latch.runVisitor(() -> action.accept(key, value))));
+    }
+
+    @Override
+    public long visitLeadingValues(
+        ToLongFunction<? super K> indexFunction, Consumer<? super V> action) {
+      if (!(state instanceof SortableMapState<K, V> sortable)) return 0;
+      return latch.computeResult(
+          () ->
+              sortable.visitLeadingValues(
+                  indexFunction, value -> latch.runVisitor(() -> action.accept(value))));
+    }
+  }
+}
