@@ -12,15 +12,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.util.GT;
 import org.postgresql.util.PSQLWarning;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +34,10 @@ import org.slf4j.LoggerFactory;
 final class Database implements AutoCloseable {
   static final String SET_LOCK_TIMEOUT = "SET lock_timeout = '20s'";
 
-  static final Duration SOCKET_TIMEOUT = Duration.ofMinutes(2);
+  /** Two intervals and the login of the second check take at most 2 minutes. */
+  private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(50);
+
+  private static final Duration STALL_QUERY_CHECK_INTERVAL = Duration.ofSeconds(5);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Database.class);
 
@@ -47,7 +50,12 @@ final class Database implements AutoCloseable {
   private static final Pattern PERMANENT_STATE =
       Pattern.compile("(0A|22|23|28|3D|3F|42|54)...|08004");
 
-  /** The timeouts only bound waiting; safety depends on none of them. */
+  private static final Pattern LOGIN_STATE = Pattern.compile("28...|08004");
+
+  /**
+   * The timeouts only bound waiting; safety depends on none of them. Every value is set, because a
+   * session follows each reload of the server's configuration for the others.
+   */
   private static final String SETTINGS =
       """
       SET default_transaction_isolation = 'read committed';
@@ -55,22 +63,46 @@ final class Database implements AutoCloseable {
       WHERE name IN ('statement_timeout', 'idle_session_timeout', 'transaction_timeout');
       SET client_min_messages = 'warning';
       SET idle_in_transaction_session_timeout = '10min';
-      SELECT set_config('synchronous_commit', 'on', false)
-        WHERE current_setting('synchronous_commit') <> 'remote_apply'
+      SELECT set_config('synchronous_commit',
+        CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, false)
       """;
 
   private final Connection connection;
   private final String applicationName;
+  private final CallWatchdog watchdog;
 
-  private Database(Connection connection, String applicationName) {
+  private Database(Connection connection, String applicationName, CallWatchdog watchdog) {
     this.connection = connection;
     this.applicationName = applicationName;
+    this.watchdog = watchdog;
   }
 
   /** Connects. With a null {@code password}, the driver consults PGPASSFILE or ~/.pgpass. */
   static Database openConnection(PostgresLocation location, @Nullable String password)
       throws SQLException {
+    return openConnection(location, password, STALL_CHECK_INTERVAL);
+  }
+
+  /**
+   * Connects, and asks after each {@code checkInterval} of a call whether the server works on it.
+   */
+  static Database openConnection(
+      PostgresLocation location, @Nullable String password, Duration checkInterval)
+      throws SQLException {
     String applicationName = "weir-" + UUID.randomUUID();
+    return openConnection(
+        location,
+        password,
+        applicationName,
+        new CallWatchdog(checkInterval, () -> findStall(location, password, applicationName)));
+  }
+
+  private static Database openConnection(
+      PostgresLocation location,
+      @Nullable String password,
+      String applicationName,
+      CallWatchdog watchdog)
+      throws SQLException {
     Properties properties = new Properties();
     location.tlsOptions().forEach(properties::setProperty);
     properties.setProperty("user", location.user());
@@ -78,18 +110,50 @@ final class Database implements AutoCloseable {
     properties.setProperty("ApplicationName", applicationName);
     properties.setProperty("connectTimeout", "10");
     properties.setProperty("loginTimeout", "20");
-    properties.setProperty("socketTimeout", Long.toString(SOCKET_TIMEOUT.toSeconds()));
+    properties.setProperty("socketFactory", SocketCapture.class.getName());
+    properties.setProperty("socketFactoryArg", applicationName);
     properties.setProperty("tcpKeepAlive", "true");
     properties.setProperty("logServerErrorDetail", "false");
-    Connection connection = new Driver().connect(location.formatJdbcUrl(), properties);
-    Database database = new Database(Objects.requireNonNull(connection), applicationName);
+    SocketCapture.OWNERS_BY_APPLICATION_NAME.put(applicationName, watchdog::setSocket);
     try {
+      Connection connection = new Driver().connect(location.formatJdbcUrl(), properties);
+      Database database =
+          new Database(Objects.requireNonNull(connection), applicationName, watchdog);
       database.executeStatement(SET_LOCK_TIMEOUT + ";" + SETTINGS);
+      return database;
     } catch (SQLException exception) {
-      database.close();
+      watchdog.closeSocket();
       throw exception;
+    } finally {
+      SocketCapture.OWNERS_BY_APPLICATION_NAME.remove(applicationName);
     }
-    return database;
+  }
+
+  /** Asks on a second connection why the backend of {@code applicationName} does not work. */
+  private static Optional<String> findStall(
+      PostgresLocation location, @Nullable String password, String applicationName) {
+    CallWatchdog watchdog =
+        new CallWatchdog(STALL_QUERY_CHECK_INTERVAL, () -> Optional.of("the server is silent"));
+    try (Database database =
+        openConnection(location, password, applicationName + "-check", watchdog)) {
+      List<String> stalls =
+          database.queryValues(
+              """
+              SELECT CASE
+                WHEN wait_event = 'SyncRep' THEN 'the server waits for a synchronous standby'
+                WHEN wait_event_type = 'Lock' THEN 'the server waits for a lock'
+                WHEN wait_event_type = 'Client' OR state <> 'active' THEN 'the connection is silent'
+                  || coalesce(' after ' || bytes_processed || ' bytes of a COPY', '')
+              END FROM pg_stat_activity LEFT JOIN pg_stat_progress_copy USING (pid)
+              WHERE application_name = ?
+              """,
+              applicationName);
+      if (stalls.isEmpty()) return Optional.of("the server has lost the connection");
+      return stalls.contains("") ? Optional.empty() : Optional.of(stalls.getFirst());
+    } catch (SQLException exception) {
+      LOGGER.warn("Cannot check connection {}: {}", applicationName, exception.toString());
+      return Optional.of("a second connection failed too");
+    }
   }
 
   /** Halts the job if no retry can succeed; otherwise returns the exception to throw. */
@@ -100,11 +164,18 @@ final class Database implements AutoCloseable {
                 location.describeLocation(),
                 cause.getSQLState(),
                 String.valueOf(cause.getMessage()).lines().findFirst().orElse(""));
-    if (PERMANENT_STATE.matcher(String.valueOf(cause.getSQLState())).matches()) {
-      throw new JobHaltedException(
-          message
-              + "; correct the database, or the password in PGPASSWORD or ~/.pgpass, and resume.",
-          cause);
+    // The driver's message, which is localized, is the same for every refusal of its TLS request.
+    if (GT.tr("The server does not support SSL.").equals(cause.getMessage())) {
+      return new IOException(
+          message + " A server that cannot start another backend gives the same response.", cause);
+    }
+    String state = String.valueOf(cause.getSQLState());
+    if (PERMANENT_STATE.matcher(state).matches()) {
+      String correction =
+          LOGIN_STATE.matcher(state).matches()
+              ? "the database, or the password in PGPASSWORD or ~/.pgpass,"
+              : "the database";
+      throw new JobHaltedException(message + "; correct " + correction + " and resume.", cause);
     }
     return new IOException(message, cause);
   }
@@ -117,7 +188,7 @@ final class Database implements AutoCloseable {
   /** Runs statements with no parameters. Outside a transaction, they commit together. */
   void executeStatement(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
+      watchdog.runCall(() -> statement.execute(sql));
       checkReplicated(statement.getWarnings());
     }
   }
@@ -128,7 +199,7 @@ final class Database implements AutoCloseable {
       for (int index = 0; index < parameters.length; index++) {
         statement.setObject(index + 1, parameters[index]);
       }
-      try (ResultSet rows = statement.executeQuery()) {
+      try (ResultSet rows = watchdog.runCall(statement::executeQuery)) {
         checkReplicated(statement.getWarnings());
         List<String> values = new ArrayList<>();
         while (rows.next()) values.add(Objects.requireNonNullElse(rows.getString(1), ""));
@@ -142,27 +213,19 @@ final class Database implements AutoCloseable {
   }
 
   CopyIn beginCopy(String sql) throws SQLException {
-    return connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql);
+    return watchdog.runCall(() -> connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql));
   }
 
-  /**
-   * Closes the connection if the write takes longer than {@code timeout}. The driver's socket
-   * timeout covers only reads, so a write to a silent server would block without limit.
-   */
-  void writeCopyData(CopyIn copy, byte[] bytes, Duration timeout) throws SQLException {
-    CompletableFuture<Boolean> isFinished = new CompletableFuture<>();
-    var _ =
-        isFinished
-            .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
-            .thenAccept(
-                isInTime -> {
-                  if (!isInTime) close();
-                });
-    try {
-      copy.writeToCopy(bytes, 0, bytes.length);
-    } finally {
-      isFinished.complete(true);
-    }
+  void writeCopyData(CopyIn copy, byte[] bytes) throws SQLException {
+    watchdog.runCall(
+        () -> {
+          copy.writeToCopy(bytes, 0, bytes.length);
+          return true;
+        });
+  }
+
+  void endCopy(CopyIn copy) throws SQLException {
+    watchdog.runCall(copy::endCopy);
   }
 
   void beginTransaction() throws SQLException {
@@ -171,7 +234,11 @@ final class Database implements AutoCloseable {
 
   void commitTransaction() throws SQLException {
     connection.clearWarnings();
-    connection.commit();
+    watchdog.runCall(
+        () -> {
+          connection.commit();
+          return true;
+        });
     checkReplicated(connection.getWarnings());
     connection.setAutoCommit(true);
   }
@@ -196,6 +263,7 @@ final class Database implements AutoCloseable {
   /** Closes the socket without waiting for the server, which rolls an open transaction back. */
   @Override
   public void close() {
+    watchdog.closeSocket();
     try {
       connection.abort(Runnable::run);
     } catch (SQLException exception) {

@@ -30,7 +30,7 @@ record PostgresLocation(
       List.of("schema", "sslmode", "sslrootcert", "sslcert", "sslkey");
   private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.\\d+){3}|\\[::1]");
   private static final Pattern PASSWORD =
-      Pattern.compile("(?is)postgresql://[^/@]*:.*@.*|.*[?&]\\w*password=.*");
+      Pattern.compile("(?is)postgresql://[^/@]*(:|%3A).*@.*|.*(password|pwd)(=|%3D).*");
   private static final Pattern URI =
       Pattern.compile(
           "postgresql://(?<user>[^:@/?]+)@(?<host>[\\w.-]+|\\[[\\p{XDigit}:.]+])(?::(?<port>\\d{1,5}))?"

@@ -18,9 +18,14 @@ import java.util.Optional;
 import java.util.Set;
 import org.postgresql.copy.CopyIn;
 
-/** One connection that owns the progress row. It never reconnects. */
+/**
+ * One connection that owns the progress row. It never reconnects.
+ *
+ * <p>Invariant: a transaction writes only to tables that it has locked and then checked, because
+ * users may alter a table at any time.
+ */
 final class PostgresSession implements SinkSession {
-  /** Bounds the work of one statement, so that the socket timeout need not cover a checkpoint. */
+  /** Bounds the rows that the server sorts, or queues triggers for, in one statement. */
   private static final int BATCH_BYTES = 4 << 20;
 
   private final PostgresLocation location;
@@ -41,10 +46,10 @@ final class PostgresSession implements SinkSession {
     progress = new ProgressTable(database, location.schema());
     lastCommit = progress.claimOwnership(context);
     for (StreamTable table : tablesByStream.values()) {
-      table.checkColumns(database);
-      table.checkLogged(database);
+      table.checkDefinition(database);
       if (table.isUpsert()) table.createTemporaryTable(database);
     }
+    checkLogged();
     // A batch then stays in memory while it is copied and sorted.
     database.executeStatement("SET work_mem = '64MB'");
   }
@@ -60,6 +65,11 @@ final class PostgresSession implements SinkSession {
     try {
       database.beginTransaction();
       progress.recordCommit(commit);
+      for (Shard shard : rowCounts.keySet()) {
+        StreamTable table = getTable(shard);
+        table.lockTable(database);
+        table.checkDefinition(database);
+      }
     } catch (SQLException exception) {
       throw Database.convertFailure(location, exception);
     }
@@ -71,6 +81,14 @@ final class PostgresSession implements SinkSession {
     database.close();
   }
 
+  private StreamTable getTable(Shard shard) {
+    return Objects.requireNonNull(tablesByStream.get(shard.stream()), shard.stream());
+  }
+
+  private void checkLogged() throws SQLException {
+    StreamTable.checkLogged(database, tablesByStream.values(), progress);
+  }
+
   private final class Transaction implements SinkTransaction {
     private final Set<Shard> unwrittenShards;
 
@@ -80,8 +98,7 @@ final class PostgresSession implements SinkSession {
 
     @Override
     public void writeShard(Shard shard, ChunkIterator chunks) throws IOException {
-      StreamTable table =
-          Objects.requireNonNull(tablesByStream.get(shard.stream()), shard.stream());
+      StreamTable table = getTable(shard);
       try {
         for (byte[] chunk = chunks.readChunk(); chunk != null; chunk = chunks.readChunk()) {
           boolean hasMoreChunks = copyBatch(table, chunk, chunks);
@@ -101,6 +118,8 @@ final class PostgresSession implements SinkSession {
             "Cannot commit: shards " + unwrittenShards + " are not written");
       }
       try {
+        // The lock on a table does not exclude a new partition; only a write locks that.
+        checkLogged();
         database.commitTransaction();
       } catch (SQLException exception) {
         throw Database.convertFailure(location, exception);
@@ -111,24 +130,20 @@ final class PostgresSession implements SinkSession {
     private boolean copyBatch(StreamTable table, byte[] firstChunk, ChunkIterator chunks)
         throws SQLException, IOException {
       CopyIn copy = database.beginCopy(table.formatCopyStatement());
-      writeBytes(copy, CopyRowEncoder.COPY_HEADER);
+      database.writeCopyData(copy, CopyRowEncoder.COPY_HEADER);
       long byteCount = 0;
       byte[] chunk = firstChunk;
       while (chunk != null) {
         byte[] rows =
             table.convertTuples(CompressedChunkEncoder.decompressChunk(POSTGRES_COPY, chunk));
-        writeBytes(copy, rows);
+        database.writeCopyData(copy, rows);
         byteCount += rows.length;
         if (byteCount >= BATCH_BYTES) break;
         chunk = chunks.readChunk();
       }
-      writeBytes(copy, CopyRowEncoder.COPY_TRAILER);
-      copy.endCopy();
+      database.writeCopyData(copy, CopyRowEncoder.COPY_TRAILER);
+      database.endCopy(copy);
       return chunk != null;
-    }
-
-    private void writeBytes(CopyIn copy, byte[] bytes) throws SQLException {
-      database.writeCopyData(copy, bytes, Database.SOCKET_TIMEOUT);
     }
   }
 }

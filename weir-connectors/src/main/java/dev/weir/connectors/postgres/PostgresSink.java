@@ -48,6 +48,7 @@ final class PostgresSink implements Sink {
       ProgressTable progress = new ProgressTable(database, location.schema());
       for (StreamTable table : tables.values()) table.checkNoForeignRows(database, progress);
       createMissingObjects(database, tables.values(), progress);
+      StreamTable.checkLogged(database, tables.values(), progress);
       return tables.keySet().stream().collect(Collectors.toMap(name -> name, _ -> 1));
     } catch (SQLException exception) {
       throw Database.convertFailure(location, exception);

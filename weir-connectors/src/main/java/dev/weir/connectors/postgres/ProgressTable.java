@@ -37,6 +37,10 @@ final class ProgressTable {
     commitsTable = Identifiers.quoteTable(schema, "weir_commits");
   }
 
+  List<String> listTables() {
+    return List.of(progressTable, commitsTable);
+  }
+
   void createTables() throws SQLException {
     if (database.hasTable(progressTable)) return;
     database.executeStatement(

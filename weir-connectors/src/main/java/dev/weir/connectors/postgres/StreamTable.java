@@ -9,6 +9,7 @@ import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ final class StreamTable {
   /** Leaves room for a second version of every row, so that updates do not touch the index. */
   private static final int UPSERT_FILL_FACTOR = 45;
 
+  /** The bits ROW, BEFORE and INSERT of {@code pg_trigger.tgtype}. */
+  private static final int BEFORE_INSERT_ROW_TRIGGER = 0b111;
+
   private final String table;
   private final String temporaryTable;
   private final Map<String, String> typesByColumn = new LinkedHashMap<>();
@@ -37,7 +41,7 @@ final class StreamTable {
   private final String keyList;
   private final TimeColumns timeColumns;
 
-  /** Set by {@link #createTemporaryTable}. */
+  /** Set by {@link #checkDefinition}. */
   private @Nullable String primaryKeyName;
 
   StreamTable(String schema, OutputSchema<?> stream, int streamIndex) {
@@ -63,9 +67,8 @@ final class StreamTable {
   /** Creates the table, or halts unless the existing one accepts this stream. */
   void prepareTable(Database database) throws SQLException {
     if (database.hasTable(table)) {
-      checkColumns(database);
-      checkLogged(database);
-      if (isUpsert()) checkPrimaryKey(database);
+      checkDefinition(database);
+      checkNoOtherRequiredColumn(database);
     } else if (isUpsert()) {
       database.executeStatement(
           "CREATE TABLE %s (%s, PRIMARY KEY (%s)) WITH (fillfactor = %s)"
@@ -88,17 +91,26 @@ final class StreamTable {
             .formatted(table));
   }
 
-  /**
-   * Prepares the connection for {@link #mergeUpserts}, or halts if the primary key does not fit.
-   */
-  void createTemporaryTable(Database database) throws SQLException {
+  /** Excludes changes of the table's definition, but no reader or writer, until the commit. */
+  void lockTable(Database database) throws SQLException {
+    database.executeStatement("LOCK TABLE " + table + " IN ROW EXCLUSIVE MODE");
+  }
+
+  /** Halts unless the table's columns and primary key fit this stream. */
+  void checkDefinition(Database database) throws SQLException {
+    checkColumns(database);
+    if (!isUpsert()) return;
     checkPrimaryKey(database);
     primaryKeyName =
         database
             .queryValues(
-                "SELECT conname FROM pg_constraint WHERE conrelid = ?::regclass AND contype = 'p'",
+                "SELECT max(conname::text) FROM pg_constraint WHERE conrelid = ?::regclass AND contype = 'p'",
                 table)
             .getFirst();
+  }
+
+  /** Prepares the connection for {@link #mergeUpserts}. */
+  void createTemporaryTable(Database database) throws SQLException {
     database.executeStatement(
         "CREATE TEMPORARY TABLE %s (%s, weir_row_index bigint GENERATED ALWAYS AS IDENTITY (CACHE 100000))"
             .formatted(temporaryTable, formatColumnDefinitions()));
@@ -126,7 +138,7 @@ final class StreamTable {
             .collect(joining(", "));
     database.executeStatement(
         """
-        INSERT INTO %1$s (%2$s)
+        INSERT INTO %1$s AS weir_target (%2$s)
         SELECT DISTINCT ON (%3$s) %2$s FROM %4$s ORDER BY %3$s, weir_row_index DESC
         ON CONFLICT ON CONSTRAINT %6$s DO UPDATE SET %5$s;
         TRUNCATE %4$s
@@ -141,7 +153,7 @@ final class StreamTable {
   }
 
   /** Binary COPY has no types, so a column of another type of equal size would get wrong values. */
-  void checkColumns(Database database) throws SQLException {
+  private void checkColumns(Database database) throws SQLException {
     List<String> existingColumns =
         database.queryValues(
             """
@@ -180,20 +192,56 @@ final class StreamTable {
             .formatted(table, conversions));
   }
 
+  /** Such a column is left by a version of the job that wrote it. A trigger may supply a value. */
+  private void checkNoOtherRequiredColumn(Database database) throws SQLException {
+    String changes =
+        database
+            .queryValues(
+                """
+                SELECT attname FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
+                WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped AND attnotnull
+                AND NOT atthasdef AND attidentity = '' AND typdefaultbin IS NULL
+                AND NOT EXISTS (
+                  SELECT FROM pg_trigger WHERE tgtype & ? = ? AND tgenabled IN ('O', 'A')
+                  AND (tgrelid = attrelid OR tgrelid IN (SELECT relid FROM pg_partition_tree(attrelid))))
+                ORDER BY attnum
+                """,
+                table,
+                BEFORE_INSERT_ROW_TRIGGER,
+                BEFORE_INSERT_ROW_TRIGGER)
+            .stream()
+            .filter(name -> !typesByColumn.containsKey(name))
+            .map(name -> "ALTER " + quoteName(name) + " DROP NOT NULL")
+            .collect(joining(", "));
+    if (changes.isEmpty()) return;
+    throw new JobHaltedException(
+        "Table %1$s requires a column that the stream does not write. Run this statement and try again: ALTER TABLE %1$s %2$s"
+            .formatted(table, changes));
+  }
+
   /** A crash empties an unlogged table, or partition, and leaves the commit records. */
-  void checkLogged(Database database) throws SQLException {
+  static void checkLogged(Database database, Collection<StreamTable> tables, ProgressTable progress)
+      throws SQLException {
+    List<String> names = new ArrayList<>(progress.listTables());
+    tables.forEach(stream -> names.add(stream.table));
     List<String> unloggedTables =
         database.queryValues(
             """
-            SELECT oid::regclass::text FROM pg_class WHERE relpersistence = 'u'
-            AND (oid = ?::regclass OR oid IN (SELECT relid FROM pg_partition_tree(?::regclass)))
+            SELECT oid::regclass::text FROM pg_class WHERE relpersistence = 'u' AND oid = ANY (ARRAY(
+              SELECT coalesce(relid, to_regclass(name))::oid
+              FROM unnest(?::text[]) name LEFT JOIN pg_partition_tree(to_regclass(name)) ON true))
             """,
-            table,
-            table);
+            (Object) names.toArray(String[]::new));
     if (unloggedTables.isEmpty()) return;
-    throw new JobHaltedException(
+    String message =
         "Table %s is unlogged, so a server crash would delete its rows. Change it with ALTER TABLE ... SET LOGGED."
-            .formatted(unloggedTables.getFirst()));
+            .formatted(unloggedTables.getFirst());
+    if (progress.readLastCommit().isPresent()) {
+      message +=
+          " If the server has crashed or failed over since the table became unlogged, its published rows are lost:"
+              + " restore them from a backup before you resume, or start a new job with another schema.";
+    }
+    throw new JobHaltedException(message);
   }
 
   /** {@code ON CONFLICT} cannot use a deferrable key, so that counts as another key. */

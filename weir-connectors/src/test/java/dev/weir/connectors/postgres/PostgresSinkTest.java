@@ -315,7 +315,8 @@ class PostgresSinkTest extends FencingContract {
         CREATE TRIGGER block_row BEFORE INSERT ON $.blocked FOR EACH ROW EXECUTE FUNCTION $.block_row()
         """);
     try (Database lockHolder = Database.openConnection(location, server.getPassword());
-        Database database = Database.openConnection(location, server.getPassword())) {
+        Database database =
+            Database.openConnection(location, server.getPassword(), Duration.ofSeconds(1))) {
       lockHolder.queryValues("SELECT pg_advisory_lock(2)");
       database.executeStatement("SET lock_timeout = 0");
       CopyIn copy =
@@ -324,7 +325,7 @@ class PostgresSinkTest extends FencingContract {
       byte[] rows = "row\n".repeat(1 << 18).getBytes(UTF_8);
       assertThatThrownBy(
               () -> {
-                while (copy.isActive()) database.writeCopyData(copy, rows, Duration.ofSeconds(1));
+                while (copy.isActive()) database.writeCopyData(copy, rows);
               })
           .isInstanceOfSatisfying(
               SQLException.class, failure -> assertThat(failure.getSQLState()).startsWith("08"));
