@@ -3,19 +3,24 @@ package dev.weir.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.BroadcastTable;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.KeyedContext;
+import dev.weir.api.KeyedFunction;
 import dev.weir.api.KeyedStream;
 import dev.weir.api.Pipeline;
 import dev.weir.api.TableChange;
 import dev.weir.api.TwoInputFunction;
 import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.source.EventTime;
 import dev.weir.api.source.InvalidRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class TableTest {
@@ -89,6 +94,82 @@ final class TableTest {
             });
 
     assertThat(listRows(result)).containsExactlyInAnyOrder(0L, 7L, 0L, 0L, 7L, 0L);
+  }
+
+  /** Each checkpoint saves a due timer, which a callback has registered. */
+  @Test
+  void firesRestoredTimerOnlyAfterTheLoad() {
+    TestInput<TableChange<Long, Long>> changes =
+        TestInput.fromRecords(List.of(new TableChange<>(1L, 10L)));
+    TestInput<Long> times = TestInput.fromRecords(LongStream.range(0, 200).boxed().toList());
+
+    JobResult result =
+        JobHarness.forPipeline(
+                connectors -> {
+                  Pipeline pipeline = new Pipeline(connectors.getSink());
+                  var table =
+                      pipeline.readBroadcastTable(
+                          "rows", connectors.getTableSource(changes), Long.class, Long.class);
+                  pipeline
+                      .readSource(
+                          "times",
+                          connectors.getSource(times),
+                          EventTime.fromClock(Long::longValue, Duration.ZERO))
+                      .partitionByKey(time -> time, Long.class, Long.class)
+                      .connectTable(table)
+                      .applyFunction("look-up", _ -> new DeferredLookup(table))
+                      .writeAppends("results", Result.class);
+                  return pipeline;
+                })
+            .withFailures(1)
+            .runJob();
+
+    assertThat(result.getRecoveryCount()).isPositive();
+    assertThat(listRows(result)).containsOnly(10L).hasSize(200);
+  }
+
+  private record DeferredLookup(BroadcastTable<Long, Long> table)
+      implements KeyedFunction<Long, Long, Result> {
+    @Override
+    public void processRecord(Long time, KeyedContext<Long, Result> context) {
+      context.requestCheckpointCallback();
+    }
+
+    @Override
+    public void processCheckpoint(KeyedContext<Long, Result> context) {
+      context.registerTimer(context.getKey());
+    }
+
+    @Override
+    public void processTimer(long timestamp, KeyedContext<Long, Result> context) {
+      context.emitRecord(createResult(table.getRow(1L, context)));
+    }
+  }
+
+  @Test
+  void haltsAtLookupForInvalidTableRecordDuringTheLoad() {
+    assertThatThrownBy(
+            () ->
+                runJob(
+                    (pipeline, connectors) -> {
+                      var table =
+                          pipeline.readBroadcastTable(
+                              "rows", connectors.getTableSource(CHANGES), Long.class, Long.class);
+                      pipeline
+                          .readSource("keys", connectors.getSource(KEYS))
+                          .unionWith(table.getInvalidRecords().mapRecords(InvalidRecord::offset))
+                          .partitionByKey(key -> key, Long.class, Long.class)
+                          .connectTable(table)
+                          .<Result>applyFunction(
+                              "look-up",
+                              _ ->
+                                  (key, context) ->
+                                      context.emitRecord(createResult(table.getRow(key, context))))
+                          .writeAppends("results", Result.class);
+                      return pipeline;
+                    }))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("reads the table \"rows\" before it is loaded");
   }
 
   @Test

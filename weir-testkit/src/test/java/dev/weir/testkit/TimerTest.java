@@ -66,6 +66,59 @@ final class TimerTest {
             row -> assertThat(row).containsEntry("watermark", (long) row.get("timestamp") - 1));
   }
 
+  /** Each callback registers a timer, and each timer but the last requests another callback. */
+  @Test
+  void firesTimersThatTheLastCheckpointCallbacksRegister() {
+    KeyedFunction<Long, Long, Firing> function =
+        new KeyedFunction<>() {
+          private long nextTimestamp = 1_000_000;
+
+          @Override
+          public void processRecord(Long time, KeyedContext<Long, Firing> context) {
+            if (time == 0) context.registerTimer(nextTimestamp++);
+          }
+
+          @Override
+          public void processTimer(long timestamp, KeyedContext<Long, Firing> context) {
+            context.emitRecord(new Firing(timestamp, context.getRecordWatermark()));
+            if (timestamp < 1_000_002) context.requestCheckpointCallback();
+          }
+
+          @Override
+          public void processCheckpoint(KeyedContext<Long, Firing> context) {
+            context.registerTimer(nextTimestamp++);
+          }
+        };
+
+    assertThat(createHarness(function).runJob().getRows("firings"))
+        .map(row -> row.get("timestamp"))
+        .containsExactlyInAnyOrder(1_000_000L, 1_000_001L, 1_000_002L);
+  }
+
+  @Test
+  void haltsIfTimersAndCallbacksKeepSchedulingEachOtherAfterTheInput() {
+    KeyedFunction<Long, Long, Firing> function =
+        new KeyedFunction<>() {
+          @Override
+          public void processRecord(Long time, KeyedContext<Long, Firing> context) {
+            context.requestCheckpointCallback();
+          }
+
+          @Override
+          public void processTimer(long timestamp, KeyedContext<Long, Firing> context) {
+            context.requestCheckpointCallback();
+          }
+
+          @Override
+          public void processCheckpoint(KeyedContext<Long, Firing> context) {
+            context.registerTimer(0);
+          }
+        };
+
+    assertThatThrownBy(() -> createHarness(function).runJob())
+        .hasMessageContaining("processCheckpoint of the function timers has registered a timer");
+  }
+
   /** Each timer before {@code endTimestamp} registers one for the next millisecond. */
   private static KeyedFunction<Long, Long, Firing> createPeriodicFunction(long endTimestamp) {
     return new KeyedFunction<>() {

@@ -41,6 +41,7 @@ public record EventTime<T>(
   public record FutureLimit<T>(ToLongFunction<? super T> timestamp, Duration maxLead) {}
 
   public EventTime {
+    checkNotNegative("allowedDelay", allowedDelay);
     checkNotNegative("clockConfirmation", clockConfirmation);
     if (retention != null) checkNotNegative("retention", retention);
   }

@@ -59,6 +59,7 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
 
   public final void flushGroups() {
     if (runLength > 0 || groupCount > 0) drainRun(true);
+    lowestWatermark = Long.MAX_VALUE; // Also if an overflow has just emptied the table.
   }
 
   private void drainRun(boolean emitsGroups) {
@@ -72,7 +73,6 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
       if (emitsGroups) {
         emitGroups(slotCount);
         groupCount = 0;
-        lowestWatermark = Long.MAX_VALUE;
       }
     } catch (RuntimeException exception) {
       throw OperatorException.attributeTo(name, exception);

@@ -38,6 +38,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   private boolean isInTimer;
   private long timerWatermark;
   private boolean hasDueCallbacks;
+  private boolean hasFinalTimer;
   private int dueCallsPerStep;
   private long barrierWatermark;
   private long jobWatermark;
@@ -153,6 +154,17 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     return hasReadOnlyCallback || runMarkedCallbacks(MAX_CALLS_PER_STEP);
   }
 
+  /**
+   * Returns whether a callback has registered a timer after the end of the input, since the last
+   * call.
+   */
+  boolean takeFinalTimerFlag() {
+    if (!hasFinalTimer) return false;
+    hasFinalTimer = false;
+    chainGuard.countCallbackRound();
+    return true;
+  }
+
   void beginSnapshot(long checkpoint) {
     store.beginSnapshot(checkpoint);
     hasDueCallbacks = hasReadOnlyCallback;
@@ -229,6 +241,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
 
   private void addTimer(long timestamp) {
     store.registerTimer(timestamp);
+    hasFinalTimer |= isInCheckpointCallback && jobWatermark == Long.MAX_VALUE;
     if (isInTimer) {
       chainGuard.recordSuccessor(timestamp);
     } else {

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the snapshot and output of a checkpoint hold the effects of exactly the records
  * before its barrier, of all timers up to the barrier's watermark, and of all checkpoint callbacks.
+ * A timer that a callback registers fires after the barrier, unless the input has ended. None fires
+ * while tables load.
  */
 public final class KeyedTask<K, T, R> extends Task {
   private enum Phase {
@@ -130,10 +132,13 @@ public final class KeyedTask<K, T, R> extends Task {
   }
 
   private boolean fireTimers(Progress current) {
-    long watermark = Math.max(operator.getJobWatermark(), current.watermark());
-    if (!operator.fireTimers(watermark)) return true;
-    operator.setJobWatermark(watermark);
-    store.advanceWatermark(watermark);
+    // A restored timer may be due already, but must not see a table that is partly loaded.
+    if (!tables.isLoading()) {
+      long watermark = Math.max(operator.getJobWatermark(), current.watermark());
+      if (!operator.fireTimers(watermark)) return true;
+      operator.setJobWatermark(watermark);
+      store.advanceWatermark(watermark);
+    }
     phase = Phase.POLLING;
     if (!current.isBarrier()) return true;
     alignedNanos = getNanos();
@@ -148,6 +153,10 @@ public final class KeyedTask<K, T, R> extends Task {
           "Barrier %d arrived, expected %d".formatted(barrier.barrier(), checkpoint));
     }
     if (!operator.runCheckpointCallbacks()) return true;
+    if (operator.takeFinalTimerFlag() && !tables.isLoading()) {
+      phase = Phase.FIRING_TIMERS; // No later checkpoint may follow.
+      return true;
+    }
     long watermark = operator.getJobWatermark();
     chain.sendProgress(checkpoint, watermark, Long.MAX_VALUE);
     operator.beginSnapshot(checkpoint);

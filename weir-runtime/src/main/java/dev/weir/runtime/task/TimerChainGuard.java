@@ -22,6 +22,7 @@ final class TimerChainGuard {
   private int chainLength;
   private boolean hasPendingTimer;
   private boolean isInChainTimer;
+  private int callbackRoundCount;
 
   /** Creates a guard that reads the current encoded key from {@code selectedKey}. */
   TimerChainGuard(String functionName, Supplier<byte[]> selectedKey) {
@@ -32,6 +33,17 @@ final class TimerChainGuard {
   /** Records the watermark of a record, or a timestamp that a record registered. */
   void recordInputTime(long time) {
     latestInputTime = Math.max(latestInputTime, time);
+  }
+
+  /** Records that checkpoint callbacks have registered timers after the end of the input. */
+  void countCallbackRound() {
+    if (++callbackRoundCount <= MAX_CHAIN_LENGTH) return;
+    throw new JobHaltedException(
+        ("The input has ended, but processCheckpoint of the function %s has registered a timer %d"
+                + " times in a row, and each has requested another callback. All timers fire at the"
+                + " end of the input, so the job cannot finish. Change the function to register no"
+                + " further timer when its key has nothing left to report.")
+            .formatted(functionName, MAX_CHAIN_LENGTH));
   }
 
   /** Precedes each timer that fires after the end of the input. */

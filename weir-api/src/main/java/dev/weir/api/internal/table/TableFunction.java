@@ -1,6 +1,7 @@
 package dev.weir.api.internal.table;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
 import dev.weir.api.TableChange;
@@ -35,9 +36,31 @@ public final class TableFunction<K, T, R>
   /** Returns the function of {@code context}, for a lookup in the table {@code schema}. */
   public static TableFunction<?, ?, ?> getReader(
       KeyedContext<?, ?> context, TableSchema<?, ?> schema) {
-    if (context instanceof TableRuntime.Context task
-        && task.getFunction() instanceof TableFunction<?, ?, ?> reader) return reader;
-    throw createUnconnectedException(schema);
+    if (!(context instanceof TableRuntime.Context task)) throw createUnconnectedException(schema);
+    RuntimeException failure;
+    if (!(task.getFunction() instanceof TableFunction<?, ?, ?> reader
+        && reader.readsTable(schema))) {
+      failure = createUnconnectedException(schema);
+    } else if (reader.getRuntime().isLoading()) {
+      failure =
+          new JobHaltedException(
+              "A function reads the table \"%s\" before it is loaded, for a record that derives from getInvalidRecords() of a table. Resume with a job that looks up no row for such records."
+                  .formatted(schema.name()));
+    } else {
+      return reader;
+    }
+    task.recordFailure(failure);
+    throw failure;
+  }
+
+  private boolean readsTable(TableSchema<?, ?> schema) {
+    for (KeyedRows<K, ?> rows : keyedTables) {
+      if (rows.schema == schema) return true;
+    }
+    for (TableSchema<?, ?> broadcastSchema : broadcastSchemas) {
+      if (broadcastSchema == schema) return true;
+    }
+    return false;
   }
 
   public <L, V> @Nullable V getKeyedRow(TableSchema<L, V> schema, KeyedContext<L, ?> context) {

@@ -12,6 +12,9 @@ public interface TableRuntime {
   /** The {@link dev.weir.api.KeyedContext} of a task, through which a table finds its reader. */
   interface Context {
     Object getFunction();
+
+    /** Makes {@code thrown} fail the task, even if the function catches it. */
+    void recordFailure(Throwable thrown);
   }
 
   /** Returns the checkpoint that the current record, timer or callback belongs to. */

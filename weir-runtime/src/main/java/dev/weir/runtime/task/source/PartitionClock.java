@@ -113,7 +113,7 @@ final class PartitionClock {
   private void moveClock(long newClock) {
     clock = newClock;
     clearRun();
-    watermark = Math.max(watermark, clock - allowedDelayMillis);
+    watermark = Math.max(watermark, StateDescriptor.computeExpiredTime(clock, allowedDelayMillis));
     if (hasRetention)
       expiryLimit =
           Math.max(expiryLimit, StateDescriptor.computeExpiredTime(watermark, retentionMillis));

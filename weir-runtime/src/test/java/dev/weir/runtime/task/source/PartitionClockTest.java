@@ -1,6 +1,7 @@
 package dev.weir.runtime.task.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.PartitionPosition;
@@ -66,6 +67,21 @@ class PartitionClockTest {
     assertThat(clock.applyValue(191)).isTrue();
     assertThat(clock.getClock()).isEqualTo(130);
     assertThat(clock.getWatermark()).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9223372036854775807, -5000", "30, -9223372036854775800"})
+  void watermarkDoesNotWrapAround(long delay, long value) {
+    PartitionClock clock = new PartitionClock(NEW_JOB, createEventTime(delay, 0, 1000));
+
+    clock.applyValue(value);
+
+    assertThat(clock.getWatermark()).isEqualTo(Long.MIN_VALUE);
+  }
+
+  @Test
+  void refusesNegativeAllowedDelay() {
+    assertThatThrownBy(() -> createEventTime(-1, 0, 0)).hasMessageContaining("allowedDelay");
   }
 
   @Test
