@@ -17,10 +17,18 @@ final class DerivedInputFormat<T> implements InputFormat<T> {
 
   private final List<String> fieldNames;
   private final int[] integerIndexes;
+  private final List<Class<?>> records;
 
-  DerivedInputFormat(List<String> fieldNames, int[] integerIndexes) {
+  DerivedInputFormat(List<String> fieldNames, int[] integerIndexes, List<Class<?>> records) {
     this.fieldNames = fieldNames;
     this.integerIndexes = integerIndexes;
+    this.records = records;
+  }
+
+  @Override
+  public InputFormat<T> withProtobufSchema(ProtobufSchema schema) {
+    for (Class<?> record : records) ProtobufTypeCheck.checkRecord(record, schema);
+    return new ProtobufInputFormat<>(this, schema);
   }
 
   @Override

@@ -34,6 +34,10 @@ final class FieldDecoders {
     return values.isPresent(index) && !values.isNull(index);
   }
 
+  static boolean hasString(FieldValues values, int index) {
+    return values.hasString(index);
+  }
+
   static long decodeLong(FieldValues values, int index) throws InvalidRecordException {
     return values.getLong(index);
   }
@@ -67,7 +71,7 @@ final class FieldDecoders {
 
   static BigDecimal decodeDecimal(FieldValues values, int index, String name)
       throws InvalidRecordException {
-    String text = values.getString(index).strip();
+    String text = values.getDecimalText(index).strip();
     if (!DECIMAL.matcher(text).matches())
       throw new InvalidRecordException(name + " is not a decimal number, such as 1234.50");
     try {

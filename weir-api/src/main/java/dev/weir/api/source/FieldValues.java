@@ -19,7 +19,17 @@ public interface FieldValues {
     return false;
   }
 
-  /** Returns whether the record is a JSON object with a field that the format does not name. */
+  /**
+   * Returns whether the field has a value as a string. A quoted CSV cell of white space has one,
+   * although it is not present.
+   */
+  default boolean hasString(int index) {
+    return isPresent(index) && !isNull(index);
+  }
+
+  /**
+   * Returns whether the record has a JSON field or a filled CSV cell that the format does not name.
+   */
   default boolean hasUnknownJsonField() {
     return false;
   }
@@ -32,6 +42,11 @@ public interface FieldValues {
   boolean getBoolean(int index) throws InvalidRecordException;
 
   String getString(int index) throws InvalidRecordException;
+
+  /** Returns the text of a field that is read as a decimal number. */
+  default String getDecimalText(int index) throws InvalidRecordException {
+    return getString(index);
+  }
 
   /** Returns the fields of a nested record, indexed as in {@code fieldNames}. */
   default FieldValues getRecord(int index, List<String> fieldNames) throws InvalidRecordException {

@@ -24,7 +24,8 @@ public interface InputFormat<T> {
    * #forRecord}. An input record becomes the one with the fewest components that has a component
    * for each present field, and among several of those the first in {@code permits}.
    *
-   * @throws dev.weir.api.ConfigurationException if {@code type} permits anything but records
+   * @throws dev.weir.api.ConfigurationException if {@code type} permits anything but records, or
+   *     two records with the same field names
    */
   static <T> InputFormat<T> forSealedInterface(Class<T> type) {
     return RecordDerivation.deriveFormat(type);
@@ -34,7 +35,8 @@ public interface InputFormat<T> {
    * Returns a format that also reads Protobuf messages, and passes their fields to {@link
    * #decodeFields}.
    *
-   * @throws dev.weir.api.ConfigurationException if {@code schema} lacks one of the field names
+   * @throws dev.weir.api.ConfigurationException if {@code schema} lacks one of the field names, or
+   *     if a derived format cannot read a field's type
    */
   default InputFormat<T> withProtobufSchema(ProtobufSchema schema) {
     return new ProtobufInputFormat<>(this, schema);

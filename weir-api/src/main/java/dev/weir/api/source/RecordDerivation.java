@@ -89,6 +89,7 @@ final class RecordDerivation {
   }
 
   private InputFormat<?> createFormat() {
+    checkDistinctFields();
     MethodHandle decoder =
         findDecoder("rejectFields")
             .bindTo(type.getSimpleName() + " has no record with all of the present fields");
@@ -106,7 +107,23 @@ final class RecordDerivation {
     return ClassCopies.createInstance(
         ClassCopies.defineCopy(MethodHandles.lookup(), DerivedInputFormat.class, decoder),
         fieldNames,
-        listIntegerIndexes());
+        listIntegerIndexes(),
+        records);
+  }
+
+  private void checkDistinctFields() {
+    Map<Set<String>, Class<?>> recordsByFields = new LinkedHashMap<>();
+    for (Class<?> record : records) {
+      Class<?> other = recordsByFields.put(Set.copyOf(listFieldNames(record)), record);
+      if (other == null) continue;
+      throw new ConfigurationException(
+          "Cannot derive an input format for %s: %s and %s both have the fields %s, so no input would become the second. Read one record that has a component for the kind, such as an enum."
+              .formatted(
+                  type.getSimpleName(),
+                  other.getSimpleName(),
+                  record.getSimpleName(),
+                  listFieldNames(record)));
+    }
   }
 
   private int[] listIntegerIndexes() {
@@ -171,7 +188,10 @@ final class RecordDerivation {
     MethodHandle decoder = insertArguments(valueDecoder, 1, index, name).asType(decoderType);
     if (!isNullable) return decoder;
     return guardWithTest(
-        insertArguments(findDecoder("hasValue"), 1, index), decoder, empty(decoderType));
+        insertArguments(
+            findDecoder(resultType == String.class ? "hasString" : "hasValue"), 1, index),
+        decoder,
+        empty(decoderType));
   }
 
   /** Returns a handle of the type {@code (FieldValues, int index, String name)}. */

@@ -15,6 +15,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,11 @@ final class AvroFields implements FieldValues {
 
   @Override
   public double getDouble(int index) throws InvalidRecordException {
+    if (isDecimal(getSchema(index))) {
+      double value = Double.parseDouble(getString(index));
+      if (Double.isFinite(value)) return value;
+      throw new InvalidRecordException(names.get(index) + " exceeds the range of double");
+    }
     return switch (getSchema(index).getType()) {
       case INT, LONG -> (double) numbers[index];
       case FLOAT, DOUBLE -> Double.longBitsToDouble(numbers[index]);
@@ -95,6 +101,7 @@ final class AvroFields implements FieldValues {
   @Override
   public String getString(int index) throws InvalidRecordException {
     Schema schema = getSchema(index);
+    if (isDecimal(schema)) return formatDecimal(index, schema);
     long number = numbers[index];
     return switch (schema.getLogicalType()) {
       case LogicalTypes.TimestampMillis _ -> Instant.ofEpochMilli(number).toString();
@@ -102,14 +109,23 @@ final class AvroFields implements FieldValues {
           Instant.EPOCH.plus(number, ChronoUnit.MICROS).toString();
       case LogicalTypes.TimestampNanos _ -> Instant.EPOCH.plusNanos(number).toString();
       case LogicalTypes.Date _ -> LocalDate.ofEpochDay(number).toString();
-      case LogicalTypes.Decimal decimal when contents[index].length > 0 ->
-          formatDecimal(index, decimal.getScale());
       case LogicalTypes.Uuid _ when schema.getType() == Schema.Type.FIXED -> {
         ByteBuffer bytes = ByteBuffer.wrap(contents[index]);
         yield new UUID(bytes.getLong(), bytes.getLong()).toString();
       }
       case null, default -> getPlainString(index, schema);
     };
+  }
+
+  /**
+   * Plain bytes may be a decimal whose scale is declared elsewhere, so they are never text here.
+   */
+  @Override
+  public String getDecimalText(int index) throws InvalidRecordException {
+    Schema schema = getSchema(index);
+    if (schema.getType() == Schema.Type.BYTES && !isDecimal(schema))
+      throw createMismatch(index, "a decimal, whose type has logicalType, precision and scale");
+    return getString(index);
   }
 
   @Override
@@ -128,11 +144,28 @@ final class AvroFields implements FieldValues {
     reader.readItems(getSchema(index, Schema.Type.MAP, "a map"), contents[index], consumer);
   }
 
-  private String formatDecimal(int index, int scale) throws InvalidRecordException {
+  /**
+   * It also holds if the library has ignored the logical type, because its attributes are invalid.
+   */
+  private static boolean isDecimal(Schema schema) {
+    if (schema.getType() != Schema.Type.BYTES && schema.getType() != Schema.Type.FIXED)
+      return false;
+    String logicalType = schema.getProp(LogicalType.LOGICAL_TYPE_PROP);
+    return "decimal".equals(logicalType) || "big-decimal".equals(logicalType);
+  }
+
+  private String formatDecimal(int index, Schema schema) throws InvalidRecordException {
+    if (!(schema.getLogicalType() instanceof LogicalTypes.Decimal decimal)) {
+      throw new InvalidRecordException(
+          names.get(index)
+              + " has an unreadable Avro decimal type; expected logicalType=decimal, and integers with 0 <= scale <= precision");
+    }
+    if (contents[index].length == 0)
+      throw new InvalidRecordException(names.get(index) + " is a decimal of 0 bytes");
     BigInteger unscaled = new BigInteger(contents[index]);
     // A digit has fewer than 4 bits, and counting the digits of a large number is slow.
     if (unscaled.bitLength() <= 4 * Decimals.MAX_DIGIT_COUNT) {
-      BigDecimal value = new BigDecimal(unscaled, scale);
+      BigDecimal value = new BigDecimal(unscaled, decimal.getScale());
       if (Decimals.isWithinLimit(value)) return value.toPlainString();
     }
     throw new InvalidRecordException(

@@ -6,92 +6,177 @@ import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
-import dev.weir.connectors.text.ByteSource;
 import dev.weir.connectors.text.LineReader;
 import dev.weir.connectors.text.TextFile;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The read position in one input file.
  *
  * <p>Invariant: between reads, the first record at or after the next position of {@code lines} has
- * the offset {@code offset}, and the header of {@code text} applies to it.
+ * the offset {@code offset}, and the header of {@code text} applies to it. During a {@link
+ * LongRead}, that holds for its positions instead, and only its thread uses the file.
  */
 final class FileCursor<T> {
+  /** A record that needs more becomes a {@link LongRead}. */
+  private static final int MAX_SEARCH_BYTES = 16 << 20;
+
+  /** A call begins no record after this many bytes. */
+  private static final int MAX_CALL_BYTES = 64 << 20;
+
+  /**
+   * The search for a record that is far away, or whose end is: after an unclosed quote, an
+   * oversized line or very many blank lines.
+   */
+  private record LongRead<T>(
+      long bytePosition, long headerPosition, CompletableFuture<Outcome<T>> outcome) {}
+
+  /** Both components are null at the end of the file. */
+  private record Outcome<T>(@Nullable T record, @Nullable String invalidDetail) {}
+
   private final InputFile file;
   private final String fileName;
-  private final ByteSource bytes;
+  private final MeteredSource bytes;
   private final TextFile<T> text;
   private final LineReader lines;
+  private final Executor longReadExecutor;
+  private final Runnable dataListener;
+  private @Nullable LongRead<T> longRead;
   private long offset;
   private boolean isFinished;
 
   /** Blocks while it decompresses or checks the file up to {@code saved}. */
-  FileCursor(InputFile file, InputFormat<T> format, long offset, FilePosition saved)
+  FileCursor(
+      InputFile file,
+      InputFormat<T> format,
+      long offset,
+      FilePosition saved,
+      Executor longReadExecutor,
+      Runnable dataListener)
       throws IOException {
     this.file = file;
     this.offset = offset;
+    this.longReadExecutor = longReadExecutor;
+    this.dataListener = dataListener;
     fileName = saved.fileName();
-    bytes = file.openBytes();
-    text = file.openText(bytes, format);
-    try {
-      if (saved.headerPosition() == FilePosition.UNKNOWN_HEADER) {
-        text.checkSimpleLayout(bytes, saved.bytePosition());
-      } else {
-        text.restoreHeader(bytes, saved.headerPosition());
-      }
-    } catch (ConfigurationException exception) {
-      throw InputFile.convertLayoutFailure(exception);
-    }
+    bytes = new MeteredSource(file.openBytes());
+    text = file.restoreText(bytes, format, saved);
     lines = new LineReader(bytes, saved.bytePosition());
     bytes.seekTo(saved.bytePosition());
   }
 
   ReadStatus readRecords(int maxRecordCount, RecordConsumer<T> consumer) throws IOException {
-    for (int recordCount = 0; recordCount < maxRecordCount && !isFinished; recordCount++) {
-      if (!offerRecord(consumer)) {
-        lines.seekTo(lines.getLinePosition());
-        break;
+    if (longRead != null) {
+      if (!longRead.outcome().isDone()) return ReadStatus.FETCHING;
+      if (offerOutcome(getOutcome(longRead), consumer) || isFinished) longRead = null;
+    } else {
+      long byteCount = 0;
+      for (int recordCount = 0; recordCount < maxRecordCount && !isFinished; recordCount++) {
+        bytes.setLimit(MAX_SEARCH_BYTES);
+        long bytePosition = lines.getNextPosition();
+        long headerPosition = text.getHeaderPosition();
+        try {
+          if (!offerOutcome(readOutcome(), consumer)) {
+            lines.seekTo(lines.getLinePosition());
+            break;
+          }
+        } catch (MeteredSource.LimitException _) {
+          beginLongRead(bytePosition, headerPosition);
+          return ReadStatus.FETCHING;
+        }
+        byteCount += MAX_SEARCH_BYTES - bytes.getRemainingBytes();
+        if (byteCount >= MAX_CALL_BYTES) break;
       }
-      offset++;
     }
     if (!isFinished) return ReadStatus.AVAILABLE;
     releaseBuffer();
-    releaseResources();
+    bytes.releaseResources();
     return ReadStatus.FINISHED;
   }
 
   PartitionPosition getPosition(int partition) {
     FilePosition position =
         new FilePosition(
-            fileName, file.fingerprint(), lines.getNextPosition(), text.getHeaderPosition());
+            fileName,
+            file.fingerprint(),
+            longRead == null ? lines.getNextPosition() : longRead.bytePosition(),
+            longRead == null ? text.getHeaderPosition() : longRead.headerPosition());
     return new PartitionPosition(partition, offset, isFinished, position.formatDetails());
   }
 
   int countReleasableBytes() {
-    return lines.countReleasableBytes();
+    return longRead == null ? lines.countReleasableBytes() : 0;
   }
 
   void releaseBuffer() {
-    lines.releaseBuffer();
+    if (longRead == null) lines.releaseBuffer();
   }
 
   void releaseResources() {
-    bytes.releaseResources();
+    bytes.cancelReads();
+    if (longRead == null) bytes.releaseResources();
+    else {
+      var _ = longRead.outcome().whenComplete((_, _) -> bytes.releaseResources());
+    }
   }
 
-  /** Returns whether there was a record and {@code consumer} took it. */
-  private boolean offerRecord(RecordConsumer<T> consumer) throws IOException {
-    T record;
+  /** Only blank lines and headers precede the record, and reading those again changes nothing. */
+  private void beginLongRead(long bytePosition, long headerPosition) {
+    bytes.setLimit(Long.MAX_VALUE);
+    lines.seekTo(bytePosition);
+    lines.releaseBuffer();
+    CompletableFuture<Outcome<T>> outcome =
+        CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                Outcome<T> result = readOutcome();
+                lines.releaseBuffer();
+                return result;
+              } catch (IOException exception) {
+                throw new CompletionException(exception);
+              }
+            },
+            longReadExecutor);
+    longRead = new LongRead<>(bytePosition, headerPosition, outcome);
+    var _ = outcome.whenComplete((_, _) -> dataListener.run());
+  }
+
+  private static <T> Outcome<T> getOutcome(LongRead<T> read) throws IOException {
     try {
-      record = text.readRecord(lines);
+      return read.outcome().join();
+    } catch (CompletionException exception) {
+      switch (exception.getCause()) {
+        case IOException cause -> throw cause;
+        case RuntimeException cause -> throw cause;
+        case null, default -> throw exception;
+      }
+    }
+  }
+
+  private Outcome<T> readOutcome() throws IOException {
+    try {
+      return new Outcome<>(text.readRecord(lines), null);
     } catch (InvalidRecordException exception) {
-      return consumer.acceptInvalidRecord(offset, String.valueOf(exception.getMessage()));
+      return new Outcome<>(null, String.valueOf(exception.getMessage()));
     } catch (ConfigurationException exception) {
       throw InputFile.convertLayoutFailure(exception);
     }
-    if (record != null) return consumer.acceptRecord(offset, record);
-    isFinished = true;
-    return false;
+  }
+
+  /** Returns whether there was a record and {@code consumer} took it. */
+  private boolean offerOutcome(Outcome<T> outcome, RecordConsumer<T> consumer) {
+    T record = outcome.record();
+    String detail = outcome.invalidDetail();
+    isFinished = record == null && detail == null;
+    boolean isAccepted =
+        record != null
+            ? consumer.acceptRecord(offset, record)
+            : detail != null && consumer.acceptInvalidRecord(offset, detail);
+    if (isAccepted) offset++;
+    return isAccepted;
   }
 }

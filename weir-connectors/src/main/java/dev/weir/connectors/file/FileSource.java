@@ -5,6 +5,7 @@ import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
+import dev.weir.connectors.text.ByteSource;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,6 +37,9 @@ public final class FileSource<T> implements Source<T> {
 
   /** Saves computing the checksum of a copied or touched file again at each checkpoint. */
   private final Map<String, FileFingerprint> verifiedFingerprints = new ConcurrentHashMap<>();
+
+  /** The finished files of position version 1 that this process has checked. */
+  private final Set<String> checkedFileNames = ConcurrentHashMap.newKeySet();
 
   public FileSource(Path inputPath, InputFormat<T> format) {
     this.inputPath = inputPath;
@@ -54,18 +59,29 @@ public final class FileSource<T> implements Source<T> {
   @Override
   public List<PartitionPosition> discoverPartitions(List<PartitionPosition> savedPositions)
       throws IOException {
-    List<Path> paths = listFiles();
-    if (savedPositions.isEmpty()) return createStartPositions(paths);
+    if (savedPositions.isEmpty()) return createStartPositions(listFiles(_ -> false));
     List<FilePosition> savedFiles =
         savedPositions.stream().map(FilePosition::parseDetails).toList();
-    checkFileNames(paths, savedFiles);
+    checkFileNames(listFiles(directory -> isAddedOutput(directory, savedFiles)), savedFiles);
     for (FilePosition savedFile : savedFiles) verifyFile(savedFile);
     return savedPositions;
   }
 
   @Override
   public void checkFinishedPartitions(List<PartitionPosition> positions) throws IOException {
-    for (PartitionPosition position : positions) verifyFile(FilePosition.parseDetails(position));
+    for (PartitionPosition position : positions) {
+      FilePosition savedFile = FilePosition.parseDetails(position);
+      InputFile file = verifyFile(savedFile);
+      if (savedFile.headerPosition() != FilePosition.UNKNOWN_HEADER
+          || checkedFileNames.contains(savedFile.fileName())) continue;
+      ByteSource bytes = file.openBytes();
+      try {
+        var _ = file.restoreText(bytes, format, savedFile);
+      } finally {
+        bytes.releaseResources();
+      }
+      checkedFileNames.add(savedFile.fileName());
+    }
   }
 
   @Override
@@ -78,7 +94,13 @@ public final class FileSource<T> implements Source<T> {
         FilePosition savedFile = FilePosition.parseDetails(position);
         reader.addCursor(
             position.partition(),
-            new FileCursor<>(verifyFile(savedFile), format, position.offset(), savedFile));
+            new FileCursor<>(
+                verifyFile(savedFile),
+                format,
+                position.offset(),
+                savedFile,
+                reader.getLongReadExecutor(),
+                dataListener));
       }
       return reader;
     } catch (IOException | RuntimeException exception) {
@@ -99,16 +121,27 @@ public final class FileSource<T> implements Source<T> {
             .formatted(gzipCount, inputPath, MAX_GZIP_FILES_PER_READER));
   }
 
-  private List<Path> listFiles() throws IOException {
+  /** A job may write its output below its input. */
+  private boolean isAddedOutput(Path directory, List<FilePosition> savedFiles) {
+    if (!Files.isDirectory(new OutputDirectory(directory).getMarkers().root())) return false;
+    String prefix = getFileName(directory) + "/";
+    return savedFiles.stream().noneMatch(file -> file.fileName().startsWith(prefix));
+  }
+
+  private List<Path> listFiles(Predicate<Path> isSkippedDirectory) throws IOException {
     if (!Files.isDirectory(inputPath)) return List.of(inputPath);
     List<Path> paths = new ArrayList<>();
-    collectFiles(inputPath, new HashSet<>(), paths);
+    collectFiles(inputPath, isSkippedDirectory, new HashSet<>(), paths);
     paths.sort(Comparator.comparing(this::getFileName));
     return paths;
   }
 
   /** A directory that links make reachable twice is refused, because its records would repeat. */
-  private static void collectFiles(Path directory, Set<Path> realDirectories, List<Path> paths)
+  private static void collectFiles(
+      Path directory,
+      Predicate<Path> isSkippedDirectory,
+      Set<Path> realDirectories,
+      List<Path> paths)
       throws IOException {
     List<Path> entries;
     try (Stream<Path> stream = Files.list(directory)) {
@@ -123,7 +156,8 @@ public final class FileSource<T> implements Source<T> {
     }
     for (Path entry : entries) {
       if (Files.isDirectory(entry)) {
-        collectFiles(entry, realDirectories, paths);
+        if (!isSkippedDirectory.test(entry))
+          collectFiles(entry, isSkippedDirectory, realDirectories, paths);
       } else {
         paths.add(entry);
       }
@@ -142,14 +176,21 @@ public final class FileSource<T> implements Source<T> {
               .formatted(inputPath, InputFile.KNOWN_EXTENSIONS));
     }
     for (Path path : paths) checkFileType(path);
+    List<PartitionPosition> positions;
     try {
-      return IntStream.range(0, paths.size())
-          .parallel()
-          .mapToObj(partition -> createStartPosition(partition, paths.get(partition)))
-          .toList();
+      positions =
+          IntStream.range(0, paths.size())
+              .parallel()
+              .mapToObj(partition -> createStartPosition(partition, paths.get(partition)))
+              .toList();
     } catch (UncheckedIOException exception) {
       throw new IOException(exception.getMessage(), exception);
     }
+    List<InputFile> files = new ArrayList<>();
+    for (PartitionPosition position : positions)
+      files.add(verifyFile(FilePosition.parseDetails(position)));
+    NewInputCheck.checkFiles(files);
+    return positions;
   }
 
   private PartitionPosition createStartPosition(int partition, Path path) {

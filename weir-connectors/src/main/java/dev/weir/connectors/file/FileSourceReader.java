@@ -8,14 +8,36 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
-/** Reads one task's files on the calling thread; the operating system reads ahead. */
+/**
+ * Reads one task's files on the calling thread; the operating system reads ahead. Only the search
+ * for a distant record runs on another thread.
+ */
 final class FileSourceReader<T> implements SourceReader<T> {
   /** Files beyond this budget release their buffers after each read. */
   private static final int MAX_RETAINED_BYTES = 2 << 20;
 
   private final Map<Integer, FileCursor<T>> cursorsByPartition = new HashMap<>();
   private int retainedBytes;
+
+  /** It has one thread, and so one more read buffer, and only while it is in use. */
+  private final ExecutorService longReadExecutor =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("weir-file-scan").factory());
+
+  Executor getLongReadExecutor() {
+    return longReadExecutor;
+  }
 
   /** Adds a cursor that has no releasable bytes. */
   void addCursor(int partition, FileCursor<T> cursor) {

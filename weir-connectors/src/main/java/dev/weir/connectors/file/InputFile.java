@@ -85,6 +85,22 @@ record InputFile(Path path, FileFingerprint fingerprint) implements ByteSource {
     }
   }
 
+  /** Opens the text with the header that applies at {@code saved}. It may read up to there. */
+  <T> TextFile<T> restoreText(ByteSource bytes, InputFormat<T> format, FilePosition saved)
+      throws IOException {
+    TextFile<T> text = openText(bytes, format);
+    try {
+      if (saved.headerPosition() == FilePosition.UNKNOWN_HEADER) {
+        text.checkSimpleLayout(bytes, saved.bytePosition());
+      } else {
+        text.restoreHeader(bytes, saved.headerPosition());
+      }
+      return text;
+    } catch (ConfigurationException exception) {
+      throw convertLayoutFailure(exception);
+    }
+  }
+
   static JobHaltedException convertLayoutFailure(ConfigurationException cause) {
     return new JobHaltedException(String.valueOf(cause.getMessage()), cause);
   }

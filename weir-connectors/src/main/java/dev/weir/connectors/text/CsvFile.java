@@ -9,9 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A CSV file, whose records may span lines. Each record has the columns of the header above it. */
 final class CsvFile<T> extends TextFile<T> {
+  /** Files with these separators are often written without quoting. */
+  private static final String UNQUOTED_SEPARATORS = "\t|";
+
   private final String fileName;
   private final InputFormat<T> format;
   private final List<String> fieldNames;
+
+  /** The cells of the first header, those of unknown columns included. */
+  private final List<String> columnNames;
+
   private CsvHeader header;
   private long headerPosition;
   private CsvRecordDecoder<T> decoder;
@@ -19,8 +26,11 @@ final class CsvFile<T> extends TextFile<T> {
   /** Whether the last record that was read spans several lines. */
   private boolean hasLineBreak;
 
-  private CsvFile(String fileName, InputFormat<T> format, CsvHeader header, long dataPosition) {
-    super(dataPosition);
+  private CsvFile(String fileName, InputFormat<T> format, CsvHeader header, LineReader lines) {
+    super(lines.getNextPosition());
+    columnNames =
+        new CsvSplitter(header.separator())
+            .splitLine(lines.getLineText()).stream().map(String::strip).toList();
     this.fileName = fileName;
     this.format = format;
     this.header = header;
@@ -33,7 +43,7 @@ final class CsvFile<T> extends TextFile<T> {
     long textPosition = findTextStart(fileName, source);
     LineReader lines = new LineReader(source, textPosition);
     CsvHeader header = CsvHeader.readHeader(fileName, lines, format.getFieldNames());
-    CsvFile<T> file = new CsvFile<>(fileName, format, header, lines.getNextPosition());
+    CsvFile<T> file = new CsvFile<>(fileName, format, header, lines);
     long titleEndPosition = lines.getLinePosition();
     lines.seekTo(textPosition);
     file.checkTitleLines(lines, titleEndPosition);
@@ -45,7 +55,7 @@ final class CsvFile<T> extends TextFile<T> {
     while (skipBlankLines(lines, header.separator())) {
       if (scanIntegers(lines)) return decoder.decodeIntegers();
       List<String> cells = readCells(lines);
-      if (!applyHeader(cells, lines.getLinePosition())) {
+      if (!applyHeader(cells, lines, /* isSaved= */ false)) {
         return decoder.decodeCells(
             cells, lines.getBuffer(), lines.getLineOffset(), checkLineLength(lines));
       }
@@ -63,12 +73,13 @@ final class CsvFile<T> extends TextFile<T> {
     if (savedPosition == 0) return;
     LineReader lines = new LineReader(source, savedPosition);
     try {
-      if (lines.readLine() && applyHeader(readCells(lines), savedPosition)) return;
+      if (lines.readLine() && applyHeader(readCells(lines), lines, /* isSaved= */ true)) return;
     } catch (InvalidRecordException _) {
       // The line is no header.
     }
     throw new ConfigurationException(
-        "%s: the line at byte %d is not a CSV header with the columns %s; resume with a job that reads the original fields"
+        ("%s: the line at byte %d is not a CSV header with the columns %s; resume with a job that reads the original fields."
+                + " If they have not changed, an earlier release took a record for a header, so the published rows may be wrong; start a new job.")
             .formatted(fileName, savedPosition, String.join(", ", fieldNames)));
   }
 
@@ -112,6 +123,13 @@ final class CsvFile<T> extends TextFile<T> {
       lines.joinQuotedLines(scanner);
       hasLineBreak = scanner.hasLineBreak() && scanner.isWellFormed();
       if (!hasLineBreak) throw exception;
+      if (UNQUOTED_SEPARATORS.indexOf(header.separator()) >= 0
+          && scanner.isReadableWithoutQuoting()) {
+        throw new ConfigurationException(
+            ("%s: the lines from byte %d to byte %d are one record if quotes enclose cells, and several if quotes are text."
+                    + " Save the file with commas and RFC 4180 quoting, and start a new job.")
+                .formatted(fileName, lines.getLinePosition(), lines.getNextPosition()));
+      }
       return splitLine(lines);
     }
   }
@@ -121,13 +139,42 @@ final class CsvFile<T> extends TextFile<T> {
   }
 
   /** Returns whether {@code cells} are a header, which then applies to the following records. */
-  private boolean applyHeader(List<String> cells, long position) {
+  private boolean applyHeader(List<String> cells, LineReader lines, boolean isSaved) {
+    if (isRecordWithOneName(cells)) return false;
     CsvHeader nextHeader = header.findRecurrence(fileName, cells, fieldNames);
     if (nextHeader == null) return false;
+    if (!isSaved && !hasAllColumnNames(cells) && isValidRecord(lines)) {
+      throw new ConfigurationException(
+          ("%s: the line %s is a valid record, but could also be a second CSV header, because it names every field."
+                  + " Save each export as a file of its own, or rename the columns in the header and the job, and start a new job.")
+              .formatted(fileName, TextFields.quoteText(lines.getLineText())));
+    }
     header = nextHeader;
-    headerPosition = position;
+    headerPosition = lines.getLinePosition();
     decoder = new CsvRecordDecoder<>(format, nextHeader);
     return true;
+  }
+
+  /** One name alone is data, also if it is the job's only field. */
+  private boolean isRecordWithOneName(List<String> cells) {
+    if (fieldNames.size() > 1 || cells.size() != columnNames.size()) return false;
+    if (cells.size() > 1 && hasAllColumnNames(cells)) return false;
+    return cells.stream()
+            .filter(cell -> !cell.isBlank() && isColumnName(cell))
+            .map(cell -> CsvHeader.findField(cell, columnNames))
+            .distinct()
+            .count()
+        <= 1;
+  }
+
+  private boolean hasAllColumnNames(List<String> cells) {
+    List<String> names = cells.stream().map(String::strip).toList();
+    return cells.stream().allMatch(this::isColumnName)
+        && columnNames.stream().allMatch(name -> CsvHeader.findField(name, names) >= 0);
+  }
+
+  private boolean isColumnName(String cell) {
+    return CsvHeader.findField(cell, columnNames) >= 0;
   }
 
   /** Lines above the header are skipped, so none of them may be a valid record. */

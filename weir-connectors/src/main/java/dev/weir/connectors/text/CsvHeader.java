@@ -37,9 +37,11 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
         continue;
       }
       for (int index = 0; index < separators.length(); index++) {
-        CsvHeader header = parseHeader(line, separators.charAt(index), fieldNames);
+        CsvHeader header = parseHeader(lines, separators.charAt(index), fieldNames);
         List<String> missingNames = header.findMissingNames(fieldNames);
         if (missingNames.isEmpty()) return header.checkUniqueColumns(fileName, fieldNames);
+        lines.seekTo(lines.getLinePosition());
+        lines.readLine();
         if (closestLine.isEmpty() || missingNames.size() < fewestMissingNames.size()) {
           closestLine = line;
           fewestMissingNames = missingNames;
@@ -86,9 +88,13 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
     return SEPARATOR_LINE.matcher(line).matches();
   }
 
-  private static CsvHeader parseHeader(String line, char separator, List<String> fieldNames) {
+  /** Extends the current line over the line breaks in its quoted cells. */
+  private static CsvHeader parseHeader(LineReader lines, char separator, List<String> fieldNames)
+      throws IOException {
+    lines.joinQuotedLines(CsvQuoteScanner.createHeaderScanner(separator));
     try {
-      return matchCells(new CsvSplitter(separator).splitLine(line), separator, fieldNames);
+      return matchCells(
+          new CsvSplitter(separator).splitLine(lines.getLineText()), separator, fieldNames);
     } catch (CsvParseException _) {
       return new CsvHeader(separator, List.of());
     }
@@ -99,7 +105,8 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
         separator, cells.stream().map(cell -> findField(cell, fieldNames)).toList());
   }
 
-  private static int findField(String cell, List<String> fieldNames) {
+  /** Returns the index of {@code cell} in {@code fieldNames}, in any case, or -1. */
+  static int findField(String cell, List<String> fieldNames) {
     String name = cell.strip();
     for (int index = 0; index < fieldNames.size(); index++) {
       if (name.equalsIgnoreCase(fieldNames.get(index))) return index;

@@ -19,11 +19,19 @@ final class CsvQuoteScanner {
     MALFORMED
   }
 
+  private static final int ANY_CELL_COUNT = Integer.MAX_VALUE;
+
   private final char separator;
   private final int expectedCellCount;
+  private long remainingBytes = Long.MAX_VALUE;
   private State state = State.CELL_START;
   private int cellCount = 1;
   private boolean hasLineBreak;
+
+  /** The cells of the first and of the current line, if quotes are taken as text. */
+  private long firstLineCellCount;
+
+  private long lineCellCount = 1;
 
   /** How many bytes of a byte order mark started the record, or -1 after any other byte. */
   private int markLength;
@@ -33,6 +41,13 @@ final class CsvQuoteScanner {
     this.expectedCellCount = expectedCellCount;
   }
 
+  /** Returns a scanner that accepts any cell count, but gives up at the size limit of a record. */
+  static CsvQuoteScanner createHeaderScanner(char separator) {
+    CsvQuoteScanner scanner = new CsvQuoteScanner(separator, ANY_CELL_COUNT);
+    scanner.remainingBytes = RecordDecoder.MAX_RECORD_BYTES;
+    return scanner;
+  }
+
   /** Continues the scan. Returns the index of the record's terminator, or {@code end}. */
   int findRecordEnd(byte[] bytes, int start, int end) {
     for (int index = start; index < end; index++) {
@@ -40,9 +55,12 @@ final class CsvQuoteScanner {
       if (markLength >= 0 && skipByteOrderMark(value)) continue;
       if (value == '\n' || value == '\r') {
         if (state != State.QUOTED) return index;
+        if (!hasLineBreak) firstLineCellCount = lineCellCount;
         hasLineBreak = true;
+        lineCellCount = 1;
       }
-      state = findNextState(value);
+      if (value == separator) lineCellCount++;
+      state = --remainingBytes < 0 ? State.MALFORMED : findNextState(value);
     }
     return end;
   }
@@ -53,7 +71,16 @@ final class CsvQuoteScanner {
 
   /** Returns whether all quoted cells closed, and the cell count is the expected one. */
   boolean isWellFormed() {
-    return state != State.QUOTED && state != State.MALFORMED && cellCount == expectedCellCount;
+    return state != State.QUOTED
+        && state != State.MALFORMED
+        && (cellCount == expectedCellCount || expectedCellCount == ANY_CELL_COUNT);
+  }
+
+  /**
+   * Returns whether the first and the last line would be whole records in a file without quoting.
+   */
+  boolean isReadableWithoutQuoting() {
+    return firstLineCellCount == expectedCellCount && lineCellCount == expectedCellCount;
   }
 
   private boolean skipByteOrderMark(int value) {

@@ -16,6 +16,7 @@ final class CsvRecordDecoder<T> implements RecordDecoder<T> {
   private final InputFormat<T> format;
   private final char separator;
   private final int[] fieldIndexes;
+  private final boolean hasUnknownColumn;
   private final CsvSplitter splitter;
   private final TextFields fields;
 
@@ -23,6 +24,7 @@ final class CsvRecordDecoder<T> implements RecordDecoder<T> {
     this.format = format;
     separator = header.separator();
     fieldIndexes = header.fieldIndexes().stream().mapToInt(Integer::intValue).toArray();
+    hasUnknownColumn = header.fieldIndexes().contains(-1);
     splitter = new CsvSplitter(separator);
     fields = new TextFields(format.getFieldNames());
   }
@@ -50,6 +52,7 @@ final class CsvRecordDecoder<T> implements RecordDecoder<T> {
 
   /** Decodes the record that {@link #scanIntegers} has just accepted. */
   T decodeIntegers() throws InvalidRecordException {
+    if (hasUnknownColumn) fields.recordUnknownJsonField();
     return format.decodeFields(fields);
   }
 
@@ -66,7 +69,7 @@ final class CsvRecordDecoder<T> implements RecordDecoder<T> {
 
   private void storeCells(List<String> cells, byte[] bytes, int offset, int length)
       throws InvalidRecordException {
-    if (cells.stream().allMatch(String::isBlank)) {
+    if (cells.stream().allMatch(String::isEmpty)) {
       throw new InvalidRecordException("every cell is empty");
     }
     if (cells.size() != fieldIndexes.length) {
@@ -77,9 +80,13 @@ final class CsvRecordDecoder<T> implements RecordDecoder<T> {
     fields.clearFields();
     for (int column = 0; column < fieldIndexes.length; column++) {
       String cell = cells.get(column);
-      if (fieldIndexes[column] < 0 || cell.isBlank()) continue;
+      if (fieldIndexes[column] < 0 && !cell.isBlank()) fields.recordUnknownJsonField();
+      if (fieldIndexes[column] < 0 || cell.isEmpty()) continue;
       if (cell.indexOf(REPLACEMENT_CHARACTER) >= 0) RecordDecoder.checkUtf8(bytes, offset, length);
-      fields.setText(fieldIndexes[column], TextFields.Kind.CELL, cell);
+      fields.setText(
+          fieldIndexes[column],
+          cell.isBlank() ? TextFields.Kind.BLANK_CELL : TextFields.Kind.CELL,
+          cell);
     }
   }
 

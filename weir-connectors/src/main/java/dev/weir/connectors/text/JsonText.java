@@ -111,7 +111,8 @@ final class JsonText {
       }
       case VALUE_STRING -> fields.setText(index, Kind.STRING, parser.getText());
       case VALUE_NUMBER_INT -> {
-        if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER)
+        if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+            || (parser.getLongValue() == 0 && parser.getText().startsWith("-")))
           fields.setText(index, Kind.LITERAL, parser.getText());
         else fields.setInteger(index, parser.getLongValue());
       }

@@ -18,6 +18,8 @@ final class TextFields implements FieldValues {
     STRING,
     /** A CSV cell. Spaces around a number or a boolean are ignored, within quotes too. */
     CELL,
+    /** A quoted CSV cell of white space. It is a string, and is absent for any other type. */
+    BLANK_CELL,
     /** Any other JSON number, or a JSON boolean. */
     LITERAL,
     /** A JSON null. */
@@ -95,7 +97,12 @@ final class TextFields implements FieldValues {
 
   @Override
   public boolean isPresent(int index) {
-    return kinds[index] != Kind.ABSENT;
+    return kinds[index] != Kind.ABSENT && kinds[index] != Kind.BLANK_CELL;
+  }
+
+  @Override
+  public boolean hasString(int index) {
+    return kinds[index] != Kind.ABSENT && kinds[index] != Kind.NULL;
   }
 
   @Override
@@ -128,7 +135,9 @@ final class TextFields implements FieldValues {
 
   @Override
   public String getString(int index) throws InvalidRecordException {
-    return kinds[index] == Kind.CELL ? texts[index] : getScalarText(index);
+    return kinds[index] == Kind.CELL || kinds[index] == Kind.BLANK_CELL
+        ? texts[index]
+        : getScalarText(index);
   }
 
   @Override
@@ -197,7 +206,7 @@ final class TextFields implements FieldValues {
       case INTEGER -> Long.toString(integers[index]);
       case STRING, LITERAL -> texts[index];
       case CELL -> texts[index].strip();
-      case ABSENT -> throw new InvalidRecordException(names.get(index) + " is absent");
+      case ABSENT, BLANK_CELL -> throw new InvalidRecordException(names.get(index) + " is absent");
       case NULL -> throw new InvalidRecordException(names.get(index) + " is null");
       case STRUCTURE ->
           throw new InvalidRecordException(

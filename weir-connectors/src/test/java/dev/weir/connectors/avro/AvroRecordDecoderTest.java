@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class AvroRecordDecoderTest {
   enum Unit {
@@ -219,6 +220,35 @@ final class AvroRecordDecoderTest {
     assertThatThrownBy(() -> decodeHex(Text.class, schema, hex))
         .isInstanceOf(InvalidRecordException.class)
         .hasMessageContaining(expectedText);
+  }
+
+  /** The bytes of 125.94 with a scale of 2 are the text "12". */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'type': 'bytes', 'logicalType': 'decimal', 'scale': 2}",
+        "{'type': 'bytes', 'logicalType': 'decimal', 'precision': 9, 'scale': '2'}",
+        "{'type': 'bytes', 'logicalType': 'decimal', 'precision': 1, 'scale': 2}",
+        "{'type': 'bytes', 'logicalType': 'big-decimal'}",
+        "'bytes'"
+      })
+  void readsNoDecimalFromBytesWithoutValidScale(String schema) {
+    assertThatThrownBy(() -> decodeHex(Total.class, schema, "043132"))
+        .isInstanceOf(InvalidRecordException.class)
+        .hasMessageContaining("decimal");
+    if (!schema.contains("decimal")) return;
+    assertThatThrownBy(() -> decodeHex(Text.class, schema, "043132"))
+        .hasMessageContaining("unreadable Avro decimal type");
+  }
+
+  record Total(BigDecimal total) {}
+
+  record Price(double price) {}
+
+  @Test
+  void readsDecimalAsDouble() throws Exception {
+    String schema = "{'type': 'bytes', 'logicalType': 'decimal', 'precision': 9, 'scale': 2}";
+    assertThat(decodeHex(Price.class, schema, "043132")).isEqualTo(new Price(125.94));
   }
 
   @Test

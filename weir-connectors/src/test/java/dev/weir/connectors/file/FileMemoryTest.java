@@ -52,7 +52,7 @@ class FileMemoryTest {
             : "id,note\n1,\"" + note + "\"\n2,\n";
     Path original = writeFile(directory.resolve("_original" + extension), content);
     for (int index = 0; index < fileCount; index++) {
-      Files.createSymbolicLink(directory.resolve(index + extension), original);
+      Files.copy(original, directory.resolve(index + extension));
     }
     assertThat(readInChildProcess()).isEqualTo("valid_count=" + 2 * fileCount);
   }

@@ -71,6 +71,17 @@ class FileTableTest {
   }
 
   @Test
+  void rejectsRecordWithFilledUnknownCell(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("contracts.csv"),
+            "meter,address,tariff,discount\n7,2 High Street,,\n7,,,\n");
+
+    assertThat(readChanges(file, Long.class, Contract.class))
+        .containsExactly(INVALID, TableChange.createDeletion(7L));
+  }
+
+  @Test
   void keepsValidRowThatHasNothingButItsKey(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("notes.csv"), "meter,text\na,\n");
 

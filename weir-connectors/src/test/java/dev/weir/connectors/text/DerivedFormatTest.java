@@ -4,9 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
+import dev.weir.api.source.ProtobufSchema;
+import dev.weir.api.source.ProtobufSchema.Type;
+import java.time.DayOfWeek;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +72,57 @@ class DerivedFormatTest {
   void refusesTimeThatIsAmbiguousOrImpossible(String text) {
     assertThatThrownBy(() -> decodeOrder("{\"id\":1,\"time\":\"" + text + "\"}"))
         .hasMessageContaining("time is not a date and a time with an offset");
+  }
+
+  record Zeros(double number, String text, long integer, List<Double> numbers) {}
+
+  @Test
+  void keepsSignOfNegativeZero() throws InvalidRecordException {
+    byte[] bytes = "{\"number\":-0,\"text\":-0,\"integer\":-0,\"numbers\":[-0,0]}".getBytes(UTF_8);
+    assertThat(
+            new JsonRecordDecoder<>(InputFormat.forRecord(Zeros.class))
+                .decodeRecord(bytes, 0, bytes.length))
+        .isEqualTo(new Zeros(-0.0, "-0", 0, List.of(-0.0, 0.0)));
+  }
+
+  sealed interface Transfer {}
+
+  record Deposit(long account, long cents) implements Transfer {}
+
+  record Withdrawal(long cents, long account) implements Transfer {}
+
+  @Test
+  void refusesSealedRecordsWithEqualFields() {
+    assertThatThrownBy(() -> InputFormat.forSealedInterface(Transfer.class))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("Deposit and Withdrawal both have the fields");
+  }
+
+  record Line(@Nullable DayOfWeek day) {}
+
+  record Invoice(Map<String, Line> lines, List<Double> rates) {}
+
+  @Test
+  void refusesProtobufFieldOfAnotherType() {
+    ProtobufSchema line = new ProtobufSchema().withField(Type.STRING, "day", 1);
+    assertThat(createInvoiceFormat(line, Type.FLOAT).getProtobufSchema()).isPresent();
+    assertThatThrownBy(() -> createInvoiceFormat(line, Type.INT64))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("rates is declared as repeated INT64");
+    assertThatThrownBy(
+            () ->
+                createInvoiceFormat(
+                    new ProtobufSchema().withField(Type.INT32, "day", 1), Type.FLOAT))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContainingAll("day is declared as INT32", "read a Protobuf enum as an int");
+  }
+
+  private static InputFormat<Invoice> createInvoiceFormat(ProtobufSchema line, Type rateType) {
+    return InputFormat.forRecord(Invoice.class)
+        .withProtobufSchema(
+            new ProtobufSchema()
+                .withMapField(Type.STRING, line, "lines", 1)
+                .withRepeatedField(rateType, "rates", 2));
   }
 
   private static Order decodeOrder(String json) throws InvalidRecordException {

@@ -67,13 +67,15 @@ final class CsvScanner {
       }
       for (int index = 0; index < candidates.length(); index++) {
         separator = candidates.substring(index, index + 1);
-        List<String> names = parseNames(line);
+        ContinuationReader text = new ContinuationReader(LineFiles.removeByteOrderMark(line));
+        List<String> names = parseNames(text);
         List<String> missingNames =
             fieldNames.stream().filter(name -> !names.contains(name)).toList();
         if (missingNames.isEmpty()) {
           setHeader(names);
           return;
         }
+        text.unreadContinuation();
         if (fewestMissingNames == null || missingNames.size() < fewestMissingNames.size())
           fewestMissingNames = missingNames;
       }
@@ -86,19 +88,25 @@ final class CsvScanner {
 
   private void scanRecords(Consumer<List<String>> action) throws IOException {
     for (String line = readLine(); line != null; line = readLine()) {
-      if ((LineFiles.isBlank(line) && !line.contains(separator)) || applyRecurringHeader(line))
-        continue;
-      List<String> cells = readRecord(line);
+      if (LineFiles.isBlank(line) && !line.contains(separator)) continue;
+      String text = LineFiles.removeByteOrderMark(line);
+      List<String> cells = readRecord(text);
+      if (applyRecurringHeader(text, cells)) continue;
       List<String> fields = new ArrayList<>(columns.length);
       if (!cells.isEmpty()) for (int column : columns) fields.add(cells.get(column));
       action.accept(fields);
     }
   }
 
-  /** Returns whether {@code line} is a header, whose column order then applies. */
-  private boolean applyRecurringHeader(String line) throws IOException {
-    if (line.chars().noneMatch(Character::isLetter)) return false;
-    List<String> names = parseNames(LineFiles.removeByteOrderMark(line));
+  /**
+   * Returns whether {@code line}, or the record with {@code cells} that it starts, is a header,
+   * whose column order then applies.
+   */
+  private boolean applyRecurringHeader(String line, List<String> cells) throws IOException {
+    if (line.chars().noneMatch(character -> Character.isLetter(character) || character == '"'))
+      return false;
+    List<String> names =
+        convertToNames(cells.isEmpty() ? splitCells(line, new StringReader(line + "\n")) : cells);
     long nameCount = fieldNames.stream().filter(names::contains).count();
     if (nameCount < 2 || 2 * nameCount < fieldNames.size()) return false;
     if (nameCount < fieldNames.size() || names.size() != header.size()) {
@@ -120,10 +128,12 @@ final class CsvScanner {
     columns = fieldNames.stream().mapToInt(names::indexOf).toArray();
   }
 
-  private List<String> parseNames(String line) throws IOException {
-    return splitCells(line, new StringReader(line)).stream()
-        .map(name -> name.toLowerCase(Locale.ROOT))
-        .toList();
+  private List<String> parseNames(ContinuationReader text) throws IOException {
+    return convertToNames(splitCells(text.lines.getFirst(), text));
+  }
+
+  private static List<String> convertToNames(List<String> cells) {
+    return cells.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
   }
 
   /** Returns the cells of the record that starts with {@code firstLine}, or none. */
@@ -131,7 +141,7 @@ final class CsvScanner {
     ContinuationReader text = new ContinuationReader(firstLine);
     List<String> cells = splitCells(firstLine, text);
     if (cells.size() != header.size()) {
-      text.lines.subList(1, text.lines.size()).reversed().forEach(unreadLines::addFirst);
+      text.unreadContinuation();
       return List.of();
     }
     return LineFiles.exceedsRecordLimit(String.join("\n", text.lines)) ? List.of() : cells;
@@ -170,6 +180,10 @@ final class CsvScanner {
 
     ContinuationReader(String firstLine) {
       lines.add(firstLine);
+    }
+
+    void unreadContinuation() {
+      lines.subList(1, lines.size()).reversed().forEach(unreadLines::addFirst);
     }
 
     @Override

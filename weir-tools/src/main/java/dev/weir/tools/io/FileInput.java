@@ -52,7 +52,10 @@ record FileInput(List<Path> files) implements InputReader {
 
   private static void collectFiles(Path path, List<Path> files) throws IOException {
     if (!Files.isRegularFile(path)) {
-      for (Path entry : LineFiles.listEntries(path)) collectFiles(entry, files);
+      for (Path entry : LineFiles.listEntries(path)) {
+        // The job's output may be below its input.
+        if (!Files.isDirectory(entry.resolve("_commits-v1"))) collectFiles(entry, files);
+      }
     } else if (CSV_NAME.matcher(path.toString()).matches()
         || JSON_NAME.matcher(path.toString()).matches()) {
       files.add(path);

@@ -4,6 +4,8 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +20,23 @@ final class LineFiles {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
   private static final int MAX_RECORD_BYTES = 1 << 20;
 
+  /** Replaces bytes that are not UTF-8. No valid text has this unpaired surrogate. */
+  private static final char MALFORMED_MARK = '\uDFFF';
+
   private LineFiles() {}
+
+  /** Returns a decoder whose result {@link #hasMalformedBytes} can check. */
+  private static CharsetDecoder createDecoder() {
+    return StandardCharsets.UTF_8
+        .newDecoder()
+        .onMalformedInput(CodingErrorAction.REPLACE)
+        .replaceWith(String.valueOf(MALFORMED_MARK));
+  }
+
+  static boolean hasMalformedBytes(String text) {
+    return text.indexOf(MALFORMED_MARK) >= 0
+        && text.codePoints().anyMatch(code -> code == MALFORMED_MARK);
+  }
 
   /**
    * Returns the entries of {@code directory} in name order, except those named {@code .*} or {@code
@@ -52,8 +70,7 @@ final class LineFiles {
       BufferedReader reader =
           new BufferedReader(
               new InputStreamReader(
-                  isCompressed ? new GZIPInputStream(bytes, 1 << 16) : bytes,
-                  StandardCharsets.UTF_8));
+                  isCompressed ? new GZIPInputStream(bytes, 1 << 16) : bytes, createDecoder()));
       reader.mark(1);
       if (reader.read() != BYTE_ORDER_MARK.charAt(0)) reader.reset();
       return reader;

@@ -8,6 +8,9 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import dev.weir.api.ConfigurationException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -54,9 +57,19 @@ public final class ReadingDecoder {
     return createReading(values);
   }
 
+  static Reading decodeJson(byte[] bytes) {
+    try {
+      return decodeJson(
+          StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+    } catch (CharacterCodingException _) {
+      return Reading.MALFORMED;
+    }
+  }
+
   static Reading decodeJson(String text) {
+    if (LineFiles.hasMalformedBytes(text)) return Reading.MALFORMED;
     long[] values = createAbsentValues();
-    try (JsonParser parser = JSON.createParser(text)) {
+    try (JsonParser parser = JSON.createParser(LineFiles.removeByteOrderMark(text))) {
       if (parser.nextToken() != JsonToken.START_OBJECT) return Reading.MALFORMED;
       while (parser.nextToken() == JsonToken.FIELD_NAME) {
         int index = Reading.FIELD_NAMES.indexOf(parser.currentName());

@@ -4,7 +4,6 @@ import com.google.protobuf.CodedInputStream;
 import dev.weir.api.ConfigurationException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -45,7 +44,7 @@ public enum ValueFormat {
     if (value == null) return Reading.MALFORMED;
     return switch (this) {
       case PROTOBUF -> ReadingDecoder.decodeProtobuf(value);
-      case JSON -> ReadingDecoder.decodeJson(new String(value, StandardCharsets.UTF_8));
+      case JSON -> ReadingDecoder.decodeJson(value);
       case CONFLUENT_PROTOBUF -> PROTOBUF.decodeValue(removeMessageIndexes(removePrefix(value)));
       case CONFLUENT_JSON -> JSON.decodeValue(removePrefix(value));
     };

@@ -1,5 +1,6 @@
 package dev.weir.tools.io;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -163,6 +164,45 @@ class FileInputTest {
     writeFile("b.jsonl", "{\"meter_id\":1,\"note\":\"" + note.replace('\n', 'x') + "\"}");
 
     assertThat(readMeterIds()).containsExactly(List.of(INVALID, 2L), List.of(INVALID));
+  }
+
+  @Test
+  void findsHeadersWithQuotedLineBreak() throws IOException {
+    writeFile(
+        "a.csv",
+        "row,\"Site\n(internal)\",%1$s\n,,1,,,,\n%1$s,row,\"Site\n(internal)\"\n2,,,,,,\n"
+            .formatted(HEADER));
+
+    assertThat(readMeterIds().getFirst()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void skipsByteOrderMarkOfEachRecord() throws IOException {
+    writeFile("a.csv", HEADER + "\n\uFEFF1,,,,\n\uFEFF\"2\",,,,\n\uFEFF\n");
+    writeFile("b.jsonl", "\n\uFEFF{\"meter_id\":3}");
+
+    assertThat(readMeterIds()).containsExactly(List.of(1L, 2L, INVALID), List.of(3L));
+    assertThat(ValueFormat.JSON.decodeValue("\uFEFF{\"meter_id\":4}".getBytes(UTF_8)).meterId())
+        .isEqualTo(4);
+  }
+
+  @Test
+  void invalidatesJsonThatIsNotUtf8() throws IOException {
+    byte[] latin1 = "{\"meter_id\":1,\"site\":\"Caf\u00e9\"}".getBytes(ISO_8859_1);
+    Files.write(directory.resolve("a.jsonl"), latin1);
+    writeFile("b.jsonl", "{\"meter_id\":2,\"site\":\"\uFFFD\uD83F\uDFFF\"}");
+
+    assertThat(readMeterIds()).containsExactly(List.of(INVALID), List.of(2L));
+    assertThat(ValueFormat.JSON.decodeValue(latin1)).isEqualTo(Reading.MALFORMED);
+  }
+
+  @Test
+  void skipsOutputBelowInput() throws IOException {
+    writeFile("a.jsonl", "{\"meter_id\":1}");
+    writeFile("bills/checkpoint-000000000001/commit.json", "{}");
+    Files.createDirectory(directory.resolve("bills/_commits-v1"));
+
+    assertThat(readMeterIds()).containsExactly(List.of(1L));
   }
 
   private List<List<Long>> readMeterIds() throws IOException {

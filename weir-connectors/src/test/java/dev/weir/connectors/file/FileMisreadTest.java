@@ -1,0 +1,215 @@
+package dev.weir.connectors.file;
+
+import static dev.weir.connectors.file.SourceDriver.assertRefused;
+import static dev.weir.connectors.file.SourceDriver.createSource;
+import static dev.weir.connectors.file.SourceDriver.readPartitions;
+import static dev.weir.connectors.file.SourceDriver.writeFile;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.ReadStatus;
+import dev.weir.api.source.RecordConsumer;
+import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
+import dev.weir.connectors.file.SourceDriver.RecordList;
+import dev.weir.connectors.text.TestFormats;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files whose records could be dropped, merged, repeated or cut short. */
+class FileMisreadTest {
+  @TempDir Path directory;
+
+  record Text(String text) {}
+
+  record Entry(String key, String value) {}
+
+  record Cells(String first, @Nullable String second, @Nullable Long third) {}
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "row,\"Site\n(internal)\",id,amount\n1,mill,3,4\n",
+        "id;amount;\"Site\r\n(internal)\"\n3;4;mill\n",
+        "\"Export\nid,amount,note\n3,4,\"mill\"\n",
+        "\"a\nb\",id,amount\nid,amount,\"a\nb\"\n3,4,mill\n"
+      })
+  void findsHeaderWithQuotedLineBreak(String content) throws IOException {
+    assertThat(readPartitions(writeFile(directory.resolve("a.csv"), content)).getFirst())
+        .containsExactly("0:3/4");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          id,kind,text~1,note,a~2,text,b~3,note,c      | a b c
+          id,kind,text~1,note,text~2,TEXT,text~3,x,c   | text text c
+          text~a~Text~c                                | a Text c
+          ,text~0,a~text,~b,1~,text~2,c                | a b c
+          id,kind,text~1,note,a~text,ID,kind~b,2,note  | a b
+          """)
+  void takesOneNameAloneForData(String lines, String expectedTexts) throws IOException {
+    assertThat(readRecords(Text.class, "a.csv", lines.replace('~', '\n')))
+        .map(Text::text)
+        .containsExactly(expectedTexts.split(" "));
+  }
+
+  @Test
+  void haltsAtValidRecordThatNamesEveryField() {
+    assertThatThrownBy(() -> readRecords(Entry.class, "a.csv", "a,b,key,value\nkey,value,1,2\n"))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("is a valid record, but could also be a second CSV header");
+  }
+
+  @Test
+  void acceptsRenamedUnknownColumnInLineThatIsNoRecord() throws IOException {
+    Path file = writeFile(directory.resolve("a.csv"), "id,amount,a\n1,2,x\nb,amount,id\nx,4,3\n");
+    assertThat(readPartitions(file).getFirst()).containsExactly("0:1/2", "1:3/4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {'\t', '|'})
+  void haltsAtQuotesThatCouldMergeRows(char separator) throws IOException {
+    String header = "key,note,value\n";
+    String merged = header + "1,\"Old Mill,100\n2,ada,100\n3,Records 12\",7\n";
+    assertThatThrownBy(() -> readRecords(Entry.class, "a.tsv", merged.replace(',', separator)))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("from byte 15 to byte 57 are one record if quotes enclose cells");
+    String quoted = header + "1,\"Old\nMill\",100\n";
+    assertThat(readRecords(Entry.class, "b.tsv", quoted.replace(',', separator)))
+        .containsExactly(new Entry("1", "100"));
+  }
+
+  @Test
+  void keepsQuotedWhiteSpaceOfStringsOnly() throws IOException {
+    assertThat(
+            readRecords(
+                Cells.class, "a.csv", "first,second,third\n\" \",\"\n\",\" \"\n a ,  ,\"\"\n"))
+        .containsExactly(new Cells(" ", "\n", null), new Cells("a", null, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesFileThatIsReachedTwice(boolean isSymbolic) throws IOException {
+    Path file = writeFile(directory.resolve("a.csv"), "id,amount\n1,2\n");
+    if (isSymbolic) Files.createSymbolicLink(directory.resolve("latest.csv"), file);
+    else Files.createLink(directory.resolve("latest.csv"), file);
+    assertRefused(directory, List.of(), "latest.csv are one file");
+  }
+
+  @Test
+  void refusesUnterminatedLineOnlyWhileFileIsBeingWritten() throws IOException {
+    Path file = directory.resolve("a.csv");
+    try (OutputStream writer = Files.newOutputStream(file)) {
+      writer.write("id,amount\n1,24".getBytes(UTF_8));
+      assertRefused(file, List.of(), "process " + ProcessHandle.current().pid() + " has it open");
+      writer.write("690".getBytes(UTF_8));
+    }
+    try (InputStream _ = Files.newInputStream(file)) {
+      assertThat(readPartitions(file).getFirst()).containsExactly("0:1/24690");
+    }
+  }
+
+  @Test
+  void resumesWithOutputBelowInput() throws IOException {
+    writeFile(directory.resolve("a.csv"), "id,amount\n1,2\n");
+    List<PartitionPosition> positions = createSource(directory).discoverPartitions(List.of());
+    Path checkpoint = Files.createDirectories(directory.resolve("out/checkpoint-000000000001"));
+    writeFile(checkpoint.resolve("commit.json"), "{}");
+    assertRefused(directory, positions, "commit.json was added");
+    Files.createDirectory(directory.resolve("out/_commits-v1"));
+    assertThat(createSource(directory).discoverPartitions(positions)).isEqualTo(positions);
+  }
+
+  @Test
+  void haltsAtFinishedFileThatVersion1Misread() throws IOException {
+    Path file = writeFile(directory.resolve("a.csv"), "id,amount\namount,id\n2,1\n");
+    String details =
+        "file/1 %1$d %1$d 0 0 %2$d a.csv"
+            .formatted(Files.size(file), FileFingerprint.computeFingerprint(file).checksum());
+    List<PartitionPosition> positions = List.of(new PartitionPosition(0, 2, true, details));
+    assertThatThrownBy(() -> createSource(directory).checkFinishedPartitions(positions))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("an earlier release misread the record at byte 20");
+  }
+
+  /** Each file has 20 MiB between the start of its second record and what decides about it. */
+  @ParameterizedTest
+  @CsvSource({"a.csv, 3\"", "a.csv.gz, 3\"", "a.csv, 3", "a.csv.gz, 3"})
+  void returnsDuringSearchForDistantRecord(String fileName, String recordStart) throws Exception {
+    String filler = recordStart.length() == 1 ? " ".repeat(20 << 20) : "\n".repeat(20 << 20);
+    String content =
+        "id,amount\n1,2\n" + recordStart.replace("\"", ",\"") + filler + "\namount,id\n6,5\n";
+    Source<String> source =
+        new FileSource<>(
+            writeFile(directory.resolve(fileName), content), TestFormats.ID_AND_AMOUNT);
+    Semaphore notifications = new Semaphore(0);
+    int[] offerCount = {0};
+    RecordList consumer = new RecordList(() -> offerCount[0]++ % 2 == 0);
+    List<PartitionPosition> waitingPositions = new ArrayList<>();
+    try (SourceReader<String> reader =
+        source.openReader(source.discoverPartitions(List.of()), notifications::release)) {
+      for (ReadStatus status = null; status != ReadStatus.FINISHED; ) {
+        status = reader.readRecords(0, 100, consumer);
+        if (status != ReadStatus.FETCHING) continue;
+        waitingPositions.add(reader.getPosition(0));
+        notifications.acquire();
+      }
+    }
+    assertThat(consumer.records).containsExactly("0:1/2", "1:invalid", "2:5/6");
+    assertThat(waitingPositions.getFirst().offset()).isEqualTo(1);
+    RecordList remainder = new RecordList(() -> true);
+    try (SourceReader<String> reader =
+        source.openReader(waitingPositions.subList(0, 1), notifications::release)) {
+      for (ReadStatus status = null; status != ReadStatus.FINISHED; ) {
+        status = reader.readRecords(0, 100, remainder);
+        if (status == ReadStatus.FETCHING) notifications.acquire();
+      }
+    }
+    assertThat(remainder.records).containsExactly("1:invalid", "2:5/6");
+  }
+
+  private <T extends Record> List<T> readRecords(Class<T> type, String fileName, String content)
+      throws IOException {
+    Source<T> source =
+        new FileSource<>(
+            writeFile(directory.resolve(fileName), content), InputFormat.forRecord(type));
+    List<T> records = new ArrayList<>();
+    try (SourceReader<T> reader =
+        source.openReader(source.discoverPartitions(List.of()), () -> {})) {
+      reader.readRecords(
+          0,
+          100,
+          new RecordConsumer<>() {
+            @Override
+            public boolean acceptRecord(long offset, T record) {
+              return records.add(record);
+            }
+
+            @Override
+            public boolean acceptInvalidRecord(long offset, String detail) {
+              throw new AssertionError("Invalid record at offset=" + offset + ": " + detail);
+            }
+          });
+    }
+    return records;
+  }
+}
