@@ -42,6 +42,7 @@ public final class KafkaCluster implements AutoCloseable {
     private final Path directory;
     private final Map<String, String> protocolsByListener = new LinkedHashMap<>();
     private final Map<String, String> properties = new LinkedHashMap<>();
+    private final Map<Integer, Map<String, String>> propertiesByBroker = new LinkedHashMap<>();
     private List<String> jvmOptions = List.of("-Xmx1g", "-XX:+UseSerialGC");
     private int brokerCount = 1;
     private int firstPort;
@@ -82,6 +83,14 @@ public final class KafkaCluster implements AutoCloseable {
     /** Adds or overrides broker properties. */
     public Builder addProperties(Map<String, String> brokerProperties) {
       properties.putAll(brokerProperties);
+      return this;
+    }
+
+    /** Adds or overrides properties of the broker {@code brokerIndex} alone. */
+    public Builder addBrokerProperties(int brokerIndex, Map<String, String> brokerProperties) {
+      propertiesByBroker
+          .computeIfAbsent(brokerIndex, _ -> new LinkedHashMap<>())
+          .putAll(brokerProperties);
       return this;
     }
 
@@ -194,6 +203,7 @@ public final class KafkaCluster implements AutoCloseable {
     properties.put("socket.send.buffer.bytes", "-1");
     properties.put("socket.receive.buffer.bytes", "-1");
     properties.putAll(builder.properties);
+    properties.putAll(builder.propertiesByBroker.getOrDefault(index, Map.of()));
     return properties;
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
@@ -25,7 +26,6 @@ import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
@@ -198,11 +198,32 @@ public final class BrokerClient implements AutoCloseable {
     }
   }
 
-  /** Looks up {@code topicNames} on any broker. It never creates a topic. */
+  /**
+   * Looks up {@code topicNames} on all brokers, and returns the newest response that arrives within
+   * a second of the first. It serves to route requests, and never creates a topic.
+   */
   public MetadataResponse fetchMetadata(List<String> topicNames, Duration timeout)
       throws IOException {
-    return executeOnAnyBroker(
-        new MetadataRequest.Builder(topicNames, false), MetadataResponse.class, timeout);
+    return new MetadataLookup(this, topicNames, timeout).fetchNewest();
+  }
+
+  /**
+   * Like {@link #fetchMetadata}, for a decision that is stored or that halts. It waits until the
+   * leader and the brokers that have answered are a majority of each partition's in-sync replicas,
+   * so the leaders have the records that Kafka confirmed before the call. That a topic is missing
+   * takes a majority of the brokers.
+   *
+   * @throws IOException if too few brokers answer within {@code timeout}
+   */
+  public MetadataResponse fetchConfirmedMetadata(List<String> topicNames, Duration timeout)
+      throws IOException {
+    return new MetadataLookup(this, topicNames, timeout).fetchConfirmed();
+  }
+
+  /** Polls the network for {@code durationMillis}, unless the requests are aborted. */
+  public void waitForMillis(long durationMillis) throws IOException {
+    long deadlineMillis = TIME.milliseconds() + durationMillis;
+    while (TIME.milliseconds() < deadlineMillis) pollNetwork(deadlineMillis - TIME.milliseconds());
   }
 
   /**
@@ -288,17 +309,25 @@ public final class BrokerClient implements AutoCloseable {
     return location;
   }
 
-  /** Returns the preferred broker, the bootstrap servers, and other known brokers. */
+  /** Returns the broker whose response to a request for any broker was used last. */
+  Node getPreferredBroker() {
+    return Objects.requireNonNull(preferredBroker);
+  }
+
+  /**
+   * Returns the preferred broker, the other known brokers, and last the other bootstrap servers,
+   * which may be fenced.
+   */
   private List<Node> listCandidateBrokers() {
     Map<String, Node> brokersByAddress = new LinkedHashMap<>();
     if (preferredBroker != null) {
       brokersByAddress.put(formatAddress(preferredBroker), preferredBroker);
     }
+    knownBrokers.forEach(broker -> brokersByAddress.putIfAbsent(formatAddress(broker), broker));
     for (InetSocketAddress server : location.servers()) {
       Node broker = new Node(-1, server.getHostString(), server.getPort());
       brokersByAddress.putIfAbsent(formatAddress(broker), broker);
     }
-    knownBrokers.forEach(broker -> brokersByAddress.putIfAbsent(formatAddress(broker), broker));
     return List.copyOf(brokersByAddress.values());
   }
 
@@ -427,7 +456,8 @@ public final class BrokerClient implements AutoCloseable {
     return new IOException("the request to " + formatAddress(node) + " timed out");
   }
 
-  private static String formatAddress(Node node) {
+  /** Returns {@code HOST:PORT}. */
+  public static String formatAddress(Node node) {
     return KafkaLocation.formatAddress(node.host(), node.port());
   }
 }

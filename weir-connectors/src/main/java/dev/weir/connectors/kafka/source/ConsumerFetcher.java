@@ -92,6 +92,13 @@ final class ConsumerFetcher extends Fetcher {
   private final StallDetector stallDetector = new StallDetector();
   private ConsumerRecords<byte[], byte[]> heldRecords = ConsumerRecords.empty();
   private boolean isVerified;
+
+  /** The addresses of the brokers in the latest metadata, or else the location's servers. */
+  private List<String> liveServers;
+
+  /** The addresses from which the consumer may have taken its metadata. */
+  private final Set<String> consumerServers = new HashSet<>();
+
   private volatile KafkaConsumer<byte[], byte[]> consumer;
 
   ConsumerFetcher(
@@ -108,6 +115,7 @@ final class ConsumerFetcher extends Fetcher {
     valueDeserializer = new BoundedDeserializer(partitionFetchBytes, maxRecordBytes);
     this.location = location;
     this.config = config;
+    liveServers = List.of(location.getBootstrapServers().split(",", -1));
     client = new BrokerClient(location, config);
     inspector = new TopicInspector(client, location);
     try {
@@ -164,7 +172,7 @@ final class ConsumerFetcher extends Fetcher {
   void fetchOnce() {
     try {
       if (!isVerified) {
-        inspector.verifyTopic(listUnfinishedPositions());
+        verifyTopic();
         isVerified = true;
       }
       queueHeldRecords();
@@ -200,6 +208,7 @@ final class ConsumerFetcher extends Fetcher {
   }
 
   private KafkaConsumer<byte[], byte[]> createConsumer(Map<String, Object> properties) {
+    properties.put("bootstrap.servers", String.join(",", liveServers));
     properties.putIfAbsent("max.poll.records", 2_000);
     properties.putIfAbsent("max.partition.fetch.bytes", partitionFetchBytes);
     // One paused partition keeps the whole response in memory.
@@ -215,6 +224,8 @@ final class ConsumerFetcher extends Fetcher {
     KafkaConsumer<byte[], byte[]> created =
         new KafkaConsumer<>(properties, new ListeningDeserializer(), valueDeserializer);
     new DecompressionLimit(maxRecordBytes).limitConsumer(created);
+    consumerServers.clear();
+    consumerServers.addAll(liveServers);
     return created;
   }
 
@@ -249,6 +260,7 @@ final class ConsumerFetcher extends Fetcher {
       inspector.describeTopic(listUnfinishedPositions()); // A recreated topic is the real cause.
       throw translateFailure(exception);
     } catch (IllegalStateException exception) { // The consumer's answer to an unusual error code.
+      LOG.warn("Replacing the consumer of {}: {}", location, exception.getMessage());
       replaceConsumer();
       throw new IOException(exception.getMessage(), exception);
     } finally {
@@ -321,7 +333,7 @@ final class ConsumerFetcher extends Fetcher {
     if (idleQueues.isEmpty()) {
       return;
     }
-    TopicMetadata metadata = inspector.verifyTopic(listUnfinishedPositions());
+    TopicMetadata metadata = verifyTopic();
     List<Integer> partitions =
         idleQueues.stream().map(queue -> queue.getFetchPosition().getPartition()).toList();
     idleQueues.forEach(queue -> activityMillisByQueue.put(queue, nowMillis));
@@ -339,10 +351,24 @@ final class ConsumerFetcher extends Fetcher {
       if (endOffsets.getOrDefault(position.partition(), 0L) <= position.offset()) {
         recordActivity(queue);
       } else if (stallDetector.detectStall(position.partition(), nowMillis)) {
+        LOG.warn(
+            "Replacing the consumer of {}, which does not return the available records", location);
         replaceConsumer();
         return;
       }
     }
+  }
+
+  /**
+   * Also replaces a consumer that knows a broker which has left the cluster. A fenced broker
+   * answers its fetches and look-ups as if it still were the leader.
+   */
+  private TopicMetadata verifyTopic() throws IOException {
+    TopicMetadata metadata = inspector.verifyTopic(listUnfinishedPositions());
+    liveServers = metadata.brokers().stream().map(BrokerClient::formatAddress).toList();
+    consumerServers.addAll(liveServers);
+    if (!liveServers.containsAll(consumerServers)) replaceConsumer();
+    return metadata;
   }
 
   private void recordActivity(PartitionQueue queue) {
@@ -351,7 +377,6 @@ final class ConsumerFetcher extends Fetcher {
   }
 
   private void replaceConsumer() throws IOException {
-    LOG.warn("Replacing the consumer of {}, which does not return the available records", location);
     KafkaConsumer<byte[], byte[]> stalledConsumer = consumer;
     consumer = config.createClient(location, this::createConsumer);
     stalledConsumer.close(CloseOptions.timeout(Duration.ZERO));

@@ -37,6 +37,12 @@ final class DirectFetcher extends Fetcher {
   /** Spreads the periodic refreshes, so that the first one serves all readers of the process. */
   private static final long REFRESH_JITTER_MILLIS = 3_000;
 
+  /**
+   * How old the metadata may be while a partition has been idle for as long. A leader that is cut
+   * off from its cluster answers with no records and no error.
+   */
+  private static final long IDLE_REFRESH_MILLIS = 5_000;
+
   /** How long the socket collects a response that no task waits for, so that it takes few reads. */
   private static final long READ_DELAY_NANOS = 2_000_000;
 
@@ -44,11 +50,16 @@ final class DirectFetcher extends Fetcher {
 
   private final ReceiveBufferPool receivePool;
   private final BrokerClient client;
+
+  /** Has connections of its own, on which no request waits behind a fetch. */
+  private final BrokerClient inspectorClient;
+
   private final TopicInspector inspector;
   private final InputMemory memory;
   private final List<PartitionFetchState> partitions;
   private final Map<Node, BrokerFetchState> brokersByNode = new HashMap<>();
   private long nextRefreshMillis;
+  private long idleRefreshMillis;
   private long backoffMillis = MIN_BACKOFF_MILLIS;
 
   DirectFetcher(
@@ -67,12 +78,19 @@ final class DirectFetcher extends Fetcher {
             BrokerFetchState.MAX_RESPONSE_RECORD_BYTES, (long) partitionFetchBytes * queues.size());
     receivePool = new ReceiveBufferPool(memory, (int) recordBytes + RESPONSE_HEADER_BYTES);
     client = new BrokerClient(location, config, receivePool);
-    inspector = new TopicInspector(client, location);
+    try {
+      inspectorClient = new BrokerClient(location, config);
+    } catch (IOException | RuntimeException exception) {
+      client.close();
+      throw exception;
+    }
+    inspector = new TopicInspector(inspectorClient, location);
   }
 
   @Override
   void fetchOnce() {
-    if (getNowMillis() >= nextRefreshMillis) {
+    if (getNowMillis() >= nextRefreshMillis
+        || (getNowMillis() >= idleRefreshMillis && hasIdlePartition())) {
       refreshLeaders();
     }
     if (isOnlyPrefetching()) {
@@ -98,7 +116,6 @@ final class DirectFetcher extends Fetcher {
     } catch (IOException _) {
       return; // The fetcher is closing, or the next poll fails each request that was in flight.
     }
-    // Handling a response may poll the network again, and so complete another.
     while (handleCompletedFetch()) {}
     client.releaseReceiveBuffers();
     if (receivePool.getRefusedBytes() > memory.maxBatchBytes) {
@@ -123,11 +140,13 @@ final class DirectFetcher extends Fetcher {
   @Override
   void abortRequests() {
     client.abortRequests();
+    inspectorClient.abortRequests();
   }
 
   @Override
   void closeClients() {
     client.close();
+    inspectorClient.close();
     receivePool.close();
   }
 
@@ -160,19 +179,31 @@ final class DirectFetcher extends Fetcher {
     return isFetching;
   }
 
+  private boolean hasIdlePartition() {
+    long nowMillis = getNowMillis();
+    for (PartitionFetchState partition : partitions) {
+      if (!partition.queue.hasBacklog()
+          && !partition.position.isFinished()
+          && nowMillis - partition.lastBatchMillis >= IDLE_REFRESH_MILLIS) return true;
+    }
+    return false;
+  }
+
   private void refreshLeaders() {
     Map<Integer, Leader> leadersByPartition = Map.of();
     String failure = "it has no leader";
-    long expiryMillis = getNowMillis() + MetadataCache.MAX_AGE_MILLIS;
+    long fetchedMillis = getNowMillis();
     try {
       MetadataCache.Entry entry = inspector.verifyTopicWithCache(listUnfinishedPositions());
       leadersByPartition = entry.metadata().leadersByPartition();
-      expiryMillis = entry.expiryMillis();
-      client.selectRandomBroker();
+      fetchedMillis = entry.fetchedMillis();
     } catch (IOException exception) {
       failure = exception.getMessage();
+      fetchedMillis = getNowMillis();
     }
-    nextRefreshMillis = expiryMillis + ThreadLocalRandom.current().nextLong(REFRESH_JITTER_MILLIS);
+    long jitterMillis = ThreadLocalRandom.current().nextLong(REFRESH_JITTER_MILLIS);
+    nextRefreshMillis = fetchedMillis + MetadataCache.MAX_AGE_MILLIS + jitterMillis;
+    idleRefreshMillis = fetchedMillis + IDLE_REFRESH_MILLIS + jitterMillis;
     for (PartitionFetchState partition : partitions) {
       if (!partition.position.isFinished()) {
         assignLeader(partition, leadersByPartition.get(partition.position.getPartition()), failure);

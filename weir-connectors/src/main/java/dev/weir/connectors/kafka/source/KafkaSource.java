@@ -101,10 +101,8 @@ public final class KafkaSource<T> implements Source<T> {
     List<KafkaPosition> decodedPositions = decodePositions(savedPositions);
     try (BrokerClient client = new BrokerClient(location, config)) {
       TopicInspector inspector = new TopicInspector(client, location);
+      if (savedPositions.isEmpty()) return waitForStartPositions(inspector);
       TopicMetadata metadata = inspector.describeTopic(decodedPositions);
-      if (savedPositions.isEmpty()) {
-        return waitForStartPositions(inspector, metadata);
-      }
       if (!isTable) inspector.checkCleanupPolicy();
       List<PartitionPosition> positions = new ArrayList<>(savedPositions);
       while (!isBounded && positions.size() < metadata.partitionCount()) {
@@ -168,10 +166,11 @@ public final class KafkaSource<T> implements Source<T> {
     return decodedPositions;
   }
 
-  private List<PartitionPosition> waitForStartPositions(
-      TopicInspector inspector, TopicMetadata firstMetadata) throws IOException {
+  private List<PartitionPosition> waitForStartPositions(TopicInspector inspector)
+      throws IOException {
+    TopicMetadata metadata = inspector.describeConfirmedTopic(List.of());
     long deadlineMillis = MonotonicTime.INSTANCE.milliseconds() + LEADER_TIMEOUT_MILLIS;
-    for (TopicMetadata metadata = firstMetadata; ; metadata = inspector.describeTopic(List.of())) {
+    for (; ; metadata = inspector.describeConfirmedTopic(List.of())) {
       try {
         if (!isTable) inspector.checkCleanupPolicy();
         return listStartPositions(inspector, metadata);

@@ -45,6 +45,9 @@ final class KafkaTableReader<T> implements SourceReader<T> {
   /** For each partition, an observation whose end offset the reader has not reached yet. */
   private final Map<Integer, Observation> targetsByPartition = new ConcurrentHashMap<>();
 
+  /** The lowest observed end of each partition. A deposed leader may report an earlier one. */
+  private final Map<Integer, Long> loadEndsByPartition = new ConcurrentHashMap<>();
+
   private final BitSet finishedPartitions = new BitSet();
   private final SourceReader<T> reader;
   private final Thread observerThread;
@@ -54,7 +57,8 @@ final class KafkaTableReader<T> implements SourceReader<T> {
       boolean isBounded,
       NonDecreasingClock clock,
       Observer observer,
-      ReaderOpener<T> opener)
+      ReaderOpener<T> opener,
+      Runnable dataListener)
       throws IOException {
     this.isBounded = isBounded;
     Observation first = observer.observeTopic();
@@ -72,7 +76,7 @@ final class KafkaTableReader<T> implements SourceReader<T> {
         Thread.ofPlatform()
             .daemon()
             .name("weir-kafka-table-observer")
-            .start(() -> observeUntilClosed(observer, first));
+            .start(() -> observeUntilClosed(observer, first, dataListener));
   }
 
   /**
@@ -85,7 +89,10 @@ final class KafkaTableReader<T> implements SourceReader<T> {
     if (finishedPartitions.get(partition)) return ReadStatus.FINISHED;
     ReadStatus status = reader.readRecords(partition, maxRecordCount, consumer);
     advanceWindow(partition);
-    if (!isBounded || status != ReadStatus.CAUGHT_UP) return status;
+    if (status != ReadStatus.CAUGHT_UP) return status;
+    if (reader.getPosition(partition).offset() < loadEndsByPartition.getOrDefault(partition, 0L))
+      return ReadStatus.FETCHING;
+    if (!isBounded) return status;
     finishedPartitions.set(partition);
     return ReadStatus.FINISHED;
   }
@@ -133,6 +140,9 @@ final class KafkaTableReader<T> implements SourceReader<T> {
   }
 
   private synchronized void recordObservation(Observation observation) {
+    observation
+        .endOffsets()
+        .forEach((each, end) -> loadEndsByPartition.merge(each, end, Math::min));
     long retentionMillis = observation.window().retentionMillis();
     windowsByPartition.replaceAll((_, window) -> window.limitRetention(retentionMillis));
     targetsByPartition.replaceAll(
@@ -141,7 +151,7 @@ final class KafkaTableReader<T> implements SourceReader<T> {
     windowsByPartition.keySet().forEach(each -> targetsByPartition.putIfAbsent(each, observation));
   }
 
-  private void observeUntilClosed(Observer observer, Observation first) {
+  private void observeUntilClosed(Observer observer, Observation first, Runnable dataListener) {
     Observation latest = first;
     while (true) {
       try {
@@ -152,6 +162,7 @@ final class KafkaTableReader<T> implements SourceReader<T> {
                 MAX_OBSERVATION_INTERVAL_MILLIS));
         latest = observer.observeTopic();
         recordObservation(latest);
+        dataListener.run(); // A truncation may have lowered the end that a load waits for.
       } catch (InterruptedException _) {
         return;
       } catch (IOException | RuntimeException exception) {

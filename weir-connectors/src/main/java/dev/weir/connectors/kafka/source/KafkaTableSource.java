@@ -79,7 +79,8 @@ public final class KafkaTableSource<T> implements Source<T> {
         clock,
         () -> observeTopic(positions, clock.getEpochMillis()),
         (starts, gapPolicy) ->
-            topic.openReader(starts, InputMemory.PROCESS, gapPolicy, dataListener));
+            topic.openReader(starts, InputMemory.PROCESS, gapPolicy, dataListener),
+        dataListener);
   }
 
   /**
@@ -114,7 +115,7 @@ public final class KafkaTableSource<T> implements Source<T> {
 
   private static TopicMetadata describeTopic(
       TopicInspector inspector, List<PartitionPosition> positions) throws IOException {
-    return inspector.describeTopic(
+    return inspector.describeConfirmedTopic(
         unwrapPositions(positions).stream().map(KafkaPosition::decodePosition).toList());
   }
 

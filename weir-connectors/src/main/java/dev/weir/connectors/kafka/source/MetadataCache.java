@@ -13,10 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class MetadataCache {
   static final MetadataCache PROCESS = new MetadataCache();
 
-  /** Finds a new leader even if the old one is cut off from its cluster and reports no error. */
   static final long MAX_AGE_MILLIS = 30_000;
 
-  record Entry(TopicMetadata metadata, long expiryMillis) {}
+  record Entry(TopicMetadata metadata, long fetchedMillis) {}
 
   /** The location selects the listener, and so the addresses of the brokers. */
   private record Key(String location, TopicIdentity topic) {}
@@ -25,12 +24,12 @@ final class MetadataCache {
 
   synchronized @Nullable Entry findEntry(
       KafkaLocation location, TopicIdentity topic, long nowMillis) {
-    entries.values().removeIf(entry -> entry.expiryMillis() <= nowMillis);
+    entries.values().removeIf(entry -> entry.fetchedMillis() + MAX_AGE_MILLIS <= nowMillis);
     return entries.get(new Key(location.toString(), topic));
   }
 
   synchronized Entry addEntry(KafkaLocation location, TopicMetadata metadata, long nowMillis) {
-    Entry entry = new Entry(metadata, nowMillis + MAX_AGE_MILLIS);
+    Entry entry = new Entry(metadata, nowMillis);
     entries.put(new Key(location.toString(), metadata.identity()), entry);
     return entry;
   }

@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.source;
 
+import dev.weir.connectors.kafka.MonotonicTime;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.apache.kafka.common.Uuid;
@@ -20,6 +21,9 @@ final class PartitionFetchState {
 
   /** Set by a failure. The partition is fetched again after the next metadata refresh. */
   boolean isSuspended;
+
+  /** When the last batch arrived, or else when the reader opened. */
+  long lastBatchMillis = MonotonicTime.INSTANCE.milliseconds();
 
   private final Uuid topicId;
   private final int fetchBytes;
@@ -59,6 +63,7 @@ final class PartitionFetchState {
     if (range.lengthBytes() == 0) {
       return false;
     }
+    lastBatchMillis = MonotonicTime.INSTANCE.milliseconds();
     if (queue.reserveChunk(arrays.computeLength(range.lengthBytes()))) {
       queue.addChunk(
           new BatchChunk(

@@ -71,15 +71,32 @@ final class TopicInspector {
     this.topicName = location.name();
   }
 
-  /** Returns the topic's metadata, after checking that {@code positions} belong to the topic. */
+  /**
+   * Returns metadata for routing requests, after checking that {@code positions} belong to the
+   * topic. It halts only on {@link #describeConfirmedTopic confirmed} metadata.
+   */
   TopicMetadata describeTopic(List<KafkaPosition> positions) throws IOException {
+    TopicMetadata metadata =
+        parseMetadata(client.fetchMetadata(List.of(topicName), REQUEST_TIMEOUT), positions);
+    return metadata != null && findMismatch(metadata, positions) == null
+        ? metadata
+        : describeConfirmedTopic(positions);
+  }
+
+  /**
+   * Like {@link #describeTopic}, for offsets that are stored or that halt the job: the leaders have
+   * the records that Kafka confirmed before the call.
+   */
+  TopicMetadata describeConfirmedTopic(List<KafkaPosition> positions) throws IOException {
     long deadlineMillis = Long.MAX_VALUE;
     while (true) {
-      MetadataResponse response = client.fetchMetadata(List.of(topicName), REQUEST_TIMEOUT);
+      MetadataResponse response =
+          client.fetchConfirmedMetadata(List.of(topicName), REQUEST_TIMEOUT);
       TopicMetadata metadata = parseMetadata(response, positions);
       String mismatch =
           metadata == null ? describeMissingTopic(positions) : findMismatch(metadata, positions);
       if (metadata != null && mismatch == null) {
+        MetadataCache.PROCESS.addEntry(location, metadata, MonotonicTime.INSTANCE.milliseconds());
         return metadata;
       }
       long nowMillis = MonotonicTime.INSTANCE.milliseconds();
@@ -87,7 +104,6 @@ final class TopicInspector {
       if (nowMillis >= deadlineMillis) {
         throw new JobHaltedException(Objects.requireNonNull(mismatch));
       }
-      client.selectRandomBroker();
       waitBeforeRetry();
     }
   }
@@ -217,7 +233,7 @@ final class TopicInspector {
    */
   JobHaltedException diagnoseOutOfRange(KafkaPosition position) throws IOException {
     int partition = position.partition();
-    TopicMetadata metadata = describeTopic(List.of(position));
+    TopicMetadata metadata = describeConfirmedTopic(List.of(position));
     long firstOffset =
         listOffsets(metadata, List.of(partition), ListOffsetsRequest.EARLIEST_TIMESTAMP)
             .getOrDefault(partition, 0L);
@@ -225,7 +241,7 @@ final class TopicInspector {
       return InputFailures.createDeleted(topicName, partition, position.offset(), firstOffset);
     }
     if (position.offset()
-        < listOffsets(metadata, List.of(partition), ListOffsetsRequest.LATEST_TIMESTAMP)
+        <= listOffsets(metadata, List.of(partition), ListOffsetsRequest.LATEST_TIMESTAMP)
             .getOrDefault(partition, 0L)) {
       throw new IOException(
           "the leader has offset=%d, but cannot serve it yet".formatted(position.offset()));
@@ -275,12 +291,7 @@ final class TopicInspector {
 
   /** Waits for a short time, unless the client's requests are aborted. */
   void waitBeforeRetry() throws IOException {
-    long deadlineMillis = MonotonicTime.INSTANCE.milliseconds() + RETRY_DELAY_MILLIS;
-    for (long remainingMillis = RETRY_DELAY_MILLIS;
-        remainingMillis > 0;
-        remainingMillis = deadlineMillis - MonotonicTime.INSTANCE.milliseconds()) {
-      client.pollNetwork(remainingMillis);
-    }
+    client.waitForMillis(RETRY_DELAY_MILLIS);
   }
 
   /** Returns null if the topic does not exist. */

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Node;
 
-/** One broker's view of a topic. A partition without a leader is not in the map. */
+/** The newest view of a topic. A partition without a leader is not in the map. */
 record TopicMetadata(
     TopicIdentity identity,
     int partitionCount,

@@ -27,12 +27,17 @@ import org.apache.kafka.common.serialization.StringSerializer;
 final class TestTopic {
   static final List<String> READER_NAMES = List.of("direct", "consumer");
 
-  final String name = "topic-" + UUID.randomUUID();
+  final String name;
 
   private final String bootstrapServers;
   private final Admin admin;
 
   TestTopic(String bootstrapServers, Admin admin) {
+    this(bootstrapServers, admin, "topic-" + UUID.randomUUID());
+  }
+
+  TestTopic(String bootstrapServers, Admin admin, String name) {
+    this.name = name;
     this.bootstrapServers = bootstrapServers;
     this.admin = admin;
   }

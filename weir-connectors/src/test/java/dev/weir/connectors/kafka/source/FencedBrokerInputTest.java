@@ -1,0 +1,137 @@
+package dev.weir.connectors.kafka.source;
+
+import static dev.weir.connectors.kafka.source.TestTopic.READER_NAMES;
+import static dev.weir.connectors.kafka.source.TestTopic.generateValues;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.JobArguments;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.Source;
+import dev.weir.connectors.kafka.FenceableCluster;
+import dev.weir.connectors.kafka.KafkaConnectorFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The first server of the location has led the topic for 10 records, is fenced, and still answers.
+ * The new leader has 10 more records.
+ */
+final class FencedBrokerInputTest {
+  private static final Map<String, ReaderDriver> RUNNING_DRIVERS = new HashMap<>();
+  private static final List<String> RECORDS = new ArrayList<>();
+
+  private static FenceableCluster cluster;
+  private static TestTopic topic;
+  private static TestTopic recreatedTopic;
+  private static TestTopic newTopic;
+
+  @BeforeAll
+  static void fenceLeader(@TempDir Path directory) throws Exception {
+    cluster = new FenceableCluster(directory, Map.of());
+    String recreatedName;
+    try (Admin admin = cluster.createAdmin()) {
+      topic = new TestTopic(cluster.getAddress(0), admin);
+      topic.createTopic(new NewTopic(topic.name, Map.of(0, List.of(1, 0))));
+      recreatedName = new TestTopic(cluster.getAddress(0), admin).createTopic(4).name;
+      RECORDS.addAll(topic.appendValues(0, generateValues("before", 10)));
+    }
+    for (String readerName : READER_NAMES) {
+      ReaderDriver driver =
+          new ReaderDriver(TestTopic.createSource(getLocation(topic), readerName));
+      RUNNING_DRIVERS.put(readerName, driver);
+      driver.readToOffset(0, 10);
+    }
+    cluster.fenceBroker();
+    RECORDS.addAll(topic.appendValues(0, generateValues("after", 10)));
+    try (Admin admin = cluster.createAdmin()) {
+      recreatedTopic = new TestTopic(cluster.getAddress(0), admin, recreatedName);
+      recreatedTopic.deleteTopic();
+      recreatedTopic.createTopic(1);
+      recreatedTopic.waitForDescription(description -> description.partitions().size() == 1);
+      newTopic = new TestTopic(cluster.getAddress(0), admin).createTopic(1);
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    RUNNING_DRIVERS.values().forEach(ReaderDriver::close);
+    cluster.close();
+  }
+
+  @Test
+  void takesBoundedEndFromCurrentLeader() throws Exception {
+    Source<String> source = TestTopic.createSource(getLocation(topic), "direct", "bounded", "true");
+    try (ReaderDriver driver = new ReaderDriver(source)) {
+      assertThat(driver.readToEnd(0)).isEqualTo(RECORDS);
+    }
+  }
+
+  @Test
+  void takesStartFromCurrentLeader() throws Exception {
+    for (String start : List.of("latest", Instant.now().plusMillis(1).toString())) {
+      assertThat(discoverPartitions(getLocation(topic) + "?start=" + start))
+          .extracting(PartitionPosition::offset)
+          .containsExactly(20L);
+    }
+  }
+
+  @Test
+  void loadsTableFromCurrentLeader() throws Exception {
+    for (String readerName : READER_NAMES) {
+      Source<String> table =
+          new KafkaConnectorFactory()
+              .createTableSource(
+                  getLocation(topic),
+                  new TextFormat(),
+                  new JobArguments(Map.of("bounded", "true", "kafka-reader", readerName)));
+      try (ReaderDriver driver = new ReaderDriver(table)) {
+        assertThat(driver.readToEnd(0)).isEqualTo(RECORDS);
+      }
+    }
+  }
+
+  @Test
+  void movesRunningReadersToCurrentLeader() throws Exception {
+    for (ReaderDriver driver : RUNNING_DRIVERS.values()) {
+      assertThat(driver.readToOffset(0, 20)).isEqualTo(RECORDS);
+    }
+  }
+
+  @Test
+  void findsTopicsThatFencedBrokerDoesNotKnow() throws Exception {
+    assertThat(discoverPartitions(getLocation(newTopic))).hasSize(1);
+    assertThat(discoverPartitions(getLocation(recreatedTopic))).hasSize(1);
+  }
+
+  @Test
+  void storesNoOffsetWhileOnlyFencedBrokerAnswers() {
+    cluster.getCluster().getBroker(0).pause();
+    try {
+      assertThatThrownBy(() -> discoverPartitions(getLocation(topic) + "?start=latest"))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("Cannot confirm that the metadata");
+    } finally {
+      cluster.getCluster().getBroker(0).resume();
+    }
+  }
+
+  private static List<PartitionPosition> discoverPartitions(String location) throws IOException {
+    return TestTopic.createSource(location, "direct").discoverPartitions(List.of());
+  }
+
+  private static String getLocation(TestTopic testTopic) {
+    return "kafka://" + cluster.getBootstrapServers() + "/" + testTopic.name;
+  }
+}
