@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -37,6 +38,7 @@ public final class JobArguments {
   private final FileLoader fileLoader;
   private final Set<String> readNames = new TreeSet<>();
   private final SortedMap<String, String> parameters = new TreeMap<>();
+  private final SortedMap<String, String> parameterTexts = new TreeMap<>();
   private @Nullable Set<String> savedParameterNames;
 
   /** Creates arguments whose relative paths and files are those of this process. */
@@ -67,12 +69,16 @@ public final class JobArguments {
     }
   }
 
-  /** Returns a parameter. The {@code toString} of the parsed value is saved with the job. */
+  /**
+   * Returns a parameter. Its text and the {@code toString} of the parsed value are saved with the
+   * job. Another text counts as unchanged if it gives the same {@code toString}.
+   */
   public <T> T getParameter(String name, String defaultText, Function<String, T> parser) {
     T value = getSetting(name, defaultText, parser);
     parameters.put(
         name,
         value instanceof Duration duration ? Durations.formatDuration(duration) : value.toString());
+    parameterTexts.put(name, flags.getOrDefault(name, defaultText));
     return value;
   }
 
@@ -86,7 +92,8 @@ public final class JobArguments {
     if (savedParameterNames == null || savedParameterNames.contains(name))
       return getParameter(name, defaultText, parser);
     T value = getSetting(name, earlierText, parser);
-    return value.equals(parser.apply(earlierText))
+    return flags.getOrDefault(name, earlierText).equals(earlierText)
+            || Objects.deepEquals(value, parser.apply(earlierText))
         ? value
         : getParameter(name, earlierText, parser);
   }
@@ -120,9 +127,10 @@ public final class JobArguments {
                 byte[] content = fileLoader.loadFile(resolvePath(text));
                 CRC32C checksum = new CRC32C();
                 checksum.update(content);
-                parameters.put(
-                    name,
-                    "%d bytes with CRC32C %08x".formatted(content.length, checksum.getValue()));
+                String value =
+                    "%d bytes with CRC32C %08x".formatted(content.length, checksum.getValue());
+                parameters.put(name, value);
+                parameterTexts.put(name, value);
                 return content;
               } catch (IOException exception) {
                 throw new ConfigurationException(
@@ -162,6 +170,16 @@ public final class JobArguments {
   /** Returns the parameters that were read, defaults included. */
   public SortedMap<String, String> getParameters() {
     return Collections.unmodifiableSortedMap(parameters);
+  }
+
+  /** Returns the texts from which {@link #getParameters} were parsed. */
+  public SortedMap<String, String> getParameterTexts() {
+    return Collections.unmodifiableSortedMap(parameterTexts);
+  }
+
+  /** Returns the names of the flags that were read, whether or not they were given. */
+  public Set<String> getReadNames() {
+    return Collections.unmodifiableSet(readNames);
   }
 
   /** Throws {@link ConfigurationException} if a flag was given that nothing has read. */

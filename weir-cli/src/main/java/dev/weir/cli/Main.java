@@ -1,5 +1,6 @@
 package dev.weir.cli;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.cli.console.Failures;
 import java.util.List;
 import java.util.Set;
@@ -16,12 +17,24 @@ public final class Main {
   public static void main(String[] arguments) {
     int exitCode;
     try {
+      checkEncoding(arguments);
       exitCode =
           executeCommand(rewriteHelpRequest(SettingsFile.expandArguments(List.of(arguments))));
     } catch (Throwable failure) {
       exitCode = reportFailure(failure);
     }
     System.exit(exitCode);
+  }
+
+  /** The JVM replaces the bytes of an argument that the locale's encoding does not have. */
+  private static void checkEncoding(String[] arguments) {
+    for (int index = 0; index < arguments.length; index++) {
+      if (arguments[index].contains("\uFFFD")) {
+        throw new ConfigurationException(
+            "Argument %d is not valid %s, the encoding of the locale. Set LC_ALL to a locale with the argument's encoding, or pass the flag in a %s file in UTF-8."
+                .formatted(index + 1, System.getProperty("native.encoding"), SettingsFile.FLAG));
+      }
+    }
   }
 
   /** Turns {@code weir} and {@code weir help [COMMAND]} into {@code weir [COMMAND] --help}. */

@@ -61,6 +61,7 @@ public final class SubmitCommands {
     Result runCommand(ApiClient client) throws IOException, InterruptedException {
       Optional<JobJar> jar = options.readJar();
       JobSubmission submission = createSubmission(client, jar);
+      options.checkFlagsUnambiguous();
       jar.ifPresent(client::uploadJar);
       String verb = sendSubmission(client, submission);
       String name = submission.name();
@@ -199,7 +200,7 @@ public final class SubmitCommands {
         checkPathsUnambiguous(newFlags, Path.of(definition.workingDirectory()));
         flags.putAll(newFlags);
         definition =
-            JobOptions.captureDefinition(
+            options.captureDefinition(
                 definition.jobType(),
                 jar.isPresent() ? jar.get().getObjectName() : definition.jarObject(),
                 objectName ->

@@ -4,14 +4,11 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.Job;
 import dev.weir.api.JobArguments;
 import dev.weir.api.Pipeline;
+import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobLoader;
-import dev.weir.runtime.storage.DurableFiles;
-import dev.weir.state.storage.CorruptObjectException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
@@ -24,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads built-in jobs and jobs in jars. Thread-safe.
  *
- * <p>Invariant: each jar has one class loader until one of its classes fails to link or initialize,
- * and its content was checked against its name before the first class was loaded.
+ * <p>Invariant: in one scope, each jar has one class loader until one of its classes fails to link
+ * or initialize.
  */
 public final class JarJobLoader implements JobLoader {
   /** Returns the content of a jar in the snapshot store. */
@@ -34,13 +31,28 @@ public final class JarJobLoader implements JobLoader {
     byte[] fetchJar(String objectName) throws IOException;
   }
 
-  private final JarFetcher fetcher;
-  private final Path cacheDirectory;
-  private final Map<String, ClassLoader> loadersByObjectName = new ConcurrentHashMap<>();
+  private final JarCache cache;
+  private final Map<String, JarClassLoader> loadersByObjectName = new ConcurrentHashMap<>();
 
   public JarJobLoader(JarFetcher fetcher, Path cacheDirectory) {
-    this.fetcher = fetcher;
-    this.cacheDirectory = cacheDirectory;
+    this(new JarCache(fetcher, cacheDirectory));
+  }
+
+  private JarJobLoader(JarCache cache) {
+    this.cache = cache;
+  }
+
+  @Override
+  public JarJobLoader createScope() {
+    return new JarJobLoader(cache);
+  }
+
+  @Override
+  public ClassLoader getContextClassLoader(JobDefinition definition) throws IOException {
+    String jarObject = definition.jarObject();
+    return jarObject == null
+        ? getClass().getClassLoader()
+        : getLoader(jarObject).getContextLoader();
   }
 
   @Override
@@ -63,23 +75,19 @@ public final class JarJobLoader implements JobLoader {
       throws IOException {
     boolean isLoaderReused = jarObject != null && loadersByObjectName.containsKey(jarObject);
     ClassLoader loader = jarObject == null ? getClass().getClassLoader() : getLoader(jarObject);
-    Thread thread = Thread.currentThread();
-    ClassLoader previousLoader = thread.getContextClassLoader();
-    thread.setContextClassLoader(loader);
     try {
-      return function.apply(findJob(jobType, loader));
+      return JobScheduler.callWithClassLoader(
+          loader, () -> function.apply(findJob(jobType, loader)));
     } catch (ServiceConfigurationError | LinkageError error) {
       forgetLoader(jarObject);
       // The cached file may have been lost since. A new loader verifies it, or fetches it again.
       if (isLoaderReused) return applyToJob(jobType, jarObject, function);
       throw new ConfigurationException(
           "Cannot load the job %s: %s".formatted(jobType, error), error);
-    } finally {
-      thread.setContextClassLoader(previousLoader);
     }
   }
 
-  /** The loader stays open, because another job may still use it. */
+  /** The loader stays open, because a cancelled task may still use it. */
   private void forgetLoader(@Nullable String jarObject) {
     if (jarObject != null) loadersByObjectName.remove(jarObject);
   }
@@ -98,28 +106,12 @@ public final class JarJobLoader implements JobLoader {
             .formatted(jobType, knownNames));
   }
 
-  private synchronized ClassLoader getLoader(String objectName) throws IOException {
-    ClassLoader loader = loadersByObjectName.get(objectName);
+  private synchronized JarClassLoader getLoader(String objectName) throws IOException {
+    JarClassLoader loader = loadersByObjectName.get(objectName);
     if (loader == null) {
-      loader = new JarClassLoader(cacheJar(JobJar.checkObjectName(objectName)));
+      loader = cache.createClassLoader(objectName);
       loadersByObjectName.put(objectName, loader);
     }
     return loader;
-  }
-
-  private Path cacheJar(String objectName) throws IOException {
-    Path file = cacheDirectory.resolve(objectName);
-    if (Files.exists(file) && matchesName(Files.readAllBytes(file), objectName)) return file;
-    byte[] content = fetcher.fetchJar(objectName);
-    if (!matchesName(content, objectName)) {
-      throw new CorruptObjectException(objectName, "its SHA-256 differs from its name");
-    }
-    DurableFiles.createPrivateDirectory(DurableFiles.getParent(file));
-    Path temporaryFile = Files.write(cacheDirectory.resolve(objectName + ".tmp"), content);
-    return Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  private static boolean matchesName(byte[] content, String objectName) {
-    return new JobJar(content).getObjectName().equals(objectName);
   }
 }

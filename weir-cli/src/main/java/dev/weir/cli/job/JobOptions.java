@@ -1,6 +1,9 @@
 package dev.weir.cli.job;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.Job;
+import dev.weir.api.JobArguments;
+import dev.weir.api.Pipeline;
 import dev.weir.cli.job.JarJobLoader.JarFetcher;
 import dev.weir.cli.node.TemporaryDirectory;
 import dev.weir.runtime.control.ClockJumpDecisions;
@@ -15,12 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.ISetter;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Model.UnmatchedArgsBinding;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -70,9 +75,15 @@ public final class JobOptions {
 
   private final List<String> jobArguments = new ArrayList<>();
 
+  /** The flags that the job read in {@link #captureDefinition}, without dashes. */
+  private Set<String> readNames = Set.of();
+
+  private @Nullable CommandSpec command;
+
   /** picocli ignores {@code @Unmatched} in a mixin. */
   @Spec(Spec.Target.MIXEE)
   void collectUnknownArguments(CommandSpec command) {
+    this.command = command;
     command.addUnmatchedArgsBinding(
         UnmatchedArgsBinding.forStringArrayConsumer(
             new ISetter() {
@@ -130,7 +141,7 @@ public final class JobOptions {
   }
 
   /** Builds a job's graph in this process, from the jar that {@code fetcher} returns. */
-  public static JobDefinition captureDefinition(
+  public JobDefinition captureDefinition(
       String jobType,
       @Nullable String jarObject,
       JarFetcher fetcher,
@@ -142,7 +153,41 @@ public final class JobOptions {
           .applyToJob(
               jobType,
               jarObject,
-              job -> JobDefinition.captureDefinition(job, jarObject, flags, workingDirectory));
+              job ->
+                  JobDefinition.captureDefinition(
+                      recordReadNames(job), jarObject, flags, workingDirectory));
+    }
+  }
+
+  private Job recordReadNames(Job job) {
+    return new Job() {
+      @Override
+      public String getName() {
+        return job.getName();
+      }
+
+      @Override
+      public Pipeline buildPipeline(JobArguments arguments) {
+        Pipeline pipeline = job.buildPipeline(arguments);
+        readNames = Set.copyOf(arguments.getReadNames());
+        return pipeline;
+      }
+    };
+  }
+
+  /**
+   * Throws {@link ConfigurationException} if the command has taken a flag that the captured job
+   * reads too, since the job would get its default instead.
+   */
+  public void checkFlagsUnambiguous() {
+    CommandSpec spec = Objects.requireNonNull(command);
+    for (OptionSpec option : spec.commandLine().getParseResult().matchedOptions()) {
+      String flag = option.longestName();
+      if (readNames.contains(flag.substring(2))) {
+        throw new ConfigurationException(
+            "%s is a flag of %s, so it cannot reach the job, which reads it too. Rename the job's flag."
+                .formatted(flag, spec.qualifiedName()));
+      }
     }
   }
 }

@@ -50,7 +50,8 @@ public final class RunCommand implements Callable<Integer> {
 
   @Option(
       names = "--upgrade",
-      description = "Accept changed parameters. The previous run must have ended by SIGTERM.")
+      description =
+          "Accept changed parameters. The previous run must have ended by SIGTERM or a halt.")
   private boolean isUpgrade;
 
   @Option(
@@ -80,6 +81,8 @@ public final class RunCommand implements Callable<Integer> {
             httpPort,
             FaultTrigger.createObserver(faultTrigger))) {
       List<JobStatus> jobs = engine.waitUntilLeader().jobs();
+      // A saved job has run without the flag, and must be able to resume.
+      if (jobs.isEmpty() || isUpgrade) options.checkFlagsUnambiguous();
       for (JobStatus job : jobs) {
         if (!job.name().equals(jobType)) {
           throw new CommandException(
@@ -87,6 +90,8 @@ public final class RunCommand implements Callable<Integer> {
               "--directory=%s holds the state of the job %s, not of %s"
                   .formatted(root, job.name(), jobType));
         }
+        if (isUpgrade && job.state() == JobState.HALTED)
+          TerminationHook.stopHaltedJob(engine.getControl(), job, root);
         // A decision on a record stands, also when the record is replayed in a later run.
         defaults =
             new JobSettings(

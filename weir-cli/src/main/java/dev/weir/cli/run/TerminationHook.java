@@ -2,11 +2,14 @@ package dev.weir.cli.run;
 
 import dev.weir.cli.console.Failures;
 import dev.weir.runtime.control.ClusterControl;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.RequestException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -14,6 +17,7 @@ import java.util.concurrent.TimeoutException;
 /** Stops the job of {@code weir run} with a savepoint on SIGTERM and SIGINT, until it is closed. */
 final class TerminationHook implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+  private static final String SAVEPOINT_FILE_NAME = "termination-savepoint";
 
   private final ClusterControl control;
   private final String jobName;
@@ -25,13 +29,28 @@ final class TerminationHook implements AutoCloseable {
   private TerminationHook(ClusterControl control, String jobName, Path stateDirectory) {
     this.control = control;
     this.jobName = jobName;
-    savepointFile = stateDirectory.resolve("termination-savepoint");
+    savepointFile = stateDirectory.resolve(SAVEPOINT_FILE_NAME);
   }
 
   static TerminationHook installHook(ClusterControl control, String jobName, Path stateDirectory) {
     TerminationHook hook = new TerminationHook(control, jobName, stateDirectory);
     Runtime.getRuntime().addShutdownHook(hook.thread);
     return hook;
+  }
+
+  /**
+   * Stops a job whose run has ended by a halt as the hook would have, so that it can be upgraded.
+   */
+  static void stopHaltedJob(ClusterControl control, JobStatus job, Path stateDirectory)
+      throws IOException {
+    try {
+      long savepoint = control.stopJob(job.name()).join();
+      if (!job.savepoints().contains(savepoint))
+        Files.writeString(stateDirectory.resolve(SAVEPOINT_FILE_NAME), Long.toString(savepoint));
+    } catch (CompletionException exception) {
+      // With unpublished output, the job can still get a jar with the same parameters.
+      if (!(exception.getCause() instanceof RequestException)) throw exception;
+    }
   }
 
   /**

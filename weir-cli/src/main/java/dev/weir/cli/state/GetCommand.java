@@ -2,6 +2,7 @@ package dev.weir.cli.state;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobArguments;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
@@ -10,6 +11,8 @@ import dev.weir.cli.job.JarJobLoader;
 import dev.weir.cli.node.TemporaryDirectory;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobShape;
+import dev.weir.runtime.concurrent.JobScheduler;
+import dev.weir.runtime.control.JobDefinition;
 import dev.weir.state.KeyGroupRange;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.KeyedStore;
@@ -72,26 +75,35 @@ final class GetCommand extends CheckpointCommand {
   Result readCheckpoint(SavedCheckpoint checkpoint) throws IOException {
     List<Long> times = listTimes();
     try (TemporaryDirectory directory = TemporaryDirectory.createDirectory("weir-state")) {
-      JobGraph graph =
+      JarJobLoader loader =
           new JarJobLoader(
-                  jar -> ContentObjects.readContent(checkpoint.objects(), jar), directory.path())
-              .loadPipeline(checkpoint.definition(), checkpoint.definition().createArguments())
-              .buildGraph();
-      KeyedNode<?, ?, ?> declaredNode = findFunction(graph);
-      JobShape.OperatorShape shape =
-          Objects.requireNonNull(checkpoint.manifest().shape().operators().get(functionName));
-      KeyedNode<?, ?, ?> node = shape.adaptKeyCodec(declaredNode);
-      byte[] key = KeyStateReader.encodeKey(node.partitioning().keyCodec(), keyText);
-      try (StateBackend backend = createBackend();
-          KeyedStore store = backend.openStore(createSpec(checkpoint, shape, key))) {
-        JsonNode states =
-            StateJson.convertValue(KeyStateReader.readStates(node, store, key, times));
-        long number = checkpoint.manifest().checkpoint();
-        return new Result(
-            new KeyState(number, functionName, keyText, states),
-            "Key %s of %s at checkpoint %d:%n%s"
-                .formatted(keyText, functionName, number, states.toPrettyString()));
-      }
+              jar -> ContentObjects.readContent(checkpoint.objects(), jar), directory.path());
+      JobDefinition definition = checkpoint.definition();
+      JobArguments arguments =
+          definition
+              .createArguments()
+              .withSavedParameters(checkpoint.manifest().shape().parameters().keySet());
+      JobGraph graph = loader.loadPipeline(definition, arguments).buildGraph();
+      return JobScheduler.callWithClassLoader(
+          loader.getContextClassLoader(definition), () -> readKeyState(checkpoint, graph, times));
+    }
+  }
+
+  private Result readKeyState(SavedCheckpoint checkpoint, JobGraph graph, List<Long> times)
+      throws IOException {
+    KeyedNode<?, ?, ?> declaredNode = findFunction(graph);
+    JobShape.OperatorShape shape =
+        Objects.requireNonNull(checkpoint.manifest().shape().operators().get(functionName));
+    KeyedNode<?, ?, ?> node = shape.adaptKeyCodec(declaredNode);
+    byte[] key = KeyStateReader.encodeKey(node.partitioning().keyCodec(), keyText);
+    try (StateBackend backend = createBackend();
+        KeyedStore store = backend.openStore(createSpec(checkpoint, shape, key))) {
+      JsonNode states = StateJson.convertValue(KeyStateReader.readStates(node, store, key, times));
+      long number = checkpoint.manifest().checkpoint();
+      return new Result(
+          new KeyState(number, functionName, keyText, states),
+          "Key %s of %s at checkpoint %d:%n%s"
+              .formatted(keyText, functionName, number, states.toPrettyString()));
     }
   }
 

@@ -6,10 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.api.Job;
 import dev.weir.cli.testing.CountingJob;
 import dev.weir.cli.testing.CountingJobFiles;
+import dev.weir.cli.testing.Weir;
 import dev.weir.state.storage.CorruptObjectException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,12 +43,15 @@ class JarJobLoaderTest {
 
   @Test
   void fetchesAgainOnlyIfTheCachedFileIsDamaged() throws IOException {
-    loadClass(createLoader(jar.getContent()));
-    loadClass(createLoader(jar.getContent()));
+    // The file is deleted when its classes are unreachable.
+    List<Class<?>> classes =
+        List.of(
+            loadClass(createLoader(jar.getContent())), loadClass(createLoader(jar.getContent())));
     assertThat(fetchCount).isEqualTo(1);
     Files.writeString(directory.resolve(jar.getObjectName()), "damaged");
     loadClass(createLoader(jar.getContent()));
     assertThat(fetchCount).isEqualTo(2);
+    Reference.reachabilityFence(classes);
   }
 
   @Test
@@ -74,6 +86,47 @@ class JarJobLoaderTest {
                     }))
         .hasMessageContaining("The server is down");
     assertThat(loadClass(loader)).isNotEqualTo(failedClass);
+  }
+
+  @Test
+  void deletesTheFileWhenNoScopeUsesIt() throws Exception {
+    JarJobLoader loader = createLoader(jar.getContent());
+    Path file = directory.resolve(jar.getObjectName());
+    List<JarJobLoader> scopes =
+        new ArrayList<>(List.of(loader.createScope(), loader.createScope()));
+    WeakReference<Class<?>> firstClass = new WeakReference<>(loadClass(scopes.getFirst()));
+    assertThat(firstClass.refersTo(loadClass(scopes.getLast()))).isFalse();
+
+    scopes.removeFirst();
+    collectGarbageUntil(() -> firstClass.refersTo(null));
+    assertThat(file).exists();
+    scopes.clear();
+    collectGarbageUntil(() -> !Files.exists(file));
+  }
+
+  private static void collectGarbageUntil(BooleanSupplier condition) throws Exception {
+    Weir.waitUntil(
+        () -> {
+          System.gc();
+          return condition.getAsBoolean();
+        },
+        isMet -> isMet);
+  }
+
+  @Test
+  void givesTheEnginesClientsTheirOwnClasses() throws Exception {
+    Path jarFile = directory.resolve("kafka.jar");
+    String className = "org.apache.kafka.common.metrics.JmxReporter";
+    String fileName = className.replace('.', '/') + ".class";
+    try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jarFile));
+        InputStream input = ClassLoader.getSystemResourceAsStream(fileName)) {
+      output.putNextEntry(new JarEntry(fileName));
+      input.transferTo(output);
+    }
+    try (JarClassLoader loader = new JarClassLoader(jarFile)) {
+      assertThat(loader.loadClass(className).getClassLoader()).isSameAs(loader);
+      assertThat(loader.getContextLoader().loadClass(className)).isSameAs(Class.forName(className));
+    }
   }
 
   private JarJobLoader createLoader(byte[] storedContent) {

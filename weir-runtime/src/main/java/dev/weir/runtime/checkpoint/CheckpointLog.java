@@ -37,6 +37,15 @@ public record CheckpointLog(
         .findFirst();
   }
 
+  /**
+   * Returns {@link #saved} as its tasks took it, without the restore points that have replaced it.
+   * It is empty until the job has taken a checkpoint.
+   */
+  public Optional<CheckpointRef> findLastCheckpoint() {
+    return Optional.ofNullable(unpublished.isEmpty() ? published : unpublished.getLast())
+        .filter(last -> saved != null && last.checkpoint() == saved.checkpoint());
+  }
+
   public Optional<CheckpointRef> findSavepoint(long checkpoint) {
     return savepoints.stream()
         .filter(savepoint -> savepoint.checkpoint() == checkpoint)
@@ -73,7 +82,7 @@ public record CheckpointLog(
 
   /** Keeps the saved checkpoint as a savepoint. */
   public CheckpointLog withSavepoint() {
-    CheckpointRef latest = Objects.requireNonNull(saved);
+    CheckpointRef latest = findLastCheckpoint().orElse(Objects.requireNonNull(saved));
     return new CheckpointLog(
         nextCheckpoint,
         saved,

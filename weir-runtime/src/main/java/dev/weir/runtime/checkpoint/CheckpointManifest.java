@@ -25,7 +25,7 @@ public record CheckpointManifest(
     List<OperatorSnapshot> operators,
     List<StagedPart> output) {
   public static final DocumentFormat<CheckpointManifest> FORMAT =
-      new DocumentFormat<>("manifest", 4, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
+      new DocumentFormat<>("manifest", 5, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
 
   public long computeWatermark() {
     return sources.stream().mapToLong(SourceSnapshot::computeWatermark).min().orElseThrow();

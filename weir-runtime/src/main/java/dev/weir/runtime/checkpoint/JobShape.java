@@ -9,11 +9,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a job's code must agree with to continue from a checkpoint.
  *
+ * @param parameterTexts what {@code parameters} were parsed from; null before manifest version 5
+ * @param graph one line for each node, sorted; null before manifest version 5
+ * @param streamKeys by output stream, if it has or had a key; null before manifest version 5
  * @param sinkType the class of the sink, which determines the format of staged chunks
  * @param streamColumns by output stream; a staged row may identify its values only by index
  * @param shardCounts by output stream
@@ -21,12 +25,49 @@ import org.jspecify.annotations.Nullable;
 public record JobShape(
     String jobType,
     Map<String, String> parameters,
+    @Nullable Map<String, String> parameterTexts,
+    @Nullable List<String> graph,
     Map<String, OperatorShape> operators,
     String sinkType,
     Map<String, List<String>> streamColumns,
+    @Nullable Map<String, StreamKey> streamKeys,
     Map<String, Integer> shardCounts) {
-  /** The key and the states, by name, of one keyed function. */
-  public record OperatorShape(String keySchema, Map<String, StateShape> states) {
+  /**
+   * The upsert key or the order column of an output stream.
+   *
+   * @param isHashedAsLong whether the first column is a long; all other types are hashed as text
+   * @param isRemoved whether only an earlier version of the job had the key
+   */
+  public record StreamKey(
+      boolean isUpsert, List<String> columns, boolean isHashedAsLong, boolean isRemoved) {
+    public StreamKey markRemoved() {
+      return new StreamKey(isUpsert, columns, isHashedAsLong, true);
+    }
+  }
+
+  /**
+   * The key and the states, by name, of one keyed function.
+   *
+   * @param earlierValueSchemas by state name, the other schemas in which values may be stored; null
+   *     before manifest version 5
+   */
+  public record OperatorShape(
+      String keySchema,
+      Map<String, StateShape> states,
+      @Nullable Map<String, List<String>> earlierValueSchemas) {
+    /** Returns each known schema in which a value of {@code stateName} may be stored. */
+    public List<String> listValueSchemas(String stateName) {
+      StateShape state = states.get(stateName);
+      if (state == null || state.equals(StateShape.DROPPED)) return List.of();
+      List<String> earlierSchemas =
+          earlierValueSchemas == null
+              ? List.of()
+              : earlierValueSchemas.getOrDefault(stateName, List.of());
+      return Stream.concat(Stream.of(state.valueSchema()), earlierSchemas.stream())
+          .distinct()
+          .toList();
+    }
+
     public StoredSchemas collectSchemas() {
       Map<String, String> valueSchemas = new HashMap<>();
       Map<String, String> mapKeySchemas = new HashMap<>();

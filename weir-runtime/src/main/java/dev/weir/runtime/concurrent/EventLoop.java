@@ -3,7 +3,6 @@ package dev.weir.runtime.concurrent;
 import dev.weir.runtime.platform.Scheduler;
 import java.time.Duration;
 import java.util.Queue;
-import java.util.ServiceConfigurationError;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -36,14 +35,19 @@ public final class EventLoop implements Executor {
         };
   }
 
-  private EventLoop(EventLoop parent) {
-    scheduler = parent.scheduler;
+  private EventLoop(EventLoop parent, Scheduler scheduler) {
+    this.scheduler = scheduler;
     serialExecutor = parent;
   }
 
   /** Returns a loop that runs inside this one and can be closed earlier. */
   public EventLoop createScope() {
-    return new EventLoop(this);
+    return createScope(scheduler);
+  }
+
+  /** Returns such a loop whose blocking actions run on {@code scopeScheduler}. */
+  public EventLoop createScope(Scheduler scopeScheduler) {
+    return new EventLoop(this, scopeScheduler);
   }
 
   @Override
@@ -81,12 +85,7 @@ public final class EventLoop implements Executor {
               try {
                 T result = action.call();
                 execute(() -> resultHandler.accept(result));
-              } catch (Exception
-                  | LinkageError
-                  | AssertionError
-                  | StackOverflowError
-                  | OutOfMemoryError
-                  | ServiceConfigurationError failure) {
+              } catch (Throwable failure) {
                 execute(() -> failureHandler.accept(failure));
               }
             });

@@ -9,9 +9,19 @@ import java.io.IOException;
 public interface JobLoader {
   /**
    * Loads the job of {@code definition} and builds its pipeline from {@code arguments}. May block.
-   * The same jar should give the same classes each time, so that compiled code survives a recovery.
+   * One scope should give the same classes each time, so that compiled code survives a recovery.
    */
   Pipeline loadPipeline(JobDefinition definition, JobArguments arguments) throws IOException;
+
+  /** Returns a loader that shares no class of a jar, and so no static field, with another. */
+  default JobLoader createScope() {
+    return this;
+  }
+
+  /** Returns the context class loader for calls into the code of {@code definition}. May block. */
+  default ClassLoader getContextClassLoader(JobDefinition definition) throws IOException {
+    return Thread.currentThread().getContextClassLoader();
+  }
 
   /**
    * Makes the next load of {@code definition} use new classes. The JVM never repeats a static

@@ -116,7 +116,16 @@ final class Leader {
               processHistory.handleTick();
               shares.releaseUnusedShares();
               countShortageTick();
+              context.workers().announceJobsIfDue(this::listLoadedJobIds);
             });
+  }
+
+  /** Returns the jobs whose code the workers may need. */
+  private List<String> listLoadedJobIds() {
+    return jobsByName.values().stream()
+        .filter(job -> job.isActive() || job.getPreparation().isPresent())
+        .map(job -> job.getContext().getRecord().id())
+        .toList();
   }
 
   private void countShortageTick() {

@@ -9,6 +9,10 @@ public record Platform(
     MetadataStore metadata,
     ObjectStore objects,
     ProtocolObserver observer) {
+  public Platform withScheduler(Scheduler otherScheduler) {
+    return new Platform(otherScheduler, transport, metadata, objects, observer);
+  }
+
   public Platform withObjects(ObjectStore otherObjects) {
     return new Platform(scheduler, transport, metadata, otherObjects, observer);
   }

@@ -112,6 +112,12 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   }
 
   private static ThreadFactory createThreadFactory(String prefix) {
-    return Thread.ofPlatform().name(prefix, 0).daemon().factory();
+    ThreadFactory factory = Thread.ofPlatform().name(prefix, 0).daemon().factory();
+    return action -> {
+      Thread thread = factory.newThread(action);
+      // An inherited loader could be that of a job, which the thread outlives.
+      thread.setContextClassLoader(ThreadScheduler.class.getClassLoader());
+      return thread;
+    };
   }
 }

@@ -69,7 +69,6 @@ public sealed interface Command {
    * need.
    *
    * @param partitionCounts by source
-   * @param parameterNames the parameters that the restored checkpoint has
    */
   record Deploy(
       AttemptId attempt,
@@ -81,10 +80,16 @@ public sealed interface Command {
       List<SourceSnapshot> sources,
       Map<String, Integer> partitionCounts,
       List<OperatorSnapshot> operators,
-      Map<String, JobShape.OperatorShape> operatorShapes,
-      Map<String, Integer> shardCounts,
-      List<String> parameterNames)
-      implements Command {}
+      JobShape shape)
+      implements Command {
+    public Map<String, JobShape.OperatorShape> operatorShapes() {
+      return shape.operators();
+    }
+
+    public Map<String, Integer> shardCounts() {
+      return shape.shardCounts();
+    }
+  }
 
   /**
    * Checks that the worker reaches all servers of a job. Only a success is reported. {@code
@@ -110,6 +115,9 @@ public sealed interface Command {
 
   /** Loads a job's code ahead of a deployment. */
   record LoadJob(String jobId, String definitionObject) implements Command {}
+
+  /** Releases the code and the files of all other jobs, which have ended or were refused. */
+  record RetainJobs(List<String> jobIds) implements Command {}
 
   /** Checks that the worker reaches the snapshot store. Only a success is reported. */
   record ProbeStore(long roundNumber) implements Command {}

@@ -3,8 +3,12 @@ package dev.weir.runtime.task;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
+import dev.weir.api.graph.OutputNode;
+import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.sink.Column;
 import dev.weir.runtime.checkpoint.JobShape;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Divides a graph into stages. A stage is a source or a keyed function, with the stateless
@@ -22,20 +28,88 @@ public final class ExecutionPlan {
   private final List<Integer> stageNodeIndexes = new ArrayList<>();
   private final List<List<Integer>> upstreamStages = new ArrayList<>();
 
+  /** The stages whose records reach each node without a further shuffle, by node index. */
+  private final List<SortedSet<Integer>> inputStagesByNode = new ArrayList<>();
+
+  private final List<String> sourceOrder;
+
   public ExecutionPlan(JobGraph graph) {
+    this(graph, List.of());
+  }
+
+  private ExecutionPlan(JobGraph graph, List<String> sourceOrder) {
     this.graph = graph;
-    List<SortedSet<Integer>> stagesByNode = new ArrayList<>();
+    this.sourceOrder = sourceOrder;
+    stageNodeIndexes.addAll(sortStageNodes());
     for (Node node : graph.nodes()) {
       SortedSet<Integer> inputStages = new TreeSet<>();
-      node.inputs().forEach(port -> inputStages.addAll(stagesByNode.get(port.nodeIndex())));
-      if (node instanceof SourceNode<?> || node instanceof KeyedNode<?, ?, ?>) {
-        upstreamStages.add(List.copyOf(inputStages));
-        inputStages.clear();
-        inputStages.add(stageNodeIndexes.size());
-        stageNodeIndexes.add(stagesByNode.size());
+      for (Port port : node.inputs()) {
+        int stage = getStage(port.nodeIndex());
+        inputStages.addAll(stage < 0 ? inputStagesByNode.get(port.nodeIndex()) : List.of(stage));
       }
-      stagesByNode.add(inputStages);
+      inputStagesByNode.add(inputStages);
     }
+    stageNodeIndexes.forEach(
+        index -> upstreamStages.add(List.copyOf(inputStagesByNode.get(index))));
+  }
+
+  /**
+   * Returns the node index of each stage: the tables, the streams, and then the functions by depth
+   * and name. Workers address stages by number, and may declare them in different orders.
+   */
+  private List<Integer> sortStageNodes() {
+    List<Node> nodes = graph.nodes();
+    int[] depths = new int[nodes.size()];
+    List<Integer> sources = new ArrayList<>();
+    List<Integer> functions = new ArrayList<>();
+    for (int index = 0; index < nodes.size(); index++) {
+      Node node = nodes.get(index);
+      for (Port port : node.inputs())
+        depths[index] = Math.max(depths[index], depths[port.nodeIndex()]);
+      if (node instanceof SourceNode<?>) sources.add(index);
+      if (node instanceof KeyedNode<?, ?, ?>) {
+        depths[index]++;
+        functions.add(index);
+      }
+    }
+    sources.sort(
+        Comparator.<Integer, Boolean>comparing(
+                index -> !((SourceNode<?>) nodes.get(index)).isTable())
+            .thenComparingInt(index -> sourceOrder.indexOf(nodes.get(index).name())));
+    functions.sort(
+        Comparator.<Integer>comparingInt(index -> depths[index])
+            .thenComparing(index -> nodes.get(index).name()));
+    return Stream.concat(sources.stream(), functions.stream()).toList();
+  }
+
+  /** Returns this plan with its sources in the order of {@code savedSources}. */
+  public ExecutionPlan orderSources(List<SourceSnapshot> savedSources) {
+    return new ExecutionPlan(graph, savedSources.stream().map(SourceSnapshot::name).toList());
+  }
+
+  /** Returns one line for each node. The order of the declarations does not change them. */
+  public List<String> describeNodes() {
+    return IntStream.range(0, graph.nodes().size()).mapToObj(this::describeNode).sorted().toList();
+  }
+
+  private String describeNode(int nodeIndex) {
+    List<String> inputs =
+        inputStagesByNode.get(nodeIndex).stream().map(this::getStageName).sorted().toList();
+    return switch (graph.nodes().get(nodeIndex)) {
+      case SourceNode<?> source -> (source.isTable() ? "table " : "source ") + source.name();
+      case KeyedNode<?, ?, ?> keyed ->
+          "function %s after %s with records of %s"
+              .formatted(keyed.name(), inputs, keyed.partitioning().recordCodec().getSchema());
+      case OutputNode<?> output ->
+          "stream %s after %s with columns %s"
+              .formatted(
+                  output.name(),
+                  inputs,
+                  output.schema().format().columns().stream().map(Column::name).toList());
+      // A generated name ends with the node's index.
+      case Node other ->
+          "operator %s after %s".formatted(other.name().replaceFirst("-\\d+$", ""), inputs);
+    };
   }
 
   /** Returns this plan with the key encodings of {@code shapes}, which are by function name. */
@@ -46,7 +120,7 @@ public final class ExecutionPlan {
             node instanceof KeyedNode<?, ?, ?> keyed
                 ? Objects.requireNonNull(shapes.get(keyed.name())).adaptKeyCodec(keyed)
                 : node);
-    return new ExecutionPlan(new JobGraph(List.copyOf(nodes), graph.sink()));
+    return new ExecutionPlan(new JobGraph(List.copyOf(nodes), graph.sink()), sourceOrder);
   }
 
   public JobGraph getGraph() {
@@ -74,8 +148,8 @@ public final class ExecutionPlan {
   /** Returns the streams and then the tables, so that the first source is always a stream. */
   public List<SourceNode<?>> listSources() {
     List<SourceNode<?>> sources = new ArrayList<>();
-    for (Node node : graph.nodes()) {
-      if (node instanceof SourceNode<?> source) sources.add(source);
+    for (int stage = 0; stage < getStageCount(); stage++) {
+      if (getStageNode(stage) instanceof SourceNode<?> source) sources.add(source);
     }
     sources.sort(Comparator.comparing(SourceNode::isTable));
     return sources;

@@ -1,10 +1,10 @@
 package dev.weir.runtime.worker;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.SourceNode;
-import dev.weir.api.sink.Column;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.Sink;
@@ -18,6 +18,7 @@ import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.ClockJumpDecisions;
@@ -26,7 +27,6 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.publish.OutputCheck;
 import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.SnapshotCopier;
-import dev.weir.state.snapshot.SnapshotRoot;
 import dev.weir.state.snapshot.StateDescriptor;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
@@ -39,26 +39,41 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Checks that a job's code, state, input and output belong together, and then stores the manifest
  * that the job starts from. Blocks. Until all checks have passed, it changes nothing.
+ *
+ * <p>Invariant: a version is checked against the last checkpoint that tasks have taken. A version
+ * that has taken none leaves only the start positions of the partitions that it has added, so the
+ * previous version can resume.
  */
 final class JobPreparer {
+  private static final Logger LOG = LoggerFactory.getLogger(JobPreparer.class);
+
   private final Platform platform;
   private final JobCatalog catalog;
   private final Command.Prepare command;
   private final ObjectStore objects;
   private final ObjectStore savedObjects;
   private final @Nullable CheckpointRef savedRef;
+  private final String workerName;
+
+  /** The manifest of {@link #savedRef}, which an earlier preparation may have stored. */
+  private final @Nullable CheckpointManifest restorePoint;
+
+  /** The checkpoint whose state continues, or null if the job has read nothing. */
   private final @Nullable CheckpointManifest saved;
+
   private final JobCatalog.LoadedJob job;
 
-  JobPreparer(Platform platform, JobCatalog catalog, Command.Prepare command) throws IOException {
+  JobPreparer(Platform platform, JobCatalog catalog, Command.Prepare command, String workerName)
+      throws IOException {
+    this.workerName = workerName;
     this.platform = platform;
     this.catalog = catalog;
     this.command = command;
@@ -69,28 +84,62 @@ final class JobPreparer {
             ? objects
             : platform.objects().withPrefix(JobRecord.getPrefix(origin.jobId()));
     savedRef = origin == null ? command.job().checkpoints().saved() : origin.savepoint();
-    saved =
+    restorePoint =
         savedRef == null || isTrial()
             ? command.trialManifest()
             : CheckpointManifest.FORMAT.readDocument(savedObjects, savedRef.manifestObject());
+    saved = readLastCheckpoint();
+    JobCatalog.LoadedJob loadedJob = loadJob(command.configuration());
+    // Unchanged code may declare its sources in another order in this process.
     job =
-        catalog.loadJob(
-            command.job().id(),
-            command.configuration().definitionObject(),
-            saved == null ? null : saved.shape().parameters().keySet());
+        restorePoint != null
+                && isSameDefinition()
+                && loadedJob.plan().describeNodes().equals(restorePoint.shape().graph())
+            ? loadedJob.withPlan(loadedJob.plan().orderSources(restorePoint.sources()))
+            : loadedJob;
+  }
+
+  private @Nullable CheckpointManifest readLastCheckpoint() throws IOException {
+    if (savedRef == null || isTrial() || command.origin() != null) return restorePoint;
+    if (savedRef.checkpoint() == 0) return null;
+    CheckpointRef last = command.job().checkpoints().findLastCheckpoint().orElse(savedRef);
+    return last.equals(savedRef)
+        ? restorePoint
+        : CheckpointManifest.FORMAT.readDocument(savedObjects, last.manifestObject());
+  }
+
+  private JobCatalog.LoadedJob loadJob(JobRecord.Configuration configuration) throws IOException {
+    CheckpointManifest manifest = saved == null ? restorePoint : saved;
+    return catalog.loadJob(
+        command.job().id(),
+        configuration.definitionObject(),
+        manifest == null ? null : manifest.shape().parameters().keySet());
+  }
+
+  private boolean isSameDefinition() {
+    JobRecord.Configuration previous = command.job().configuration();
+    return previous != null
+        && previous.definitionObject().equals(command.configuration().definitionObject());
   }
 
   CheckpointRef prepareJob() throws IOException {
+    return JobScheduler.callWithClassLoader(job.classLoader(), this::createRestorePoint);
+  }
+
+  private CheckpointRef createRestorePoint() throws IOException {
     CheckpointLog log = command.job().checkpoints();
     Command.Origin origin = command.origin();
+    if (restorePoint != null) checkDefinition(restorePoint.shape());
+    Map<String, JobShape.OperatorShape> savedShapes = readSavedShapes();
     SortedMap<String, StateDeclarations> functions = new TreeMap<>();
     for (Node node : job.plan().getGraph().nodes()) {
       if (node instanceof KeyedNode<?, ?, ?> keyed)
         functions.put(
             node.name(),
-            StateDeclarations.collectDeclarations(keyed, saved == null ? null : saved.shape()));
+            StateDeclarations.collectDeclarations(keyed, savedShapes.get(node.name())));
     }
-    if (saved != null) checkCompatibility(saved, functions);
+    if (saved != null) checkCompatibility(saved, savedShapes, functions);
+    Map<String, JobShape.StreamKey> streamKeys = continueStreams();
     List<SourceSnapshot> sources = new ArrayList<>();
     for (SourceNode<?> node : job.plan().listSources())
       sources.add(callServer(() -> discoverPartitions(node)));
@@ -101,7 +150,7 @@ final class JobPreparer {
     for (Map.Entry<String, StateDeclarations> function : functions.entrySet()) {
       String name = function.getKey();
       OperatorSnapshot operator = upgrade.continueFunction(name, findOperator(name));
-      Map<String, JobShape.Expiry> expiries = readSavedExpiries(operator);
+      Map<String, JobShape.Expiry> expiries = collectExpiries(savedShapes.get(name));
       operators.add(operator);
       JobShape.OperatorShape shape =
           function
@@ -141,9 +190,12 @@ final class JobPreparer {
             new JobShape(
                 job.jobType(),
                 job.parameters(),
+                job.parameterTexts(),
+                job.plan().describeNodes(),
                 shapes,
                 sink.getClass().getName(),
-                describeStreams(),
+                StreamUpgrade.describeColumns(job.plan().getGraph()),
+                streamKeys,
                 shardCounts),
             upgrade.listSources(),
             operators,
@@ -187,21 +239,19 @@ final class JobPreparer {
   }
 
   private void checkCompatibility(
-      CheckpointManifest saved, Map<String, StateDeclarations> functions) {
-    JobShape shape = saved.shape();
-    if (!command.allowsNewParameters()) checkParameters(shape);
-    shape
-        .operators()
-        .forEach(
-            (name, operator) -> {
-              StateDeclarations declarations = functions.get(name);
-              if (declarations == null && TableUpgrade.isTableFunction(saved, name)) return;
-              if (declarations == null)
-                throw new ConfigurationException(
-                    "The job no longer has the function %s, whose saved state would be lost"
-                        .formatted(name));
-              declarations.checkCompatibility(operator);
-            });
+      CheckpointManifest saved,
+      Map<String, JobShape.OperatorShape> savedShapes,
+      Map<String, StateDeclarations> functions) {
+    savedShapes.forEach(
+        (name, operator) -> {
+          StateDeclarations declarations = functions.get(name);
+          if (declarations == null && TableUpgrade.isTableFunction(saved, name)) return;
+          if (declarations == null)
+            throw new ConfigurationException(
+                "The job no longer has the function %s, whose saved state would be lost"
+                    .formatted(name));
+          declarations.checkCompatibility(operator);
+        });
     TableUpgrade.checkSources(saved, job.plan().listSources());
     for (SourceSnapshot source : saved.sources()) {
       if (!source.isTable()
@@ -218,64 +268,57 @@ final class JobPreparer {
           "The source %s must remain the first, because commit records and --on-clock-jump name its partitions by number alone. Call readSource for it before any other."
               .formatted(firstSourceName));
     }
+  }
 
-    if (!isTrial()
-        && !command.job().checkpoints().unpublished().isEmpty()
-        && (!shape.sinkType().equals(job.plan().getGraph().sink().getClass().getName())
-            || !describeStreams().equals(shape.streamColumns()))) {
-      throw new ConfigurationException(
-          "The job has unpublished output, so its kind of sink, its output streams and their columns cannot change. Resume the previous version and stop it first.");
+  /** Checks the output streams against the saved ones, and returns the keys to save. */
+  private Map<String, JobShape.StreamKey> continueStreams() throws IOException {
+    JobGraph graph = job.plan().getGraph();
+    if (saved == null || command.origin() != null) return StreamUpgrade.describeKeys(graph);
+    boolean hasStagedOutput = !isTrial() && !command.job().checkpoints().unpublished().isEmpty();
+    Map<String, JobShape.StreamKey> savedKeys = saved.shape().streamKeys();
+    if (savedKeys == null) {
+      boolean needsKeys = hasStagedOutput || graph.sink().isOrderedPerShard();
+      savedKeys = StreamUpgrade.describeKeys(needsKeys ? loadPreviousGraph() : graph);
+    }
+    if (hasStagedOutput) StreamUpgrade.checkStagedOutput(saved.shape(), savedKeys, graph);
+    return StreamUpgrade.continueKeys(savedKeys, graph);
+  }
+
+  /**
+   * Before manifest version 5, only the job's code has the keys of its streams. If that code cannot
+   * be loaded, the new version is the only one that can continue the job.
+   */
+  private JobGraph loadPreviousGraph() throws IOException {
+    if (isSameDefinition()) return job.plan().getGraph();
+    try {
+      return loadJob(Objects.requireNonNull(command.job().configuration())).plan().getGraph();
+    } catch (RuntimeException failure) {
+      LOG.warn("Cannot compare the stream keys of job {}", command.job().name(), failure);
+      return job.plan().getGraph();
     }
   }
 
-  /** Returns the name and type of each column, by output stream. */
-  private Map<String, List<String>> describeStreams() {
-    Map<String, List<String>> columnsByStream = new TreeMap<>();
-    for (OutputSchema<?> stream : job.plan().getGraph().getOutputSchemas()) {
-      columnsByStream.put(
-          stream.name(),
-          stream.format().columns().stream()
-              .map(column -> column.name() + " " + describeType(column))
-              .toList());
-    }
-    return columnsByStream;
-  }
-
-  /** Every sink stages a string and an instant alike. */
-  private static String describeType(Column<?> column) {
-    return column instanceof Column.OfString<?> text
-            && text.type() != Column.TextType.STRING
-            && !text.isInstant()
-        ? text.type().name()
-        : column.getClass().getSimpleName();
-  }
-
-  private void checkParameters(JobShape shape) {
+  private void checkDefinition(JobShape shape) {
+    if (!command.isSubmission()) DefinitionCheck.checkSameJob(shape, job, workerName);
+    if (command.allowsNewParameters()) return;
     if (!shape.jobType().equals(job.jobType())) {
       throw new ConfigurationException(
           "The saved state belongs to the job %s, not %s"
               .formatted(shape.jobType(), job.jobType()));
     }
-    SortedSet<String> names = new TreeSet<>(shape.parameters().keySet());
-    names.addAll(job.parameters().keySet());
-    for (String name : names) {
-      String savedValue = shape.parameters().getOrDefault(name, "(none)");
-      String value = job.parameters().getOrDefault(name, "(none)");
-      if (!savedValue.equals(value)) {
-        throw new ConfigurationException(
-            "The parameter --%s=%s differs from the saved value %s. Parameters change only through a savepoint: weir stop, then weir resume."
-                .formatted(name, value, savedValue));
-      }
-    }
+    Optional<String> change = DefinitionCheck.findChangedParameter(shape, job, isSameDefinition());
+    if (change.isEmpty()) return;
+    // The parameters may return to those of the last checkpoint.
+    if (saved != null && DefinitionCheck.findChangedParameter(saved.shape(), job, false).isEmpty())
+      return;
+    throw new ConfigurationException(
+        change.get()
+            + " Parameters change only through a savepoint: weir stop, then weir resume. Under weir run, add --upgrade after SIGTERM or a halt.");
   }
 
   /** Returns the saved partitions and the new ones, whose watermark starts at the job watermark. */
   private SourceSnapshot discoverPartitions(SourceNode<?> node) throws IOException {
-    Optional<SourceSnapshot> savedSource =
-        Optional.ofNullable(saved).stream()
-            .flatMap(manifest -> manifest.sources().stream())
-            .filter(source -> source.name().equals(node.name()))
-            .findFirst();
+    Optional<SourceSnapshot> savedSource = findSource(saved, node);
     // A table's saved rows belong to its saved positions.
     boolean isInputReplaced =
         !node.isTable() && command.origin() != null && command.origin().isInputReplaced();
@@ -285,9 +328,16 @@ final class JobPreparer {
                 .filter(_ -> !isInputReplaced)
                 .map(SourceSnapshot::partitions)
                 .orElse(List.of()));
-    List<PartitionPosition> positions =
-        node.source()
-            .discoverPartitions(partitions.stream().map(PartitionState::position).toList());
+    List<PartitionPosition> knownPositions =
+        new ArrayList<>(partitions.stream().map(PartitionState::position).toList());
+    // A start position may depend on the time of its discovery.
+    if (!isInputReplaced && !node.isTable()) {
+      findSource(restorePoint, node).stream()
+          .flatMap(source -> source.listPositions().stream())
+          .skip(partitions.size())
+          .forEach(knownPositions::add);
+    }
+    List<PartitionPosition> positions = node.source().discoverPartitions(knownPositions);
     long watermark =
         node.isTable()
             ? Long.MIN_VALUE
@@ -316,6 +366,14 @@ final class JobPreparer {
     return new SourceSnapshot(node.name(), partitions, node.isTable());
   }
 
+  private static Optional<SourceSnapshot> findSource(
+      @Nullable CheckpointManifest manifest, SourceNode<?> node) {
+    if (manifest == null) return Optional.empty();
+    return manifest.sources().stream()
+        .filter(source -> source.name().equals(node.name()) && source.isTable() == node.isTable())
+        .findFirst();
+  }
+
   /** Returns the highest saved watermark of a function that a stream feeds. */
   private long findHighestWatermark() {
     CheckpointManifest manifest = saved;
@@ -336,32 +394,25 @@ final class JobPreparer {
   }
 
   /**
-   * Returns the expiry of each saved time map. Before manifest version 3, only snapshots had it.
+   * Returns the shapes of the saved functions. A trial reads no state root, because the running job
+   * deletes them; its checks are repeated at the savepoint.
    */
-  private Map<String, JobShape.Expiry> readSavedExpiries(OperatorSnapshot operator)
-      throws IOException {
+  private Map<String, JobShape.OperatorShape> readSavedShapes() throws IOException {
+    if (saved == null) return Map.of();
+    return isTrial() ? saved.shape().operators() : LegacyShapes.completeShapes(saved, savedObjects);
+  }
+
+  /** Returns the expiry of each saved time map. */
+  private static Map<String, JobShape.Expiry> collectExpiries(
+      JobShape.@Nullable OperatorShape shape) {
     Map<String, JobShape.Expiry> expiries = new HashMap<>();
-    JobShape.OperatorShape shape =
-        saved == null ? null : saved.shape().operators().get(operator.name());
-    if (shape == null || shape.states().values().stream().noneMatch(JobShape.StateShape::isTimeMap))
-      return expiries;
+    if (shape == null) return expiries;
     shape
         .states()
         .forEach(
             (name, state) -> {
               if (state.expiry() != null) expiries.put(name, state.expiry());
             });
-    if (!expiries.isEmpty()) return expiries;
-    for (StateHandle handle : operator.handles()) {
-      if (handle.rootObject() == null) continue;
-      for (StateDescriptor state : SnapshotRoot.loadRoot(savedObjects, handle).states()) {
-        expiries.merge(
-            state.name(),
-            new JobShape.Expiry(state.retentionMillis(), state.expiredTime()),
-            (first, second) ->
-                second.initialExpiredTime() > first.initialExpiredTime() ? second : first);
-      }
-    }
     return expiries;
   }
 

@@ -6,6 +6,7 @@ import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
@@ -40,9 +41,12 @@ final class OldOutputCheck {
     try {
       for (String definition : ContentObjects.listNames(oldObjects, JobRecord.DEFINITION_PREFIX)) {
         try {
-          JobGraph graph = loadGraph(definition);
+          JobCatalog.LoadedJob job =
+              catalog.loadJob(manifest.jobId(), definition, manifest.shape().parameters().keySet());
+          JobGraph graph = job.plan().getGraph();
           if (!hasSavedStreams(graph)) continue;
-          Optional<String> problem = findProblem(graph);
+          Optional<String> problem =
+              JobScheduler.callWithClassLoader(job.classLoader(), () -> findProblem(graph));
           if (problem.isEmpty()) return;
           problems.add(problem.get());
         } catch (IOException | RuntimeException | LinkageError failure) {
@@ -56,13 +60,6 @@ final class OldOutputCheck {
     throw new ConfigurationException(
         "Cannot confirm that the output of job %s ends exactly at checkpoint %d, so the two outputs together could lack or repeat rows. Add --ignore-old-output to start regardless. Cause: %s"
             .formatted(manifest.jobId(), manifest.checkpoint(), String.join(" ", problems)));
-  }
-
-  private JobGraph loadGraph(String definition) throws IOException {
-    return catalog
-        .loadJob(manifest.jobId(), definition, manifest.shape().parameters().keySet())
-        .plan()
-        .getGraph();
   }
 
   private boolean hasSavedStreams(JobGraph graph) {

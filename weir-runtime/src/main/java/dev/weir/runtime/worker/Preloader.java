@@ -60,6 +60,10 @@ final class Preloader {
     loadsByJobId.put(load.jobId(), load);
   }
 
+  void retainJobs(Set<String> jobIds) {
+    loadsByJobId.keySet().retainAll(jobIds);
+  }
+
   /** Forgets what the previous leader has asked for. The links stay open. */
   void reset() {
     peers.clear();

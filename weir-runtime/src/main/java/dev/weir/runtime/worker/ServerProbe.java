@@ -3,6 +3,7 @@ package dev.weir.runtime.worker;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
@@ -21,7 +22,13 @@ final class ServerProbe {
       throws IOException {
     var _ = StoreProbe.probeStore(platform.objects());
     var _ = platform.metadata().readEntry(JobRecord.getKey(probe.jobName()));
-    ExecutionPlan plan = catalog.loadJob(probe.jobId(), probe.definitionObject(), null).plan();
+    JobCatalog.LoadedJob job = catalog.loadJob(probe.jobId(), probe.definitionObject(), null);
+    return JobScheduler.callWithClassLoader(
+        job.classLoader(), () -> probeConnectors(job.plan().orderSources(probe.sources()), probe));
+  }
+
+  private static Report.ProbePassed probeConnectors(ExecutionPlan plan, Command.Probe probe)
+      throws IOException {
     List<SourceNode<?>> sources = plan.listSources();
     for (int index = 0; index < probe.sources().size(); index++) {
       sources.get(index).source().checkReachable(probe.sources().get(index).listPositions());

@@ -14,6 +14,9 @@ import dev.weir.state.StoredSchemas;
 import dev.weir.state.snapshot.StateDescriptor;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -25,12 +28,14 @@ import org.jspecify.annotations.Nullable;
 /** The state that one keyed function declares, found by creating the function without a store. */
 final class StateDeclarations implements StateRegistry {
   private record Declaration(
-      String kind,
-      @Nullable Codec<?> keyCodec,
-      Codec<?> valueCodec,
-      @Nullable Duration retention) {}
+      String kind, @Nullable Codec<?> keyCodec, Codec<?> valueCodec, @Nullable Duration retention) {
+    boolean isTable(String name) {
+      return TableUpgrade.isTableState(name, valueCodec.getSchema());
+    }
+  }
 
   private final KeyedNode<?, ?, ?> node;
+  private final JobShape.@Nullable OperatorShape savedShape;
   private final StoredSchemas savedSchemas;
   private final SortedMap<String, Declaration> declarations = new TreeMap<>();
 
@@ -40,34 +45,52 @@ final class StateDeclarations implements StateRegistry {
   /** The arguments of {@link #dropState}, whether or not they were saved. */
   private final Set<String> requestedDrops = new TreeSet<>();
 
-  private StateDeclarations(KeyedNode<?, ?, ?> node, StoredSchemas savedSchemas) {
-    this.node = node;
-    this.savedSchemas = savedSchemas;
+  private StateDeclarations(KeyedNode<?, ?, ?> node, JobShape.@Nullable OperatorShape savedShape) {
+    this.node = savedShape == null ? node : savedShape.adaptKeyCodec(node);
+    this.savedShape = savedShape;
+    savedSchemas = savedShape == null ? StoredSchemas.NONE : savedShape.collectSchemas();
     droppedNames.addAll(savedSchemas.droppedNames());
   }
 
-  /** {@code saved} is null for a new job. */
-  static StateDeclarations collectDeclarations(KeyedNode<?, ?, ?> node, @Nullable JobShape saved) {
-    JobShape.OperatorShape operator = saved == null ? null : saved.operators().get(node.name());
-    StateDeclarations collected =
-        operator == null
-            ? new StateDeclarations(node, StoredSchemas.NONE)
-            : new StateDeclarations(operator.adaptKeyCodec(node), operator.collectSchemas());
+  /** {@code saved} is null for a new function. */
+  static StateDeclarations collectDeclarations(
+      KeyedNode<?, ?, ?> node, JobShape.@Nullable OperatorShape saved) {
+    StateDeclarations collected = new StateDeclarations(node, saved);
     var _ = node.factory().apply(collected);
-    for (String name : collected.declarations.keySet()) {
-      if (TableUpgrade.isTableState(name)) continue;
+    for (Map.Entry<String, Declaration> declaration : collected.declarations.entrySet()) {
+      String name = declaration.getKey();
+      if (declaration.getValue().isTable(name)) continue;
       if (collected.droppedNames.contains(name) || collected.requestedDrops.contains(name)) {
         throw new ConfigurationException(
             "The function %s declares the state %s, which this or an earlier version drops. Use another state name to start empty."
                 .formatted(node.name(), name));
       }
     }
+    collected.checkStateIds();
     return collected;
+  }
+
+  private void checkStateIds() {
+    Map<Integer, String> namesById = new HashMap<>();
+    if (savedShape != null)
+      savedShape
+          .states()
+          .keySet()
+          .forEach(name -> namesById.put(StateDescriptor.computeId(name), name));
+    for (String name : declarations.keySet()) {
+      String otherName = namesById.put(StateDescriptor.computeId(name), name);
+      if (otherName != null && !otherName.equals(name) && !hasSavedState(name)) {
+        throw new ConfigurationException(
+            "The state names '%s' and '%s' of the function %s have the same hash. Rename '%s'."
+                .formatted(otherName, name, node.name(), name));
+      }
+    }
   }
 
   /** {@code expiryFunction} gets the name of a time map and its retention in milliseconds. */
   JobShape.OperatorShape describeShape(BiFunction<String, Long, JobShape.Expiry> expiryFunction) {
     Map<String, JobShape.StateShape> states = new TreeMap<>();
+    Map<String, List<String>> earlierSchemas = new TreeMap<>();
     droppedNames.forEach(name -> states.put(name, JobShape.StateShape.DROPPED));
     declarations.forEach(
         (name, declaration) -> {
@@ -80,8 +103,13 @@ final class StateDeclarations implements StateRegistry {
               name,
               new JobShape.StateShape(
                   declaration.kind(), declaration.valueCodec().getSchema(), expiry));
+          List<String> schemas = new ArrayList<>();
+          if (savedShape != null) schemas.addAll(savedShape.listValueSchemas(name));
+          schemas.remove(declaration.valueCodec().getSchema());
+          if (!schemas.isEmpty()) earlierSchemas.put(name, schemas);
         });
-    return new JobShape.OperatorShape(node.partitioning().keyCodec().getSchema(), states);
+    return new JobShape.OperatorShape(
+        node.partitioning().keyCodec().getSchema(), states, earlierSchemas);
   }
 
   /**
@@ -99,8 +127,11 @@ final class StateDeclarations implements StateRegistry {
         .states()
         .forEach(
             (name, state) -> {
-              if (TableUpgrade.isTableState(name) || droppedNames.contains(name)) return;
               Declaration declaration = declarations.get(name);
+              boolean remainsTable =
+                  TableUpgrade.isTableState(name, state.valueSchema())
+                      && (declaration == null || declaration.isTable(name));
+              if (remainsTable || droppedNames.contains(name)) return;
               if (declaration == null) {
                 throw new ConfigurationException(
                     "The function %s no longer declares its saved state %s, which would be lost. To delete it, call dropState(\"%s\") on the StateRegistry."
@@ -122,6 +153,13 @@ final class StateDeclarations implements StateRegistry {
                             state.valueSchema(),
                             declaration.kind(),
                             declaration.valueCodec().getSchema()));
+              }
+              for (String schema : saved.listValueSchemas(name)) {
+                if (declaration.valueCodec().canReadSchema(schema)) continue;
+                throw new ConfigurationException(
+                    "The state %s of the function %s may still have values that an earlier version saved as %s, which cannot be read as %s. A codec must read every schema that its state has had."
+                        .formatted(
+                            name, node.name(), schema, declaration.valueCodec().getSchema()));
               }
             });
   }
@@ -154,6 +192,7 @@ final class StateDeclarations implements StateRegistry {
   @Override
   @SuppressWarnings("unchecked")
   public <V> TimeMapState<V> declareTimeMapState(String name, Codec<V> codec, Duration retention) {
+    StateDescriptor.checkRetention(name, retention);
     return declareState(
         name,
         new Declaration(
@@ -172,7 +211,8 @@ final class StateDeclarations implements StateRegistry {
   @Override
   public void dropState(String savedName) {
     requestedDrops.add(savedName);
-    if (!hasSavedState(savedName) || TableUpgrade.isTableState(savedName)) return;
+    String savedSchema = savedSchemas.valueSchemas().get(savedName);
+    if (savedSchema == null || TableUpgrade.isTableState(savedName, savedSchema)) return;
     droppedNames.add(savedName);
     if (ListState.INDEX_SCHEMA.equals(savedSchemas.mapKeySchemas().get(savedName)))
       dropState(savedName + ListState.SIZE_SUFFIX);

@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class TableUpgrade {
   private TableUpgrade() {}
 
-  static boolean isTableState(String stateName) {
-    return stateName.startsWith(TableSchema.STATE_PREFIX);
+  /** A function may give its own state a name with the prefix, so the schema decides. */
+  static boolean isTableState(String stateName, String valueSchema) {
+    return stateName.startsWith(TableSchema.STATE_PREFIX) && valueSchema.startsWith("table-row/");
   }
 
   /** Returns whether the saved function {@code name} only distributes a broadcast table. */
@@ -38,7 +39,9 @@ final class TableUpgrade {
                 names.contains(name)
                     && saved.shape().operators().keySet().containsAll(names)
                     && shape != null
-                    && shape.states().keySet().stream().allMatch(TableUpgrade::isTableState));
+                    && shape.states().entrySet().stream()
+                        .allMatch(
+                            state -> isTableState(state.getKey(), state.getValue().valueSchema())));
   }
 
   static void checkSources(CheckpointManifest saved, List<SourceNode<?>> sources) {
@@ -64,14 +67,16 @@ final class TableUpgrade {
         .states()
         .forEach(
             (name, state) -> {
-              if (isTableState(name) && !state.equals(JobShape.StateShape.DROPPED))
+              if (isTableState(name, state.valueSchema()))
                 checkState(saved, functionName, name, state, savedStates.get(name));
             });
     Map<String, JobShape.StateShape> states = new TreeMap<>(shape.states());
-    for (String name : savedStates.keySet()) {
-      if (isTableState(name)) states.putIfAbsent(name, JobShape.StateShape.DROPPED);
-    }
-    return new JobShape.OperatorShape(shape.keySchema(), states);
+    savedStates.forEach(
+        (name, state) -> {
+          if (isTableState(name, state.valueSchema()))
+            states.putIfAbsent(name, JobShape.StateShape.DROPPED);
+        });
+    return new JobShape.OperatorShape(shape.keySchema(), states, shape.earlierValueSchemas());
   }
 
   private static void checkState(

@@ -19,8 +19,11 @@ import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import dev.weir.runtime.publish.OutputCopy;
 import dev.weir.state.StateBackend;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -159,7 +162,7 @@ public final class Worker implements AutoCloseable {
         platform.withObjects(new RetryingObjectStore(platform.objects(), platform.scheduler()));
     JobCatalog catalog = context.catalog().withRetries(platform.scheduler());
     loop.runBlocking(
-        () -> new JobPreparer(retryingPlatform, catalog, command).prepareJob(),
+        () -> new JobPreparer(retryingPlatform, catalog, command, address.name()).prepareJob(),
         restorePoint -> leader.sendReport(new Report.Prepared(command.requestId(), restorePoint)),
         thrown -> {
           Failure failure = Failure.classifyFailure("start the job", thrown);
@@ -184,6 +187,9 @@ public final class Worker implements AutoCloseable {
     attemptsByJobId.put(command.attempt().jobId(), attempt);
     divideStagedOutputLimit();
     cacheIndex.recordDeployment(command);
+    context
+        .catalog()
+        .recordDeployment(command.attempt().jobId(), command.configuration().definitionObject());
     attempt.restoreTasks();
   }
 
@@ -212,6 +218,13 @@ public final class Worker implements AutoCloseable {
           .execute(() -> context.stateBackend().deleteLocalFiles(jobId));
     }
     closeIfHandedOver();
+  }
+
+  private void retainJobs(List<String> jobIds) {
+    Set<String> retainedIds = new HashSet<>(jobIds);
+    retainedIds.addAll(attemptsByJobId.keySet());
+    context.catalog().retainJobs(retainedIds);
+    preloader.retainJobs(retainedIds);
   }
 
   private final class LeaderListener implements LeaderConnection.Listener {
@@ -243,6 +256,7 @@ public final class Worker implements AutoCloseable {
         case Command.ProbeMachine probe -> prober.probeMachine(probe);
         case Command.UpdatePeers update -> preloader.updatePeers(update);
         case Command.LoadJob load -> preloader.loadJob(load);
+        case Command.RetainJobs retain -> retainJobs(retain.jobIds());
         case Command.Deploy deploy -> deployAttempt(deploy);
         case Command.Cancel cancel -> cancelAttempt(cancel);
         case Command.AttemptCommand attemptCommand ->

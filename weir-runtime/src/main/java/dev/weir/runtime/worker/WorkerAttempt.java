@@ -9,11 +9,13 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.collection.ObjectTracker;
 import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.exchange.Exchange;
 import dev.weir.runtime.exchange.ExchangeLayout;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.FrameCodec;
+import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.AttemptMetrics;
 import dev.weir.runtime.protocol.Command;
@@ -37,12 +39,12 @@ import dev.weir.runtime.task.TaskSnapshot;
 import dev.weir.runtime.task.source.SourceTask;
 import dev.weir.runtime.task.table.WorkerTables;
 import dev.weir.state.storage.ObjectNames;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,6 +74,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   private final WorkerContext context;
   private final Command.Deploy deployment;
+  private final JobScheduler scheduler;
+  private final Platform platform;
   private final EventLoop loop;
   private final Retrier retrier;
   private final ObjectTracker objects;
@@ -101,7 +105,9 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     this.context = context;
     this.deployment = deployment;
     restoreMeter = new RestoreMeter(context.platform().scheduler());
-    loop = context.loop().createScope();
+    scheduler = new JobScheduler(context.platform().scheduler());
+    platform = context.platform().withScheduler(scheduler);
+    loop = context.loop().createScope(scheduler);
     retrier = new Retrier(context.platform().scheduler());
     objects =
         new ObjectTracker(
@@ -138,22 +144,34 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   void restoreTasks() {
     checkLinks();
     loop.runBlocking(
-        () ->
-            retrier.callUntilSuccess(
-                "load the job",
-                () ->
-                    context
-                        .catalog()
-                        .loadJob(
-                            getId().jobId(),
-                            deployment.configuration().definitionObject(),
-                            Set.copyOf(deployment.parameterNames()))),
-        this::restoreTasks,
+        () -> retrier.callUntilSuccess("load the job", this::loadJob),
+        job -> scheduler.runAction(() -> restoreTasks(job)),
         thrown -> handleFailure(Failure.classifyFailure("load the job", thrown)));
   }
 
+  /** Returns the job with the plan that all workers of the attempt have. Blocks. */
+  private JobCatalog.LoadedJob loadJob() throws IOException {
+    JobCatalog.LoadedJob job =
+        context
+            .catalog()
+            .loadJob(
+                getId().jobId(),
+                deployment.configuration().definitionObject(),
+                deployment.shape().parameters().keySet());
+    scheduler.setClassLoader(job.classLoader());
+    return JobScheduler.callWithClassLoader(
+        job.classLoader(),
+        () -> {
+          DefinitionCheck.checkSameJob(deployment.shape(), job, context.settings().name());
+          return job.withPlan(
+              job.plan()
+                  .orderSources(deployment.sources())
+                  .adaptKeyCodecs(deployment.operatorShapes()));
+        });
+  }
+
   private void restoreTasks(JobCatalog.LoadedJob job) {
-    ExecutionPlan plan = job.plan().adaptKeyCodecs(deployment.operatorShapes());
+    ExecutionPlan plan = job.plan();
     restoreMeter.recordJobLoaded();
     ExchangeLayout layout =
         new ExchangeLayout(
@@ -172,7 +190,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
         new TaskEnvironment(
             layout,
             plan,
-            context.platform(),
+            platform,
             exchange,
             gate,
             namer,
@@ -190,7 +208,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             environment,
             tasks,
             new SinkPublisher(
-                context.platform(),
+                platform,
                 deployment,
                 plan.getGraph(),
                 plan.listSources(),
@@ -213,6 +231,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
                             // restored too late is still released.
                             context
                                 .loop()
+                                .createScope(scheduler)
                                 .runBlocking(
                                     () -> restorer.restoreTask(stage, index),
                                     task -> {

@@ -2,6 +2,7 @@ package dev.weir.state.snapshot;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.BinaryOutput;
 import dev.weir.state.KeyGroups;
@@ -40,8 +41,21 @@ public record StateDescriptor(
    * it. Its two low bits are 10, which leaves the fixed trees and the next number free.
    */
   public int getId() {
+    return computeId(name);
+  }
+
+  /** Returns the {@link #getId} of the state {@code name}. */
+  public static int computeId(String name) {
     byte[] bytes = name.getBytes(UTF_8);
     return ((int) KeyGroups.hashKey(bytes, 0, bytes.length) << 2) | 2;
+  }
+
+  /** Throws {@link ConfigurationException} if the time map {@code name} cannot have it. */
+  public static void checkRetention(String name, Duration retention) {
+    if (retention.isNegative()) {
+      throw new ConfigurationException(
+          "The state '%s' has the negative retention %s".formatted(name, retention));
+    }
   }
 
   /** Returns {@code retention} in milliseconds, or {@link Long#MAX_VALUE} if it is longer. */

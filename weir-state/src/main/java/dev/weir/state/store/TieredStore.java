@@ -1,6 +1,5 @@
 package dev.weir.state.store;
 
-import dev.weir.api.ConfigurationException;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.TimeMapState;
@@ -144,10 +143,7 @@ public final class TieredStore implements KeyedStore {
   public <V> TimeMapState<V> declareTimeMapState(
       String name, Codec<V> declaredCodec, Duration retention) {
     Codec<V> codec = schemas.adaptValueCodec(name, declaredCodec);
-    if (retention.isNegative()) {
-      throw new ConfigurationException(
-          "The state '%s' has the negative retention %s".formatted(name, retention));
-    }
+    StateDescriptor.checkRetention(name, retention);
     long millis = StateDescriptor.convertRetention(retention);
     StateDescriptor descriptor = catalog.declareState(name, Kind.TIME_MAP, null, codec, millis);
     var timeMap = new StoredTimeMapState<>(selection, coldReader, account, descriptor, codec);

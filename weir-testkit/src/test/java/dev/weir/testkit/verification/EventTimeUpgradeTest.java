@@ -216,7 +216,9 @@ final class EventTimeUpgradeTest {
     JobSubmission submission =
         new JobSubmission(
             JOB_NAME,
-            new JobDefinition(JOB_NAME, null, Map.of(), "/", Map.of()),
+            // One definition may declare its sources in any order.
+            new JobDefinition(
+                JOB_NAME, isOtherSourceFirst ? "second.jar" : null, Map.of(), "/", Map.of()),
             new JobSettings(parallelism, 1000, 1, decisions),
             true,
             null);

@@ -5,6 +5,7 @@ import dev.weir.api.codec.BinaryOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.LongKeySelector;
 import dev.weir.api.graph.Partitioning;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -19,7 +20,13 @@ public final class TablePartitioning {
     return new Partitioning<K, Object>(
         createKeySelector(stream),
         stream.keyCodec(),
-        new RecordCodec<>(stream.recordCodec(), List.copyOf(tables)));
+        new RecordCodec<>(
+            stream.recordCodec(),
+            // Workers may list the tables in different orders.
+            tables.stream()
+                .<TableSchema<?, ?>>map(table -> table)
+                .sorted(Comparator.comparing(TableSchema::name))
+                .toList()));
   }
 
   private static <K, T> Function<Object, K> createKeySelector(Partitioning<K, T> stream) {
@@ -74,7 +81,8 @@ public final class TablePartitioning {
 
     @Override
     public String getSchema() {
-      return "with-tables<%s>".formatted(streamCodec.getSchema());
+      return "with-tables<%s|%s>"
+          .formatted(streamCodec.getSchema(), tables.stream().map(TableSchema::name).toList());
     }
   }
 }

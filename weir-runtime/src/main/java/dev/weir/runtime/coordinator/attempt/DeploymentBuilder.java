@@ -67,8 +67,6 @@ public final class DeploymentBuilder {
         sources,
         partitionCounts,
         operators,
-        manifest.shape().operators(),
-        manifest.shape().shardCounts(),
-        List.copyOf(manifest.shape().parameters().keySet()));
+        manifest.shape());
   }
 }

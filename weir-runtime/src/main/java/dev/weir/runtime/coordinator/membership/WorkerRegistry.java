@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class WorkerRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerRegistry.class);
   private static final int REMOVAL_TICKS = Timeouts.countTicks(Duration.ofMinutes(1));
+  private static final int JOB_ANNOUNCEMENT_TICKS = Timeouts.countTicks(Duration.ofSeconds(4));
   private static final int MAX_CONTROL_COUNT = 3;
 
   private final Scheduler scheduler;
@@ -249,6 +251,13 @@ public final class WorkerRegistry {
   private static List<WorkerAddress> listAddresses(
       List<WorkerSession> sessions, Predicate<WorkerSession> filter) {
     return sessions.stream().filter(filter).map(WorkerSession::getAddress).toList();
+  }
+
+  /** Lets the workers release all other jobs. It is repeated, since a load may end after a job. */
+  public void announceJobsIfDue(Supplier<List<String>> jobIds) {
+    if (tickCount % JOB_ANNOUNCEMENT_TICKS != 0) return;
+    byte[] frame = MessageCodec.COMMANDS.encodeMessage(new Command.RetainJobs(jobIds.get()));
+    peers.forEach(session -> session.getConnection().sendFrame(frame));
   }
 
   /** Asks the workers that have not loaded {@code job} to do so. A lone one gains nothing by it. */

@@ -1,0 +1,90 @@
+package dev.weir.runtime.worker;
+
+import static java.util.Collections.frequency;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.runtime.checkpoint.JobShape;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Compares the parameters and the graph that this process has built with the saved ones. */
+final class DefinitionCheck {
+  private static final String ABSENT = "(none)";
+
+  /** What {@link Object#toString} appends to the class name, also that of a lambda. */
+  private static final Pattern IDENTITY_PATTERN =
+      Pattern.compile("(/0x\\p{XDigit}+)?@\\p{XDigit}{1,8}\\b");
+
+  private DefinitionCheck() {}
+
+  /**
+   * Describes the first parameter of {@code job} that differs from {@code shape}.
+   *
+   * @param isSameDefinition whether the jar and the flags are those with which {@code shape} was
+   *     saved. Before manifest version 5, only that shows that a parameter's text is unchanged.
+   */
+  static Optional<String> findChangedParameter(
+      JobShape shape, JobCatalog.LoadedJob job, boolean isSameDefinition) {
+    SortedSet<String> names = new TreeSet<>(shape.parameters().keySet());
+    names.addAll(job.parameters().keySet());
+    Map<String, String> savedTexts = shape.parameterTexts();
+    for (String name : names) {
+      String savedValue = shape.parameters().getOrDefault(name, ABSENT);
+      String value = job.parameters().getOrDefault(name, ABSENT);
+      String text = job.parameterTexts().getOrDefault(name, ABSENT);
+      String savedText = savedTexts == null ? savedValue : savedTexts.getOrDefault(name, ABSENT);
+      boolean isSameText = savedTexts == null ? isSameDefinition : text.equals(savedText);
+      boolean hasIdentity =
+          IDENTITY_PATTERN.matcher(value).results().anyMatch(hash -> !text.contains(hash.group()));
+      boolean isUnchanged =
+          isSameText
+              ? Arrays.equals(normalizeValue(savedValue), normalizeValue(value))
+              : !hasIdentity && savedValue.equals(value);
+      if (isUnchanged) continue;
+      return Optional.of(
+          "The parameter --%s=%s differs from the saved value %s."
+              .formatted(name, hasIdentity ? text : value, hasIdentity ? savedText : savedValue));
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Removes what differs between JVMs for one text: identity hashes, and the iteration order of
+   * sets and maps, however deeply they are nested.
+   */
+  private static int[] normalizeValue(String value) {
+    return IDENTITY_PATTERN.matcher(value).replaceAll("").chars().sorted().toArray();
+  }
+
+  /**
+   * Throws {@link ConfigurationException} unless {@code job} is what its definition gave in the
+   * preparation that stored {@code shape}.
+   */
+  static void checkSameJob(JobShape shape, JobCatalog.LoadedJob job, String workerName) {
+    List<String> preparedGraph = shape.graph();
+    if (preparedGraph == null) return;
+    Optional<String> difference =
+        findChangedParameter(shape, job, true)
+            .or(() -> findChangedNode(preparedGraph, job.plan().describeNodes()));
+    if (difference.isEmpty()) return;
+    throw new ConfigurationException(
+        "The worker %s builds another job than the one that was started, from the same jar and flags. %s Make buildPipeline depend only on its arguments, or give all workers the same environment, and resume the job."
+            .formatted(workerName, difference.get()));
+  }
+
+  private static Optional<String> findChangedNode(List<String> preparedNodes, List<String> nodes) {
+    return Stream.concat(nodes.stream(), preparedNodes.stream())
+        .filter(node -> frequency(nodes, node) != frequency(preparedNodes, node))
+        .findFirst()
+        .map(
+            node ->
+                "Its graph has %d instead of %d of: %s."
+                    .formatted(frequency(nodes, node), frequency(preparedNodes, node), node));
+  }
+}

@@ -1,0 +1,91 @@
+package dev.weir.runtime.worker;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.graph.JobGraph;
+import dev.weir.api.sink.Column;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.runtime.checkpoint.JobShape;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Fits the output streams of a new version of a job to the saved ones, or refuses the version.
+ *
+ * <p>Invariant: staged rows are published under the declaration with which they were staged, and in
+ * a sink that is ordered per shard, no key moves to another shard.
+ */
+final class StreamUpgrade {
+  private StreamUpgrade() {}
+
+  /** Returns the name and type of each column, by output stream. */
+  static Map<String, List<String>> describeColumns(JobGraph graph) {
+    Map<String, List<String>> columnsByStream = new TreeMap<>();
+    for (OutputSchema<?> stream : graph.getOutputSchemas()) {
+      columnsByStream.put(
+          stream.name(),
+          stream.format().columns().stream()
+              .map(column -> column.name() + " " + describeType(column))
+              .toList());
+    }
+    return columnsByStream;
+  }
+
+  /** Every sink stages a string and an instant alike. */
+  private static String describeType(Column<?> column) {
+    return column instanceof Column.OfString<?> text
+            && text.type() != Column.TextType.STRING
+            && !text.isInstant()
+        ? text.type().name()
+        : column.getClass().getSimpleName();
+  }
+
+  /** Returns the keys of the streams that have one. */
+  static Map<String, JobShape.StreamKey> describeKeys(JobGraph graph) {
+    Map<String, JobShape.StreamKey> keysByStream = new TreeMap<>();
+    for (OutputSchema<?> stream : graph.getOutputSchemas()) {
+      if (stream.keyColumns().isEmpty()) continue;
+      keysByStream.put(
+          stream.name(),
+          new JobShape.StreamKey(
+              stream.isUpsert(),
+              stream.keyColumns().stream().map(Column::name).toList(),
+              stream.keyColumns().getFirst() instanceof Column.OfLong<?>,
+              /* isRemoved= */ false));
+    }
+    return keysByStream;
+  }
+
+  /** Refuses {@code graph} unless it can publish the rows that were staged with {@code saved}. */
+  static void checkStagedOutput(
+      JobShape saved, Map<String, JobShape.StreamKey> savedKeys, JobGraph graph) {
+    Map<String, JobShape.StreamKey> stagedKeys = new TreeMap<>(savedKeys);
+    stagedKeys.values().removeIf(JobShape.StreamKey::isRemoved);
+    if (saved.sinkType().equals(graph.sink().getClass().getName())
+        && describeColumns(graph).equals(saved.streamColumns())
+        && describeKeys(graph).equals(stagedKeys)) return;
+    throw new ConfigurationException(
+        "The job has unpublished output, so its kind of sink, its output streams and their columns cannot change, nor a stream's key or its kind, appends or upserts. Resume the previous version and stop it first.");
+  }
+
+  /** Returns the keys to save. Those that were removed are kept, in case they return. */
+  static Map<String, JobShape.StreamKey> continueKeys(
+      Map<String, JobShape.StreamKey> savedKeys, JobGraph graph) {
+    Map<String, JobShape.StreamKey> keys = describeKeys(graph);
+    if (!graph.sink().isOrderedPerShard()) return keys;
+    savedKeys.forEach(
+        (stream, savedKey) -> {
+          JobShape.StreamKey key = keys.computeIfAbsent(stream, _ -> savedKey.markRemoved());
+          if (key.isHashedAsLong() == savedKey.isHashedAsLong()) return;
+          throw new ConfigurationException(
+              "The key column %s of the stream %s %s a long, and the key column %s of its published rows %s, so equal keys would move to other partitions and lose their order. Keep the column's type, or give the stream a new name."
+                  .formatted(
+                      key.columns().getFirst(),
+                      stream,
+                      key.isHashedAsLong() ? "is" : "is not",
+                      savedKey.columns().getFirst(),
+                      savedKey.isHashedAsLong() ? "is" : "is not"));
+        });
+    return keys;
+  }
+}
