@@ -8,7 +8,6 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.ProtobufSchema;
-import dev.weir.api.source.ProtobufSchema.Type;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.util.List;
@@ -104,24 +103,27 @@ class DerivedFormatTest {
 
   @Test
   void refusesProtobufFieldOfAnotherType() {
-    ProtobufSchema line = new ProtobufSchema().withField(Type.STRING, "day", 1);
-    assertThat(createInvoiceFormat(line, Type.FLOAT).getProtobufSchema()).isPresent();
-    assertThatThrownBy(() -> createInvoiceFormat(line, Type.INT64))
+    ProtobufSchema line = new ProtobufSchema().withField(ProtobufSchema.Type.STRING, "day", 1);
+    assertThat(createInvoiceFormat(line, ProtobufSchema.Type.FLOAT).getProtobufSchema())
+        .isPresent();
+    assertThatThrownBy(() -> createInvoiceFormat(line, ProtobufSchema.Type.INT64))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining("rates is declared as repeated INT64");
     assertThatThrownBy(
             () ->
                 createInvoiceFormat(
-                    new ProtobufSchema().withField(Type.INT32, "day", 1), Type.FLOAT))
+                    new ProtobufSchema().withField(ProtobufSchema.Type.INT32, "day", 1),
+                    ProtobufSchema.Type.FLOAT))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContainingAll("day is declared as INT32", "read a Protobuf enum as an int");
   }
 
-  private static InputFormat<Invoice> createInvoiceFormat(ProtobufSchema line, Type rateType) {
+  private static InputFormat<Invoice> createInvoiceFormat(
+      ProtobufSchema line, ProtobufSchema.Type rateType) {
     return InputFormat.forRecord(Invoice.class)
         .withProtobufSchema(
             new ProtobufSchema()
-                .withMapField(Type.STRING, line, "lines", 1)
+                .withMapField(ProtobufSchema.Type.STRING, line, "lines", 1)
                 .withRepeatedField(rateType, "rates", 2));
   }
 
