@@ -62,6 +62,11 @@ public final class StagedOutput {
     void handlePacked(String firstName, byte[] bytes, List<StagedPart> parts);
   }
 
+  @FunctionalInterface
+  interface PartLoader {
+    ByteBuffer loadPart(StagedPart part) throws IOException;
+  }
+
   private final ObjectStore objects;
   private final Retrier retrier;
   private final BufferBudget budget;
@@ -196,6 +201,16 @@ public final class StagedOutput {
    * loaded when it is reached.
    */
   ChunkIterator openChunks(List<StagedPart> parts, Map<StagedPart, ByteBuffer> loadedParts) {
+    return iterateChunks(
+        parts,
+        part -> {
+          ByteBuffer loaded = loadedParts.remove(part);
+          return loaded == null ? loadPart(part) : loaded;
+        });
+  }
+
+  /** Returns the chunks of {@code parts}, and loads each part when it is reached. */
+  static ChunkIterator iterateChunks(List<StagedPart> parts, PartLoader loader) {
     Iterator<StagedPart> remainingParts = parts.iterator();
     return new ChunkIterator() {
       private ByteBuffer buffer = ByteBuffer.allocate(0);
@@ -206,8 +221,7 @@ public final class StagedOutput {
           if (!remainingParts.hasNext()) return null;
           StagedPart part = remainingParts.next();
           buffer = ByteBuffer.allocate(0); // The previous part is garbage while the next one loads.
-          ByteBuffer loaded = loadedParts.remove(part);
-          buffer = loaded == null ? loadPart(part) : loaded;
+          buffer = loader.loadPart(part);
         }
         byte[] chunk = new byte[buffer.getInt()];
         buffer.get(chunk);

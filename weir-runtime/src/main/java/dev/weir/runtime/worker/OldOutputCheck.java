@@ -7,6 +7,7 @@ import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.concurrent.JobScheduler;
+import dev.weir.runtime.publish.OutputRepair;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
@@ -18,7 +19,8 @@ import java.util.stream.Collectors;
 
 /**
  * Checks that the output of a job, of which only the snapshot store remains, ends exactly at the
- * checkpoint from which another job continues. That job can no longer complete its output.
+ * checkpoint from which another job continues. That job can no longer complete its output, so this
+ * check publishes the rows of that checkpoint which the sink has aborted.
  */
 final class OldOutputCheck {
   private final JobCatalog catalog;
@@ -72,9 +74,7 @@ final class OldOutputCheck {
   private Optional<String> findProblem(JobGraph graph) throws IOException {
     String output = graph.sink().describeLocation();
     Optional<CommitRecord> last =
-        graph
-            .sink()
-            .readFinalCommit(manifest.jobId(), graph.getOutputSchemas())
+        OutputRepair.completeOutput(graph.sink(), graph.getOutputSchemas(), manifest, oldObjects)
             .filter(commit -> commit.jobId().equals(manifest.jobId()));
     if (last.isEmpty()) {
       return Optional.of("The output %s has no commit record of that job.".formatted(output));

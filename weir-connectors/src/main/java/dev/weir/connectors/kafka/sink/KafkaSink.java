@@ -66,12 +66,13 @@ public final class KafkaSink implements Sink {
       OutputTopics outputTopics = new OutputTopics(settings.location(), client);
       int brokerCount = client.fetchMetadata(List.of()).brokers().size();
       outputTopics.createMissingTopics(
-          streams, settings.choosePartitionCount(parallelism, brokerCount));
+          streams, settings.choosePartitionCount(parallelism, brokerCount), settings.isSynced());
       Map<String, OutputTopic> topics =
           outputTopics.describeTopics(streams, ConfigurationException::new);
       topics.remove(OutputTopics.COMMITS);
       checkNoRowsWithoutCommit(
           new CommitLog(client, settings.getCommitsTopicName()), topics.values());
+      if (settings.isSynced()) outputTopics.enableSync(streams, ConfigurationException::new);
       Map<String, Integer> shardCounts = new LinkedHashMap<>();
       topics.forEach((stream, topic) -> shardCounts.put(stream, topic.partitionCount()));
       return shardCounts;
@@ -110,10 +111,7 @@ public final class KafkaSink implements Sink {
       OutputState state =
           new OutputInspector(
                   client, new CommitLog(client, settings.getCommitsTopicName()), rowPartitions)
-              .readState(
-                  jobId,
-                  settings.acceptedLossCheckpoint(),
-                  new RowLossDetector(client, rowPartitions));
+              .readState(jobId, settings, new RowLossDetector(client, rowPartitions));
       state.checkComplete();
       return state.lastCommit().map(CommitEntry::commit);
     }

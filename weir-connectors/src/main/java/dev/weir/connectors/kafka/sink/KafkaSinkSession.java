@@ -15,11 +15,13 @@ import dev.weir.connectors.kafka.sink.client.OutputTopics;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.client.SinkSettings;
 import dev.weir.connectors.kafka.sink.commit.CommitEntry;
+import dev.weir.connectors.kafka.sink.commit.CommitFields;
 import dev.weir.connectors.kafka.sink.commit.CommitLog;
 import dev.weir.connectors.kafka.sink.commit.RowLossDetector;
 import dev.weir.connectors.kafka.sink.commit.RowPosition;
 import dev.weir.connectors.kafka.sink.inspection.OutputInspector;
 import dev.weir.connectors.kafka.sink.inspection.OutputState;
+import dev.weir.connectors.kafka.sink.transaction.OtherTransactions;
 import dev.weir.connectors.kafka.sink.transaction.TransactionCoordinatorClient;
 import dev.weir.connectors.kafka.sink.transaction.TransactionRecovery;
 import dev.weir.connectors.kafka.sink.writer.DirectWriter;
@@ -50,8 +52,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariants: a transaction commits only if its commit record directly follows the last commit
  * that this session knows of. That holds even if the session read from a deposed partition leader.
- * Rows are written only to partitions in which {@code PublicationRule} has found them absent. After
- * any failure, the session begins and commits nothing.
+ * Rows are written only to partitions in which {@code PublicationRule} has found them absent, and
+ * committed only while no other producer has an open transaction before their end. After any
+ * failure, the session begins and commits nothing.
  */
 final class KafkaSinkSession implements SinkSession {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSinkSession.class);
@@ -61,6 +64,7 @@ final class KafkaSinkSession implements SinkSession {
   private static final int OFFSETS_PER_COMMIT = 2;
 
   private final RetryingClient client;
+  private final TransactionCoordinatorClient coordinator;
   private final TransactionalWriter writer;
   private final CommitLog commitLog;
   private final Map<String, OutputTopic> topicsByStream;
@@ -74,12 +78,14 @@ final class KafkaSinkSession implements SinkSession {
 
   private KafkaSinkSession(
       RetryingClient client,
+      TransactionCoordinatorClient coordinator,
       TransactionalWriter writer,
       Map<String, OutputTopic> topicsByStream,
       SinkSettings settings,
       SessionContext context)
       throws IOException {
     this.client = client;
+    this.coordinator = coordinator;
     this.writer = writer;
     this.topicsByStream = topicsByStream;
     this.settings = settings;
@@ -88,8 +94,7 @@ final class KafkaSinkSession implements SinkSession {
     commitLog = new CommitLog(client, settings.getCommitsTopicName());
     lossDetector = new RowLossDetector(client, rowPartitions);
     inspector = new OutputInspector(client, commitLog, rowPartitions);
-    state =
-        inspector.readState(context.getJobId(), settings.acceptedLossCheckpoint(), lossDetector);
+    state = inspector.readState(context.getJobId(), settings, lossDetector);
     lastCommitAtOpening = state.lastCommit().map(CommitEntry::commit);
     if (lastCommitAtOpening.isPresent()) {
       checkNotReplaced(lastCommitAtOpening.get());
@@ -104,15 +109,17 @@ final class KafkaSinkSession implements SinkSession {
     RetryingClient client = new RetryingClient(settings.location(), settings.clientConfig());
     TransactionalWriter writer = null;
     try {
+      OutputTopics outputTopics = new OutputTopics(settings.location(), client);
       Map<String, OutputTopic> topics =
-          new OutputTopics(settings.location(), client)
-              .describeTopics(context.getStreams(), JobHaltedException::new);
+          outputTopics.describeTopics(context.getStreams(), JobHaltedException::new);
+      if (settings.isSynced())
+        outputTopics.enableSync(context.getStreams(), JobHaltedException::new);
       TransactionCoordinatorClient coordinator =
           new TransactionRecovery(client, settings, OutputTopic.listPartitions(topics.values()))
               .settleTransactions();
       writer = openWriter(settings, coordinator, topics, context);
       context.checkEpoch();
-      return new KafkaSinkSession(client, writer, topics, settings, context);
+      return new KafkaSinkSession(client, coordinator, writer, topics, settings, context);
     } catch (IOException | RuntimeException exception) {
       if (writer != null) writer.close();
       client.close();
@@ -212,7 +219,7 @@ final class KafkaSinkSession implements SinkSession {
     chunks.add(
         BatchBuilder.encodeValue(
             CommitRecordJson.encodeCommit(
-                commit, generator -> RowPosition.writePositions(positions, generator))));
+                commit, new CommitFields(positions, settings.isSynced())::writeFields)));
     long recordOffset =
         Objects.requireNonNull(
             writer.writeChunks(Map.of(COMMITS_SHARD, chunks::poll)).get(COMMITS_SHARD));
@@ -283,8 +290,13 @@ final class KafkaSinkSession implements SinkSession {
             "Cannot commit checkpoint %d after a failed write or an earlier commit"
                 .formatted(commit.checkpoint()));
       }
-      Map<String, RowPosition> positions =
-          lossDetector.prepareCommit(commit.checkpoint(), plan.missingRowCounts());
+      RowLossDetector.PreparedCommit prepared =
+          lossDetector.prepareCommit(
+              commit.checkpoint(), plan.missingRowCounts(), coordinator::readProducerId);
+      if (!prepared.sharedEndOffsets().isEmpty()) {
+        OtherTransactions.awaitTransactions(
+            client, prepared.sharedEndOffsets(), coordinator.readProducerId());
+      }
       long recordOffset;
       if (plan.hasCommitRecord()) {
         // A truncated transaction log can grant this session's epoch again, after an abort.
@@ -292,7 +304,8 @@ final class KafkaSinkSession implements SinkSession {
           inspector.checkPublishedRows(state.lastCommit().get());
         }
         recordOffset =
-            writeCommitRecord(commit, RowPosition.assignRowCounts(positions, plan.rowCounts()));
+            writeCommitRecord(
+                commit, RowPosition.assignRowCounts(prepared.positions(), plan.rowCounts()));
       } else {
         inspector.checkNoRowsBetween(state, firstOffsets);
         recordOffset = state.lastCommit().orElseThrow().offset();

@@ -164,6 +164,7 @@ class KafkaSinkFailoverTest {
     output.openSession(1).close();
     waitUntilReplicasAreInSync(List.of(output));
     assertThat(output.readTopicConfig(admin, "rows", "min.insync.replicas")).isEqualTo("2");
+    assertThat(output.readTopicConfig(admin, "rows", "flush.messages")).isEqualTo("1");
   }
 
   @ForBothWriters

@@ -209,6 +209,26 @@ class KafkaSinkTest {
   }
 
   @Test
+  void syncsExistingTopicsAtSubmissionAndAfterRecovery() throws Exception {
+    TestOutput output = createOutput("direct");
+    createTopic(output, "rows", Map.of());
+    output.prepareStreams();
+    assertThat(output.readTopicConfig(admin, "rows", "flush.messages")).isEqualTo("1");
+    output.setTopicConfig(admin, "commits", "flush.messages", "1000");
+    output.openSession(1).close();
+    assertThat(output.readTopicConfig(admin, "commits", "flush.messages")).isEqualTo("1");
+  }
+
+  @Test
+  void leavesTopicsUnsyncedIfSyncIsOff() throws Exception {
+    TestOutput output = createOutput("direct");
+    output.flags.put("kafka-sync", "off");
+    output.prepareStreams();
+    output.publishInNewSession(1);
+    assertThat(output.readTopicConfig(admin, "rows", "flush.messages")).isNotEqualTo("1");
+  }
+
+  @Test
   void refusesRowsWithoutCommitRecord() throws Exception {
     TestOutput output = createPreparedOutput("direct");
     try (var producer = output.beginStockTransaction("other")) {

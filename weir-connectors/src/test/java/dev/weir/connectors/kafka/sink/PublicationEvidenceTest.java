@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -27,7 +26,6 @@ import org.junit.jupiter.api.Test;
 /** Partly committed checkpoints whose records a broker has since deleted, compacted or lost. */
 class PublicationEvidenceTest extends TransactionLogFixture {
   private static final String UNKNOWN_MESSAGE = "Retention or compaction has removed";
-  private static final long END_OFFSET = -1;
 
   @Test
   void haltsAfterRetentionHasDeletedAbortedRowsOfVisibleCommitRecord() throws Exception {
@@ -269,26 +267,8 @@ class PublicationEvidenceTest extends TransactionLogFixture {
     return output;
   }
 
-  private static void publishNextCheckpoint(TestOutput output) throws IOException {
-    try (SinkSession session = output.openSession(1)) {
-      output.publishCheckpoint(session, getNextCheckpoint(session));
-    }
-  }
-
   private static Optional<CommitRecord> readFinalCommit(TestOutput output) throws IOException {
     return output.createSink().readFinalCommit(TestOutput.JOB_ID, List.of(TestOutput.STREAM));
-  }
-
-  /** Has the effect of retention. */
-  private static void deleteRecords(TestOutput output, int partitionIndex, long endOffset)
-      throws Exception {
-    admin
-        .deleteRecords(
-            Map.of(
-                listPartitions(output).get(partitionIndex),
-                RecordsToDelete.beforeOffset(endOffset)))
-        .all()
-        .get();
   }
 
   /** The second partition's marker then commits the rest. */

@@ -180,6 +180,15 @@ final class TestOutput {
     return transaction;
   }
 
+  /** Begins the transaction of {@code checkpoint}, whose only row has that number as its key. */
+  SinkTransaction writeRow(SinkSession session, long checkpoint) throws IOException {
+    SinkTransaction transaction =
+        session.beginTransaction(createCommit(checkpoint), Map.of(SHARDS.getFirst(), 1L));
+    transaction.writeShard(
+        SHARDS.getFirst(), stageRows(checkpoint, List.of(List.of(new Row(checkpoint, "")))));
+    return transaction;
+  }
+
   void writeShards(ShardWriter writer, long checkpoint, int startIndex, int endIndex)
       throws IOException {
     for (Shard shard : SHARDS.subList(startIndex, endIndex)) {

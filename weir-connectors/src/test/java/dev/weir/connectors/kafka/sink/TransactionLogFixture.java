@@ -1,6 +1,7 @@
 package dev.weir.connectors.kafka.sink;
 
 import static dev.weir.connectors.kafka.sink.BrokerLogs.TRANSACTION_LOG;
+import static dev.weir.connectors.kafka.sink.BrokerLogs.computeTruncatedSize;
 import static dev.weir.connectors.kafka.sink.TestOutput.SHARD_COUNT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,12 +14,14 @@ import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -33,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 abstract class TransactionLogFixture {
   private static final int TRANSACTION_LOG_PARTITION_COUNT = 101;
+  static final long END_OFFSET = -1;
   static final long SEED = Long.getLong("seed", 20270108);
   private static final int OUTPUT_COUNT = 40;
   static final long SHARD_ROW_COUNT = TestOutput.ROW_COUNTS.get(TestOutput.SHARDS.getFirst());
@@ -208,5 +212,32 @@ abstract class TransactionLogFixture {
                 Math.max(0, producer.coordinatorEpoch().orElse(0))))
         .all()
         .get();
+  }
+
+  static void publishNextCheckpoint(TestOutput output) throws IOException {
+    try (SinkSession session = output.openSession(1)) {
+      output.publishCheckpoint(session, getNextCheckpoint(session));
+    }
+  }
+
+  /** Has the effect of retention. */
+  static void deleteRecords(TestOutput output, int partitionIndex, long endOffset)
+      throws Exception {
+    admin
+        .deleteRecords(
+            Map.of(
+                listPartitions(output).get(partitionIndex),
+                RecordsToDelete.beforeOffset(endOffset)))
+        .all()
+        .get();
+  }
+
+  /** Only the first partition of rows keeps the last transaction's marker. */
+  static void loseTransactionLogAndMarkers(TestOutput output) throws IOException {
+    Map<Path, Long> sizes = new HashMap<>(Map.of(getTransactionLog("weir-" + output.prefix), 0L));
+    for (Path segment : listSegments(output).subList(1, SHARD_COUNT + 1)) {
+      sizes.put(segment, computeTruncatedSize(segment, 1));
+    }
+    logs.restartWithLogSizes(sizes);
   }
 }

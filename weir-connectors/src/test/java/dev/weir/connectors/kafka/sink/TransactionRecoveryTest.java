@@ -162,15 +162,6 @@ class TransactionRecoveryTest extends TransactionLogFixture {
     output.assertPublished(1, 2, 3, 4, 5, 6);
   }
 
-  /** Only the first partition of rows keeps the last transaction's marker. */
-  private static void loseTransactionLogAndMarkers(TestOutput output) throws IOException {
-    Map<Path, Long> sizes = new HashMap<>(Map.of(getTransactionLog("weir-" + output.prefix), 0L));
-    for (Path segment : listSegments(output).subList(1, SHARD_COUNT + 1)) {
-      sizes.put(segment, computeTruncatedSize(segment, 1));
-    }
-    logs.restartWithLogSizes(sizes);
-  }
-
   /** Recovery completes a partly committed transaction, so no rows are written twice. */
   private static void publishUpTo(TestOutput output, SinkSession session, long lastCheckpoint)
       throws IOException {

@@ -20,17 +20,12 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 
 /** Reads offsets and a few records as a {@code read_committed} consumer sees them. */
 public final class CommittedRecordReader {
@@ -113,34 +108,6 @@ public final class CommittedRecordReader {
       List<TopicPartition> partitions) throws IOException {
     return listOffsets(
         partitions, ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
-  }
-
-  /** Returns where the first epoch after {@code leaderEpoch} starts, or -1 if that is unknown. */
-  public long readEpochEndOffset(TopicPartition partition, int leaderEpoch) throws IOException {
-    OffsetForLeaderTopicCollection queries = new OffsetForLeaderTopicCollection();
-    queries.add(
-        new OffsetForLeaderTopic()
-            .setTopic(partition.topic())
-            .setPartitions(
-                List.of(
-                    new OffsetForLeaderPartition()
-                        .setPartition(partition.partition())
-                        .setLeaderEpoch(leaderEpoch))));
-    return client.executeWithRetries(
-        "read the leader epochs of " + partition,
-        () ->
-            client
-                .executeRequest(
-                    client.findLeader(partition),
-                    OffsetsForLeaderEpochRequest.Builder.forConsumer(queries),
-                    OffsetsForLeaderEpochResponse.class)
-                .data()
-                .topics()
-                .iterator()
-                .next()
-                .partitions()
-                .getFirst()
-                .endOffset());
   }
 
   /**

@@ -3,7 +3,6 @@ package dev.weir.connectors.kafka.sink.client;
 import dev.weir.api.JobHaltedException;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
@@ -15,8 +14,14 @@ import org.apache.kafka.common.TopicPartition;
  */
 public record OutputTopic(
     String name, int partitionCount, int maxMessageBytes, boolean isRecompressed) {
+  /** Throws {@link JobHaltedException} if the topic was recreated without that partition. */
   public TopicPartition getPartition(int index) {
-    return new TopicPartition(name, Objects.checkIndex(index, partitionCount));
+    if (index >= partitionCount) {
+      throw new JobHaltedException(
+          "Topic %s has %d partitions, but the job's rows need at least %d. Restore its former partition count with kafka-topics.sh --alter, and resume the job."
+              .formatted(name, partitionCount, index + 1));
+    }
+    return new TopicPartition(name, index);
   }
 
   public List<TopicPartition> listPartitions() {

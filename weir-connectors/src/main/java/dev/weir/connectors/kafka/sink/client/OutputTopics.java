@@ -13,11 +13,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.NotControllerException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
@@ -30,6 +35,8 @@ import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.CreateTopicsResponse;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.IncrementalAlterConfigsRequest;
+import org.apache.kafka.common.requests.IncrementalAlterConfigsResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
 
 /** Names, creates and checks the topics of one output prefix. */
@@ -46,6 +53,13 @@ public final class OutputTopics {
           TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "LogAppendTime",
           TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false",
           TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
+
+  /**
+   * Brokers sync each batch and marker before they confirm it. Otherwise a power loss can take
+   * published rows together with the evidence of them.
+   */
+  private static final Map<String, String> SYNC_CONFIG =
+      Map.of(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, "1");
 
   /** Keeps every commit record. */
   private static final Map<String, String> COMMITS_CONFIG =
@@ -89,8 +103,8 @@ public final class OutputTopics {
   }
 
   /** Creates the topics that do not exist, with the broker's default replication. */
-  public void createMissingTopics(List<OutputSchema<?>> streams, int partitionCount)
-      throws IOException {
+  public void createMissingTopics(
+      List<OutputSchema<?>> streams, int partitionCount, boolean isSynced) throws IOException {
     List<String> missingNames = findMissingTopics(listStreamNames(streams));
     if (missingNames.isEmpty()) return;
     CreateTopicsRequestData request =
@@ -99,14 +113,16 @@ public final class OutputTopics {
     // A validation reports the broker's defaults, and needs no permission on the cluster.
     for (CreatableTopicResult defaults :
         requestCreation(request.duplicate().setValidateOnly(true))) {
-      addConfig(request.topics().find(defaults.name()), chooseDurabilityConfig(defaults));
+      CreatableTopic topic = request.topics().find(defaults.name());
+      addConfig(topic, chooseDurabilityConfig(defaults));
+      if (isSynced) addConfig(topic, SYNC_CONFIG);
     }
     requestCreation(request);
   }
 
   /**
-   * Staged output is dropped once Kafka has confirmed it, so a confirmation must mean more than the
-   * page cache of one broker. See journal/upstream-review.md for the cost.
+   * Staged output is dropped once Kafka has confirmed it, so a confirmation must mean more than one
+   * broker.
    */
   private static Map<String, String> chooseDurabilityConfig(CreatableTopicResult defaults) {
     List<CreatableTopicConfigs> configs = Objects.requireNonNullElse(defaults.configs(), List.of());
@@ -117,9 +133,63 @@ public final class OutputTopics {
                     entry.name().equals(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG)
                         && !"1".equals(entry.value()));
     // With two replicas, a minimum of two would stop the output whenever a broker restarts.
-    if (defaults.replicationFactor() <= 2)
-      return Map.of(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, "1");
+    if (defaults.replicationFactor() <= 2) return Map.of();
     return needsTwoReplicas ? Map.of() : Map.of(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, "2");
+  }
+
+  /**
+   * Sets {@code flush.messages=1} in the topics that lack it, and waits until a broker reports it.
+   *
+   * @param errorFactory creates the exception for a topic whose setting Kafka refuses to change
+   */
+  public void enableSync(
+      List<OutputSchema<?>> streams, Function<String, RuntimeException> errorFactory)
+      throws IOException {
+    List<String> topicNames = getTopicNames(listStreamNames(streams));
+    client.executeWithRetries(
+        "set flush.messages=1 in topics " + topicNames,
+        () -> {
+          Map<String, Map<String, String>> configs = readConfigs(topicNames);
+          configs
+              .values()
+              .removeIf(config -> config.entrySet().containsAll(SYNC_CONFIG.entrySet()));
+          if (configs.isEmpty()) return configs;
+          for (String name : configs.keySet()) requestSync(name, errorFactory);
+          throw new IOException("the brokers have not applied it to " + configs.keySet());
+        });
+  }
+
+  private void requestSync(String topicName, Function<String, RuntimeException> errorFactory)
+      throws IOException {
+    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
+    List<AlterConfigOp> changes =
+        SYNC_CONFIG.entrySet().stream()
+            .map(
+                entry ->
+                    new AlterConfigOp(
+                        new ConfigEntry(entry.getKey(), entry.getValue()),
+                        AlterConfigOp.OpType.SET))
+            .toList();
+    try {
+      var _ =
+          client.executeRequest(
+              findController(),
+              new IncrementalAlterConfigsRequest.Builder(
+                  List.of(topic), Map.of(topic, changes), /* validateOnly= */ false),
+              IncrementalAlterConfigsResponse.class);
+    } catch (PolicyViolationException
+        | InvalidConfigurationException
+        | InvalidRequestException refusal) {
+      throw errorFactory.apply(
+          "Topic %s lacks flush.messages=1, so a power loss of Kafka could lose or repeat rows, and Kafka refuses to set it (%s). Set it, or grant AlterConfigs on the topic. If the service is durable without it, add --kafka-sync off."
+              .formatted(topicName, refusal.getMessage()));
+    }
+  }
+
+  private Node findController() throws IOException {
+    Node controller = client.fetchMetadata(List.of()).controller();
+    if (controller == null) throw new NotControllerException("the cluster has no controller");
+    return controller;
   }
 
   private Iterable<CreatableTopicResult> requestCreation(CreateTopicsRequestData request)
@@ -127,13 +197,11 @@ public final class OutputTopics {
     return client.executeWithRetries(
         "create topics " + request.topics().stream().map(CreatableTopic::name).toList(),
         () -> {
-          Node controller = client.fetchMetadata(List.of()).controller();
-          if (controller == null) throw new NotControllerException("the cluster has no controller");
           CreateTopicsResponse response =
               client
                   .getBrokerClient()
                   .executeRequest(
-                      controller,
+                      findController(),
                       new CreateTopicsRequest.Builder(request),
                       CreateTopicsResponse.class,
                       RetryingClient.REQUEST_TIMEOUT);

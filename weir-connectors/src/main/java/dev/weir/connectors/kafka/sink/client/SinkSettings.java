@@ -16,6 +16,7 @@ public record SinkSettings(
     Compression compression,
     Optional<Integer> partitionCount,
     Duration transactionTimeout,
+    boolean isSynced,
     long acceptedLossCheckpoint,
     long acceptedRepeatCheckpoint) {
   private static final int MIN_DEFAULT_PARTITION_COUNT = 4;
@@ -49,6 +50,11 @@ public record SinkSettings(
         // next session aborts an abandoned transaction.
         arguments.getSetting(
             "kafka-transaction-timeout", "15m", SinkSettings::parseTransactionTimeout),
+        // Off saves the brokers a sync for each batch and marker, but a power loss of all replicas
+        // can then lose or repeat rows without a halt. Turn it off only if the service refuses
+        // flush.messages and is durable without it. See
+        // journal/bug-K4-lost-marker-then-retention.md.
+        arguments.getSetting("kafka-sync", "on", SinkSettings::parseSync),
         // Off by default, because it continues an incomplete output. It names one checkpoint, so a
         // later loss halts the job again. See journal/fault-suite.md.
         arguments.getSetting("accept-lost-rows", "0", Long::valueOf),
@@ -78,6 +84,14 @@ public record SinkSettings(
             Math.min(parallelism, balancedCount),
             MIN_DEFAULT_PARTITION_COUNT,
             MAX_DEFAULT_PARTITION_COUNT));
+  }
+
+  private static boolean parseSync(String text) {
+    return switch (text) {
+      case "on" -> true;
+      case "off" -> false;
+      default -> throw new IllegalArgumentException("expected on or off");
+    };
   }
 
   private static WriterType parseWriterType(String text) {

@@ -18,17 +18,21 @@ public record CommitEntry(
     CommitRecord commit,
     Map<String, RowPosition> positions,
     ProducerIdentity producer,
-    long offset) {
+    long offset,
+    boolean isSynced) {
 
   /** Throws {@link JobHaltedException} unless {@code batch} starts with a commit record. */
   static CommitEntry decodeBatch(RecordBatch batch) throws IOException {
     Record record = batch.iterator().next();
     byte[] json = record.hasValue() ? Utils.toArray(record.value()) : new byte[0];
+    CommitRecord commit = CommitRecordJson.decodeCommit(json);
+    CommitFields fields = CommitFields.parseFields(json);
     return new CommitEntry(
-        CommitRecordJson.decodeCommit(json),
-        RowPosition.parsePositions(json),
+        commit,
+        fields.positions(),
         ProducerIdentity.readIdentity(batch),
-        record.offset());
+        record.offset(),
+        fields.isSynced());
   }
 
   /** Returns empty for a batch of another application. */
@@ -54,6 +58,6 @@ public record CommitEntry(
   }
 
   public CommitEntry withPositions(Map<String, RowPosition> newPositions) {
-    return new CommitEntry(commit, newPositions, producer, offset);
+    return new CommitEntry(commit, newPositions, producer, offset, isSynced);
   }
 }

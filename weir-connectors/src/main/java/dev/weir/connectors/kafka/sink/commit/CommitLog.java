@@ -3,13 +3,16 @@ package dev.weir.connectors.kafka.sink.commit;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.FencedException;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
+import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Reads the topic of commit records. */
@@ -74,6 +77,41 @@ public final class CommitLog {
           .ifPresent(entries::add);
     }
     return entries;
+  }
+
+  /**
+   * Returns whether the log cannot have lost a record after {@code lastEntry}. A transaction
+   * commits only after its record was accepted, so one without a record has then committed nowhere.
+   *
+   * <p>A log loses records only when its leader epoch changes. After a change, the topic must have
+   * been synced throughout, and must show that the next transaction was aborted before its record.
+   */
+  public boolean hasAllRecordsAfter(CommitEntry lastEntry, long endOffset, boolean isSynced)
+      throws IOException {
+    int leaderEpoch =
+        Objects.requireNonNull(reader.readLogEnds(List.of(partition)).get(partition)).leaderEpoch();
+    if (reader.readUncommittedBatch(partition, lastEntry.offset()).partitionLeaderEpoch()
+        == leaderEpoch) {
+      return true;
+    }
+    return isSynced
+        && lastEntry.isSynced()
+        && reader
+            .findBatch(
+                partition,
+                lastEntry.offset() + 1,
+                endOffset,
+                IsolationLevel.READ_UNCOMMITTED,
+                (batch, _) -> !CommittedRecordReader.isMarker(batch, ControlRecordType.COMMIT))
+            .filter(RecordBatch::isControlBatch)
+            .isPresent();
+  }
+
+  /** Returns whether a transaction of {@code producer}'s id has written the last commit record. */
+  public boolean hasLastRecordOf(ProducerIdentity producer) throws IOException {
+    return findLastCommit(readEndOffset(IsolationLevel.READ_COMMITTED))
+        .filter(entry -> entry.producer().id() == producer.id())
+        .isPresent();
   }
 
   /**

@@ -1,14 +1,14 @@
 package dev.weir.connectors.kafka.sink.commit;
 
 import dev.weir.api.JobHaltedException;
-import dev.weir.api.sink.FencedException;
-import dev.weir.connectors.kafka.sink.chunk.RecordEncoder;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
+import dev.weir.connectors.kafka.sink.client.CommittedRecordReader.OffsetRange;
 import dev.weir.connectors.kafka.sink.client.KafkaErrors;
+import dev.weir.connectors.kafka.sink.client.LogIdentityReader;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,16 +16,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Notices that brokers have lost published rows, as they do when all replicas lose power before a
  * sync. Each commit record holds the {@link RowPosition} of every partition, and the log must still
- * reach it. Leader epochs show a truncation even if the log has grown back since.
+ * reach it. Leader epochs and topic ids show a replaced log even if it has grown back since.
  *
  * <p>Invariant: nothing is committed after a loss was noticed, unless the operator accepted it.
  */
@@ -39,14 +39,30 @@ public final class RowLossDetector {
 
   private final RetryingClient client;
   private final CommittedRecordReader reader;
+  private final LogIdentityReader identityReader;
   private final List<TopicPartition> partitions;
+  private final Set<String> partitionNames;
   private long checkpoint;
   private Map<String, RowPosition> positions = Map.of();
+
+  /** The partitions' ends and leader epochs from which {@link #positions} were derived. */
+  private Map<TopicPartition, ListOffsetsPartitionResponse> checkedEnds = Map.of();
+
+  /**
+   * The result of {@link #prepareCommit}.
+   *
+   * @param positions those of the next commit record
+   * @param sharedEndOffsets the ends of the partitions that have received other records as well
+   */
+  public record PreparedCommit(
+      Map<String, RowPosition> positions, Map<TopicPartition, Long> sharedEndOffsets) {}
 
   public RowLossDetector(RetryingClient client, List<TopicPartition> partitions) {
     this.client = client;
     this.reader = new CommittedRecordReader(client);
+    this.identityReader = new LogIdentityReader(client);
     this.partitions = partitions;
+    partitionNames = partitions.stream().map(TopicPartition::toString).collect(Collectors.toSet());
   }
 
   /**
@@ -57,7 +73,7 @@ public final class RowLossDetector {
       long lastCheckpoint, Map<String, RowPosition> lastPositions) throws IOException {
     checkpoint = lastCheckpoint;
     positions = lastPositions;
-    positions = readPositions(Set.of());
+    checkLogs(reader.readLogEnds(partitions), Set.of());
     return getRowEndOffsets();
   }
 
@@ -65,12 +81,16 @@ public final class RowLossDetector {
   public Map<String, RowPosition> acceptLoss(Map<String, RowPosition> lastPositions)
       throws IOException {
     Map<String, RowPosition> intactPositions = new TreeMap<>();
+    Map<String, String> topicIds = identityReader.readTopicIds(partitions);
     for (var end : reader.readLogEnds(partitions).entrySet()) {
       RowPosition position = lastPositions.get(end.getKey().toString());
-      if (position != null && findLoss(end.getKey(), position, end.getValue()).isEmpty()) {
+      if (position != null
+          && findRecreation(end.getKey().toString(), position, topicIds).isEmpty()
+          && findLoss(end.getKey(), position, end.getValue()).isEmpty()) {
         long offset = position.rowEndOffset();
         intactPositions.put(
-            end.getKey().toString(), new RowPosition(offset, position.leaderEpoch(), offset, 0));
+            end.getKey().toString(),
+            new RowPosition(offset, position.leaderEpoch(), offset, 0, position.topicId()));
       }
     }
     return intactPositions;
@@ -82,23 +102,53 @@ public final class RowLossDetector {
   }
 
   /**
-   * Checks the positions of the previous commit, and returns those of {@code nextCheckpoint}, whose
-   * rows are written. After an exception, or if the commit fails, this object must not be used.
+   * Checks the positions of the previous commit, and the rows of {@code nextCheckpoint}, which are
+   * written. After an exception, or if the commit fails, this object must not be used.
+   *
+   * @param producerIdReader returns the producer id of those rows
    */
-  public Map<String, RowPosition> prepareCommit(
-      long nextCheckpoint, Map<TopicPartition, Long> rowCounts) throws IOException {
+  public PreparedCommit prepareCommit(
+      long nextCheckpoint,
+      Map<TopicPartition, Long> rowCounts,
+      RetryingClient.Attempt<Long> producerIdReader)
+      throws IOException {
     Map<String, RowPosition> previousPositions = positions;
-    positions = readPositions(rowCounts.keySet());
-    checkpoint = nextCheckpoint;
-    for (Map.Entry<TopicPartition, Long> expected : rowCounts.entrySet()) {
-      String name = expected.getKey().toString();
-      checkWrittenRows(
-          expected.getKey(),
-          Objects.requireNonNull(previousPositions.get(name)).endOffset(),
-          Objects.requireNonNull(positions.get(name)).rowEndOffset(),
-          expected.getValue());
+    Map<TopicPartition, ListOffsetsPartitionResponse> previousEnds = checkedEnds;
+    Map<TopicPartition, ListOffsetsPartitionResponse> ends = reader.readLogEnds(partitions);
+    if (partitions.stream()
+        .allMatch(
+            partition ->
+                isSameLog(
+                    partition, getValue(ends, partition), rowCounts.getOrDefault(partition, 0L)))) {
+      advancePositions(ends, rowCounts.keySet());
+    } else {
+      checkLogs(ends, rowCounts.keySet());
     }
-    return positions;
+    checkpoint = nextCheckpoint;
+    Map<TopicPartition, Long> sharedEndOffsets = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      RowPosition previous = getValue(previousPositions, partition.toString());
+      if (!Objects.equals(
+          previous.topicId(), getValue(positions, partition.toString()).topicId())) {
+        // The next session checks the new topic's settings.
+        throw new IOException("Kafka topic %s was recreated".formatted(partition.topic()));
+      }
+      ListOffsetsPartitionResponse end = getValue(checkedEnds, partition);
+      WrittenRowCheck check =
+          new WrittenRowCheck(
+              reader,
+              partition,
+              new OffsetRange(previous.endOffset(), end.offset()),
+              checkpoint,
+              rowCounts.getOrDefault(partition, 0L));
+      if (check.hasOnlyRows(end.leaderEpoch() == getValue(previousEnds, partition).leaderEpoch())) {
+        continue;
+      }
+      if (rowCounts.containsKey(partition))
+        check.checkAllBatches(producerIdReader.executeAttempt());
+      sharedEndOffsets.put(partition, end.offset());
+    }
+    return new PreparedCommit(positions, sharedEndOffsets);
   }
 
   /** Returns the partitions' ends at the last {@link #checkCommit} or {@link #prepareCommit}. */
@@ -111,70 +161,77 @@ public final class RowLossDetector {
                     Objects.requireNonNull(positions.get(partition.toString())).rowEndOffset()));
   }
 
-  /** These rows are still staged, so another transaction can write them again. */
-  private void checkWrittenRows(
-      TopicPartition partition, long startOffset, long endOffset, long rowCount)
-      throws IOException {
-    long offsetCount = endOffset - startOffset;
-    if (offsetCount < rowCount) {
-      throw new IOException(
-          "Kafka partition %s has %d of the %d rows that it accepted for checkpoint %d"
-              .formatted(partition, offsetCount, rowCount, checkpoint));
-    }
-    if (offsetCount > rowCount && hasEndedTransaction(partition, startOffset, endOffset)) {
-      throw new FencedException(
-          "Kafka partition %s has aborted rows that it accepted for checkpoint %d, or another session has written there"
-              .formatted(partition, checkpoint));
-    }
+  /**
+   * Returns whether the partition has its previous leader, and has grown by exactly {@code
+   * rowCount}. An empty log proves nothing, because that of a recreated topic would look the same.
+   */
+  private boolean isSameLog(
+      TopicPartition partition, ListOffsetsPartitionResponse end, long rowCount) {
+    long previousEndOffset = getValue(positions, partition.toString()).endOffset();
+    return end.leaderEpoch() == getValue(checkedEnds, partition).leaderEpoch()
+        && end.offset() == previousEndOffset + rowCount
+        && (previousEndOffset > 0 || rowCount == 0);
   }
 
-  private boolean hasEndedTransaction(TopicPartition partition, long startOffset, long endOffset)
-      throws IOException {
-    Set<Long> writerIds = new HashSet<>();
-    return reader
-        .findBatch(
-            partition,
-            startOffset,
-            endOffset,
-            IsolationLevel.READ_UNCOMMITTED,
-            (batch, _) -> {
-              if (RecordEncoder.readCheckpoint(batch).isPresent()) {
-                writerIds.add(batch.producerId());
-              }
-              return batch.isControlBatch() && writerIds.contains(batch.producerId());
-            })
-        .isPresent();
+  /** Sends no request, because {@link #isSameLog} holds for all partitions. */
+  private void advancePositions(
+      Map<TopicPartition, ListOffsetsPartitionResponse> ends,
+      Set<TopicPartition> writtenPartitions) {
+    Map<String, String> topicIds = new HashMap<>();
+    Map<TopicPartition, Integer> recordEpochs = new HashMap<>();
+    ends.forEach(
+        (partition, end) -> {
+          RowPosition previous = getValue(positions, partition.toString());
+          String topicId = previous.topicId();
+          if (topicId != null) topicIds.put(partition.topic(), topicId);
+          boolean hasGrown = end.offset() > previous.rowEndOffset();
+          recordEpochs.put(partition, hasGrown ? end.leaderEpoch() : previous.leaderEpoch());
+        });
+    setPositions(ends, recordEpochs, topicIds, writtenPartitions);
   }
 
-  private Map<String, RowPosition> readPositions(Set<TopicPartition> writtenPartitions)
-      throws IOException {
+  private void setPositions(
+      Map<TopicPartition, ListOffsetsPartitionResponse> ends,
+      Map<TopicPartition, Integer> recordEpochs,
+      Map<String, String> topicIds,
+      Set<TopicPartition> writtenPartitions) {
     Map<String, RowPosition> current = new TreeMap<>();
-    readCheckedEnds()
-        .forEach(
-            (partition, end) -> {
-              RowPosition previous = positions.get(partition.toString());
-              // A shard without rows may get no marker.
-              boolean getsMarker =
-                  writtenPartitions.contains(partition)
-                      && previous != null
-                      && end.offset() > previous.endOffset();
-              current.put(
-                  partition.toString(),
-                  new RowPosition(
-                      end.offset(),
-                      end.leaderEpoch(),
-                      end.offset() + (getsMarker ? 1 : 0),
-                      RowPosition.UNKNOWN_ROW_COUNT));
-            });
-    return current;
+    ends.forEach(
+        (partition, end) -> {
+          RowPosition previous = positions.get(partition.toString());
+          // A shard without rows may get no marker.
+          boolean getsMarker =
+              writtenPartitions.contains(partition)
+                  && previous != null
+                  && end.offset() > previous.endOffset();
+          current.put(
+              partition.toString(),
+              new RowPosition(
+                  end.offset(),
+                  getValue(recordEpochs, partition),
+                  end.offset() + (getsMarker ? 1 : 0),
+                  RowPosition.UNKNOWN_ROW_COUNT,
+                  topicIds.get(partition.topic())));
+        });
+    positions = current;
+    checkedEnds = ends;
   }
 
-  private Map<TopicPartition, ListOffsetsPartitionResponse> readCheckedEnds() throws IOException {
+  /** Compares the logs with {@link #positions}, and replaces those if nothing is lost. */
+  private void checkLogs(
+      Map<TopicPartition, ListOffsetsPartitionResponse> firstEnds,
+      Set<TopicPartition> writtenPartitions)
+      throws IOException {
     long startNanos = 0;
     for (int attempt = 0; ; attempt++) {
-      Map<TopicPartition, ListOffsetsPartitionResponse> ends = reader.readLogEnds(partitions);
-      Optional<String> loss = findLoss(ends);
-      if (loss.isEmpty()) return ends;
+      Map<TopicPartition, ListOffsetsPartitionResponse> ends =
+          attempt == 0 ? firstEnds : reader.readLogEnds(partitions);
+      Map<String, String> topicIds = identityReader.readTopicIds(partitions);
+      Optional<String> loss = findLoss(ends, topicIds);
+      if (loss.isEmpty()) {
+        setPositions(ends, identityReader.readLastRecordEpochs(ends), topicIds, writtenPartitions);
+        return;
+      }
       if (attempt == 0) {
         startNanos = System.nanoTime();
         LOG.warn("Checking again whether Kafka has lost published rows: {}", loss.get());
@@ -190,8 +247,13 @@ public final class RowLossDetector {
     }
   }
 
-  private Optional<String> findLoss(Map<TopicPartition, ListOffsetsPartitionResponse> ends)
+  private Optional<String> findLoss(
+      Map<TopicPartition, ListOffsetsPartitionResponse> ends, Map<String, String> topicIds)
       throws IOException {
+    for (Map.Entry<String, RowPosition> position : positions.entrySet()) {
+      Optional<String> loss = findRecreation(position.getKey(), position.getValue(), topicIds);
+      if (loss.isPresent()) return loss;
+    }
     for (TopicPartition partition : partitions) {
       RowPosition expected = positions.get(partition.toString());
       if (expected == null) continue;
@@ -208,13 +270,52 @@ public final class RowLossDetector {
     if (end.offset() < expected.endOffset()) {
       return Optional.of(describeLoss(partition, end.offset(), expected.endOffset()));
     }
-    if (expected.leaderEpoch() >= 0 && end.leaderEpoch() > expected.leaderEpoch()) {
-      long epochEndOffset = reader.readEpochEndOffset(partition, expected.leaderEpoch());
-      if (epochEndOffset >= 0 && epochEndOffset < expected.rowEndOffset()) {
-        return Optional.of(describeLoss(partition, epochEndOffset, expected.rowEndOffset()));
-      }
+    if (expected.leaderEpoch() < 0
+        || end.leaderEpoch() == expected.leaderEpoch()
+        || expected.rowEndOffset() == 0) {
+      return Optional.empty();
     }
-    return Optional.empty();
+    int actualEpoch = end.leaderEpoch();
+    if (actualEpoch > expected.leaderEpoch()) {
+      EpochEndOffset epochEnd =
+          getValue(
+              identityReader.readEpochEnds(Map.of(partition, expected.leaderEpoch())), partition);
+      if (epochEnd.endOffset() < 0) return Optional.empty();
+      if (epochEnd.endOffset() < expected.rowEndOffset()) {
+        return Optional.of(describeLoss(partition, epochEnd.endOffset(), expected.rowEndOffset()));
+      }
+      actualEpoch = epochEnd.leaderEpoch();
+      if (actualEpoch == expected.leaderEpoch() || expected.topicId() == null)
+        return Optional.empty();
+    }
+    return Optional.of(
+        "topic %s partition=%d has another log: its record at offset=%d had leader_epoch=%d at checkpoint %d, and now has at most %d"
+            .formatted(
+                partition.topic(),
+                partition.partition(),
+                expected.rowEndOffset() - 1,
+                expected.leaderEpoch(),
+                checkpoint,
+                actualEpoch));
+  }
+
+  /** Kafka never removes a partition, so its absence shows a recreation even without a topic id. */
+  private Optional<String> findRecreation(
+      String partitionName, RowPosition expected, Map<String, String> topicIds) {
+    String topic = RowPosition.parseTopicName(partitionName);
+    String topicId = topicIds.get(topic);
+    if (topicId == null || expected.endOffset() == 0) return Optional.empty();
+    if ((expected.topicId() == null || topicId.equals(expected.topicId()))
+        && partitionNames.contains(partitionName)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "topic %s was recreated with topic_id=%s, after %s had reached offset=%d at checkpoint %d"
+            .formatted(topic, topicId, partitionName, expected.endOffset(), checkpoint));
+  }
+
+  private static <K, V> V getValue(Map<K, V> map, K key) {
+    return Objects.requireNonNull(map.get(key));
   }
 
   private String describeLoss(TopicPartition partition, long offset, long expectedOffset) {

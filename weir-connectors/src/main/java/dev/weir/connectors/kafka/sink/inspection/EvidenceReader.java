@@ -103,6 +103,9 @@ final class EvidenceReader {
           RecordBatch marker = markers.get(partition);
           return marker != null
               && Objects.equals(markerOffsets.get(partition), marker.baseOffset())
+              // Under another leader, the marker may follow a truncation of the rows.
+              && marker.partitionLeaderEpoch()
+                  == entry.findPosition(partition).orElseThrow().leaderEpoch()
               && entry.producer().isEndedBy(ProducerIdentity.readIdentity(marker))
               && CommittedRecordReader.isMarker(marker, ControlRecordType.COMMIT);
         });

@@ -3,10 +3,12 @@ package dev.weir.connectors.kafka.sink.inspection;
 import dev.weir.connectors.kafka.sink.chunk.RecordEncoder;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
+import dev.weir.connectors.kafka.sink.client.SinkSettings;
 import dev.weir.connectors.kafka.sink.commit.CommitEntry;
 import dev.weir.connectors.kafka.sink.commit.CommitLog;
 import dev.weir.connectors.kafka.sink.commit.RowLossDetector;
 import dev.weir.connectors.kafka.sink.inspection.PublicationRule.Verdict;
+import dev.weir.connectors.kafka.sink.transaction.OtherTransactions;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -14,23 +16,26 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Reads the {@link OutputState} of an output whose earlier writers are fenced, and checks it. */
 public final class OutputInspector {
+  private final RetryingClient client;
   private final CommittedRecordReader reader;
   private final CommitLog commitLog;
   private final EvidenceReader evidenceReader;
 
   public OutputInspector(
       RetryingClient client, CommitLog commitLog, List<TopicPartition> rowPartitions) {
+    this.client = client;
     reader = new CommittedRecordReader(client);
     this.commitLog = commitLog;
     evidenceReader = new EvidenceReader(client, commitLog, rowPartitions);
   }
 
   /** Starts {@code lossDetector} at the offsets up to which it has read the partitions. */
-  public OutputState readState(
-      String jobId, long acceptedLossCheckpoint, RowLossDetector lossDetector) throws IOException {
+  public OutputState readState(String jobId, SinkSettings settings, RowLossDetector lossDetector)
+      throws IOException {
     // The last stable offset could precede the last commit, if another producer has a transaction.
     long endOffset = commitLog.readEndOffset(IsolationLevel.READ_UNCOMMITTED);
     Optional<CommitEntry> lastEntry = commitLog.findLastCommit(endOffset);
@@ -38,7 +43,7 @@ public final class OutputInspector {
       CommitEntry entry = lastEntry.get();
       if (!entry.commit().jobId().equals(jobId)) {
         lastEntry = Optional.of(entry.withPositions(Map.of()));
-      } else if (entry.commit().checkpoint() == acceptedLossCheckpoint) {
+      } else if (entry.commit().checkpoint() == settings.acceptedLossCheckpoint()) {
         lastEntry = Optional.of(entry.withPositions(lossDetector.acceptLoss(entry.positions())));
       }
     }
@@ -47,15 +52,19 @@ public final class OutputInspector {
         lossDetector.checkCommit(
             lastEntry.map(entry -> entry.commit().checkpoint()).orElse(0L),
             lastEntry.map(CommitEntry::positions).orElse(Map.of()));
+    // A commit marker does not make rows readable while an earlier transaction is open.
+    OtherTransactions.awaitTransactions(client, endOffsets, RecordBatch.NO_PRODUCER_ID);
     PublicationEvidence lastEvidence =
         lastEntry.isEmpty()
             ? PublicationEvidence.EMPTY
             : evidenceReader.readCommitEvidence(lastEntry.get(), IsolationLevel.READ_UNCOMMITTED);
-    return new OutputState(
-        endOffset,
-        lastEntry,
-        lastEvidence,
-        evidenceReader.readNextEvidence(jobId, lastEntry, endOffset, endOffsets));
+    PublicationEvidence nextEvidence =
+        evidenceReader.readNextEvidence(jobId, lastEntry, endOffset, endOffsets);
+    boolean mayHaveLostRecord =
+        lastEntry.isEmpty()
+            || (nextEvidence.hasOffsets()
+                && !commitLog.hasAllRecordsAfter(lastEntry.get(), endOffset, settings.isSynced()));
+    return new OutputState(endOffset, lastEntry, lastEvidence, nextEvidence, mayHaveLostRecord);
   }
 
   /**

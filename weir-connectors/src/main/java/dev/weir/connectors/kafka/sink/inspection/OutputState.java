@@ -20,12 +20,15 @@ import org.apache.kafka.common.TopicPartition;
  * @param endOffset how far the commits topic is known
  * @param lastEvidence for the checkpoint of {@code lastCommit}
  * @param nextEvidence for the checkpoint that follows it
+ * @param mayHaveLostRecord whether rows of that checkpoint may be committed although the commits
+ *     topic has no record of it
  */
 public record OutputState(
     long endOffset,
     Optional<CommitEntry> lastCommit,
     PublicationEvidence lastEvidence,
-    PublicationEvidence nextEvidence) {
+    PublicationEvidence nextEvidence,
+    boolean mayHaveLostRecord) {
   /** Once a checkpoint is recorded as published, retention may delete its rows. */
   static final Set<Verdict> PUBLISHED_VERDICTS = Set.of(Verdict.PRESENT, Verdict.UNKNOWN);
 
@@ -44,7 +47,11 @@ public record OutputState(
   /** Returns the state after a commit that every partition has confirmed. */
   public static OutputState createComplete(long endOffset, CommitEntry lastCommit) {
     return new OutputState(
-        endOffset, Optional.of(lastCommit), PublicationEvidence.EMPTY, PublicationEvidence.EMPTY);
+        endOffset,
+        Optional.of(lastCommit),
+        PublicationEvidence.EMPTY,
+        PublicationEvidence.EMPTY,
+        /* mayHaveLostRecord= */ false);
   }
 
   /** Returns whether an aborted commit record of the job follows {@code lastCommit}. */
@@ -75,7 +82,8 @@ public record OutputState(
       decisions = lastEvidence.decidePartitions(commit, rowCounts, /* mayBeCommitted= */ true);
     } else {
       checkLastRows(PUBLISHED_VERDICTS);
-      decisions = nextEvidence.decidePartitions(commit, rowCounts, mayBeCommitted);
+      decisions =
+          nextEvidence.decidePartitions(commit, rowCounts, mayBeCommitted && mayHaveLostRecord);
       missingRowCounts.putAll(rowCounts);
     }
     Map<TopicPartition, Long> finalRowCounts = new HashMap<>(rowCounts);
@@ -124,7 +132,7 @@ public record OutputState(
 
   private void checkNoLaterRows(CommitRecord last, Map<TopicPartition, Long> rowCounts) {
     nextEvidence
-        .decidePartitions(last, rowCounts, /* mayBeCommitted= */ true)
+        .decidePartitions(last, rowCounts, /* mayBeCommitted= */ mayHaveLostRecord)
         .forEach(
             (partition, decision) -> {
               if (decision.verdict() != Verdict.ABSENT) {

@@ -32,6 +32,11 @@ record PublicationEvidence(
   static final PublicationEvidence EMPTY =
       new PublicationEvidence(0, List.of(), Optional.empty(), Map.of());
 
+  /** Returns whether any partition has, or had, a record in its range. */
+  boolean hasOffsets() {
+    return logs.values().stream().anyMatch(log -> log.startOffset() < log.endOffset());
+  }
+
   /**
    * Applies the rule to each partition in question.
    *

@@ -6,10 +6,13 @@ import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.commit.CommitEntry;
+import dev.weir.connectors.kafka.sink.commit.CommitLog;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarker;
@@ -64,17 +67,27 @@ final class OpenTransaction {
     return producer.id();
   }
 
-  /** Returns whether its first record in a partition is one of Weir's rows or commit records. */
-  boolean isWrittenByWeir() throws IOException {
+  /**
+   * Returns whether its first remaining record in a partition is one of Weir's rows or commit
+   * records. If retention has deleted all, its producer id must be that of the last commit record.
+   */
+  boolean isWrittenByWeir(CommitLog commitLog) throws IOException {
     for (PartitionProducer entry : openPartitions) {
-      long offset = entry.state().currentTxnStartOffset();
-      if (offset >= reader.readStartOffset(entry.partition())) {
-        RecordBatch batch = reader.readUncommittedBatch(entry.partition(), offset);
-        return RecordEncoder.readCheckpoint(batch).isPresent()
-            || CommitEntry.tryDecodeBatch(batch).isPresent();
+      TopicPartition partition = entry.partition();
+      Optional<RecordBatch> batch =
+          reader.findBatch(
+              partition,
+              Math.max(entry.state().currentTxnStartOffset(), reader.readStartOffset(partition)),
+              reader.readEndOffset(partition, IsolationLevel.READ_UNCOMMITTED),
+              IsolationLevel.READ_UNCOMMITTED,
+              (candidate, _) -> candidate.producerId() == producer.id());
+      if (batch.isPresent()) {
+        return !batch.get().isControlBatch()
+            && (RecordEncoder.readCheckpoint(batch.get()).isPresent()
+                || CommitEntry.tryDecodeBatch(batch.get()).isPresent());
       }
     }
-    return false;
+    return commitLog.hasLastRecordOf(producer);
   }
 
   /** Returns whether another partition has committed it, so that consumers may have read rows. */
@@ -93,6 +106,9 @@ final class OpenTransaction {
   /**
    * Writes the missing markers. They cannot end another transaction, because they have this one's
    * epoch or the next, which no transaction uses. An abort has the next, to fence the writer.
+   *
+   * <p>A partition in which retention has deleted rows of the transaction always gets an abort. No
+   * consumer can have read those rows, so the next session must write them again.
    */
   void writeMarkers(boolean isCommitted) throws IOException {
     String action =
@@ -100,12 +116,15 @@ final class OpenTransaction {
             .formatted(isCommitted ? "commit" : "abort", producer.id(), producer.epoch());
     LOG.warn("Writing markers to {} partitions to {}", openPartitions.size(), action);
     for (PartitionProducer entry : openPartitions) {
+      boolean isCommitMarker =
+          isCommitted
+              && entry.state().currentTxnStartOffset() >= reader.readStartOffset(entry.partition());
       WritableTxnMarker marker =
           new WritableTxnMarker()
               .setProducerId(producer.id())
-              .setProducerEpoch((short) (producer.epoch() + (isCommitted ? 0 : 1)))
+              .setProducerEpoch((short) (producer.epoch() + (isCommitMarker ? 0 : 1)))
               .setCoordinatorEpoch(Math.max(0, entry.state().coordinatorEpoch()))
-              .setTransactionResult(isCommitted)
+              .setTransactionResult(isCommitMarker)
               .setTopics(
                   List.of(
                       new WritableTxnMarkerTopic()

@@ -47,7 +47,7 @@ record PartitionProducer(TopicPartition partition, ProducerState state) {
         () -> requestProducers(client, partitions));
   }
 
-  private static List<PartitionProducer> requestProducers(
+  static List<PartitionProducer> requestProducers(
       RetryingClient client, List<TopicPartition> partitions) throws IOException {
     List<PartitionProducer> producers = new ArrayList<>();
     for (DescribeProducersResponse response :

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidTxnTimeoutException;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -14,6 +15,8 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.DescribeTransactionsRequest;
+import org.apache.kafka.common.requests.DescribeTransactionsResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
@@ -56,6 +59,24 @@ public final class TransactionCoordinatorClient {
   /** Returns the transaction timeout that the broker accepted in {@link #advanceEpoch}. */
   public int getTimeoutMillis() {
     return timeoutMillis;
+  }
+
+  /** Returns the current producer id, which may differ from this one after a stock producer. */
+  public long readProducerId() throws IOException {
+    var request =
+        new DescribeTransactionsRequestData().setTransactionalIds(List.of(transactionalId));
+    return client.executeWithRetries(
+        "describe transactional id " + transactionalId,
+        () ->
+            client
+                .executeRequest(
+                    client.findCoordinator(transactionalId),
+                    new DescribeTransactionsRequest.Builder(request),
+                    DescribeTransactionsResponse.class)
+                .data()
+                .transactionStates()
+                .getFirst()
+                .producerId());
   }
 
   /** Is like {@link #advanceEpoch}, but fences whichever producer has the current epoch. */

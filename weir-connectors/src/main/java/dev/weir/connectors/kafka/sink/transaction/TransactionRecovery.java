@@ -2,6 +2,7 @@ package dev.weir.connectors.kafka.sink.transaction;
 
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.client.SinkSettings;
+import dev.weir.connectors.kafka.sink.commit.CommitLog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +15,8 @@ import org.apache.kafka.common.message.DescribeTransactionsResponseData.Transact
  * record, and a broker that is starting can complete a transaction without its markers. See
  * journal/kafka-power-loss.md.
  *
- * <p>Invariant: a transaction that one partition has committed is committed in the others.
+ * <p>Invariant: a transaction that one partition has committed is committed in the others that
+ * still have all of its rows.
  */
 public final class TransactionRecovery {
   private final RetryingClient client;
@@ -39,9 +41,12 @@ public final class TransactionRecovery {
     TransactionCoordinatorClient coordinator = fenceWriters(state.transactionalId());
     producers = describeProducers();
     endOwnTransactions(coordinator, producers);
+    CommitLog commitLog = new CommitLog(client, settings.getCommitsTopicName());
     for (OpenTransaction transaction : listTransactions(producers)) {
       long producerId = transaction.getProducerId();
-      if (producerId == coordinator.getProducer().id() || !transaction.isWrittenByWeir()) continue;
+      if (producerId == coordinator.getProducer().id() || !transaction.isWrittenByWeir(commitLog)) {
+        continue;
+      }
       Optional<String> owner = ids.findOwner(producerId, producers);
       if (owner.isEmpty()) {
         transaction.writeMarkers(transaction.isPartlyCommitted());

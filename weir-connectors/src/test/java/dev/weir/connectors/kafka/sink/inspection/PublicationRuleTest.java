@@ -136,9 +136,10 @@ class PublicationRuleTest {
                 step.writer() == Writer.OWN ? COMMIT : CLONE_COMMIT,
                 Map.of(
                     PARTITION.toString(),
-                    new RowPosition(rowEndOffset, 0, rowEndOffset + 1, rowCount)),
+                    new RowPosition(rowEndOffset, 0, rowEndOffset + 1, rowCount, null)),
                 producer,
-                step.record() == RecordState.VISIBLE ? -1 : stepIndex));
+                step.record() == RecordState.VISIBLE ? -1 : stepIndex,
+                /* isSynced= */ false));
       }
       addTransaction(slots, step, rowCount, producer, stepIndex);
     }

@@ -1,0 +1,94 @@
+package dev.weir.runtime.publish;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.SessionContext;
+import dev.weir.api.sink.Shard;
+import dev.weir.api.sink.Sink;
+import dev.weir.api.sink.SinkSession;
+import dev.weir.api.sink.SinkTransaction;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * Completes the output of a job of which only the snapshot store remains.
+ *
+ * <p>Invariant: it writes only rows of the checkpoint whose commit record is the output's last, and
+ * only those that the sink finds missing. It adds no commit record.
+ */
+public final class OutputRepair {
+  /** The job record is lost, so the output's last commit record supplies the epoch. */
+  private record RepairContext(CommitRecord commit, List<OutputSchema<?>> streams)
+      implements SessionContext {
+    @Override
+    public String getJobId() {
+      return commit.jobId();
+    }
+
+    @Override
+    public long getEpoch() {
+      return commit.epoch();
+    }
+
+    @Override
+    public List<OutputSchema<?>> getStreams() {
+      return streams;
+    }
+
+    @Override
+    public void checkEpoch() {}
+  }
+
+  private OutputRepair() {}
+
+  /**
+   * Returns {@link Sink#readFinalCommit} for {@code manifest}'s job. If the sink has exposed only a
+   * part of that manifest's checkpoint, it first publishes the rest from {@code objects}. Blocks.
+   */
+  public static Optional<CommitRecord> completeOutput(
+      Sink sink, List<OutputSchema<?>> streams, CheckpointManifest manifest, ObjectStore objects)
+      throws IOException {
+    try {
+      return sink.readFinalCommit(manifest.jobId(), streams);
+    } catch (JobHaltedException incomplete) {
+      CommitRecord last =
+          sink.readLastCommit()
+              .filter(commit -> commit.jobId().equals(manifest.jobId()))
+              .filter(commit -> commit.checkpoint() == manifest.checkpoint())
+              .filter(commit -> Objects.equals(commit.checkpointId(), manifest.checkpointId()))
+              .orElseThrow(() -> incomplete);
+      try (SinkSession session = sink.openSession(new RepairContext(last, streams))) {
+        if (session.getLastCommit().equals(Optional.of(last)) && session.isLastCommitPartial()) {
+          publishRows(session, last, manifest.output(), objects);
+        }
+      }
+      return sink.readFinalCommit(manifest.jobId(), streams);
+    }
+  }
+
+  private static void publishRows(
+      SinkSession session, CommitRecord commit, List<StagedPart> parts, ObjectStore objects)
+      throws IOException {
+    Map<Shard, Long> rowCounts = new LinkedHashMap<>();
+    parts.forEach(part -> rowCounts.merge(part.shard(), part.rowCount(), Long::sum));
+    try (SinkTransaction transaction = session.beginTransaction(commit, rowCounts)) {
+      for (var shard :
+          parts.stream().collect(Collectors.groupingBy(StagedPart::shard)).entrySet()) {
+        transaction.writeShard(
+            shard.getKey(),
+            StagedOutput.iterateChunks(
+                shard.getValue(), part -> StagedOutput.readPart(objects, part)));
+      }
+      transaction.commitTransaction();
+    }
+  }
+}
