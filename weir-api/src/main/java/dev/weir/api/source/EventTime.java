@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clock returns a record's clock value in epoch milliseconds, or {@link #NO_CLOCK}
  * @param maxClockJump the job halts before a record that confirms a run which starts further after
- *     the clock, unless the run starts at the present time of the wall clock
+ *     the clock, unless the run starts at the present time of the wall clock. It also halts if a
+ *     partition's first clock value is further after its second
  * @param maxClockRegression the job halts before a record that is further behind the clock
  * @param futureLimit see {@link #withFutureLimit}, or null
  * @param retention see {@link #withRetention}, or null

@@ -9,13 +9,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param run the clock values that are ahead of the clock, or null if there are none
  * @param expiryLimit the time up to which, inclusive, data has expired, or null if none has
+ * @param firstOffset the offset of the record that started the clock, until the next record has
+ *     been compared with it; null otherwise, in a source without a limit on clock jumps, and before
+ *     manifest version 5
  */
 public record PartitionState(
     PartitionPosition position,
     long clock,
     long watermark,
     @Nullable Run run,
-    @Nullable Long expiryLimit) {
+    @Nullable Long expiryLimit,
+    @Nullable Long firstOffset) {
+  public PartitionState(
+      PartitionPosition position,
+      long clock,
+      long watermark,
+      @Nullable Run run,
+      @Nullable Long expiryLimit) {
+    this(position, clock, watermark, run, expiryLimit, null);
+  }
+
   /** The bounds of the clock values that were ahead since the clock last advanced. */
   public record Run(long earliest, long latest) {}
 
@@ -33,6 +46,10 @@ public record PartitionState(
   public PartitionState raiseExpiryLimit(long minLimit) {
     return minLimit <= getExpiryLimit()
         ? this
-        : new PartitionState(position, clock, watermark, run, minLimit);
+        : new PartitionState(position, clock, watermark, run, minLimit, firstOffset);
+  }
+
+  public PartitionState withFirstOffset(@Nullable Long newFirstOffset) {
+    return new PartitionState(position, clock, watermark, run, expiryLimit, newFirstOffset);
   }
 }

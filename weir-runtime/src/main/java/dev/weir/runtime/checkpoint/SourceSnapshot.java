@@ -23,6 +23,18 @@ public record SourceSnapshot(String name, List<PartitionState> partitions, boole
         .orElse(Long.MAX_VALUE);
   }
 
+  /**
+   * Returns the lowest clock of the unfinished partitions, or {@link Long#MIN_VALUE} if one has
+   * none or all are finished.
+   */
+  public long computeLowestClock() {
+    return partitions.stream()
+        .filter(partition -> !partition.position().isFinished())
+        .mapToLong(PartitionState::clock)
+        .min()
+        .orElse(Long.MIN_VALUE);
+  }
+
   /** Returns the minimum expiry limit of the partitions. */
   public long computeExpiryLimit() {
     return partitions.stream()

@@ -61,6 +61,12 @@ public final class ClockJumpDecisions {
     return decisionsByPartition.getOrDefault(partitionName, Collections.emptyNavigableMap());
   }
 
+  /** Returns the decision on a record, or else that on a range which holds {@code clockValue}. */
+  public Optional<Boolean> findDecision(String partitionName, long offset, long clockValue) {
+    return Optional.ofNullable(getRecordDecisions(partitionName).get(offset))
+        .or(() -> findRangeDecision(clockValue));
+  }
+
   /** Returns the decision of the shortest range that holds {@code clockValue}; a tie rejects. */
   public Optional<Boolean> findRangeDecision(long clockValue) {
     for (Range range : ranges) {

@@ -157,16 +157,29 @@ public final class ExecutionPlan {
 
   /** Returns the stream sources whose records can reach the keyed function {@code functionName}. */
   public List<SourceNode<?>> listUpstreamSources(String functionName) {
-    SortedSet<Integer> stages = new TreeSet<>();
     List<SourceNode<?>> sources = new ArrayList<>();
+    for (Node node : listUpstreamStageNodes(functionName)) {
+      if (node instanceof SourceNode<?> source && !source.isTable()) sources.add(source);
+    }
+    return sources;
+  }
+
+  /** Returns the other keyed functions whose records can reach {@code functionName}. */
+  public List<String> listUpstreamFunctions(String functionName) {
+    return listUpstreamStageNodes(functionName).stream()
+        .filter(node -> node instanceof KeyedNode<?, ?, ?>)
+        .map(Node::name)
+        .toList();
+  }
+
+  private List<Node> listUpstreamStageNodes(String functionName) {
+    SortedSet<Integer> stages = new TreeSet<>();
     for (int stage = getStageCount() - 1; stage >= 0; stage--) {
       Node node = getStageNode(stage);
       boolean isFunction = node instanceof KeyedNode<?, ?, ?> && node.name().equals(functionName);
-      if (!isFunction && !stages.contains(stage)) continue;
-      stages.addAll(upstreamStages.get(stage));
-      if (node instanceof SourceNode<?> source && !source.isTable()) sources.addFirst(source);
+      if (isFunction || stages.contains(stage)) stages.addAll(upstreamStages.get(stage));
     }
-    return sources;
+    return stages.stream().map(this::getStageNode).toList();
   }
 
   public int getNodeIndex(int stage) {

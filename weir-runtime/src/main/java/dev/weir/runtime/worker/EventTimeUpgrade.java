@@ -14,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fits the sources of a new version of a job to its saved functions, or refuses the version.
@@ -24,9 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventTimeUpgrade {
   private final ExecutionPlan plan;
+  private final SavedClocks clocks;
   private final Map<String, SourceSnapshot> sourcesByName = new LinkedHashMap<>();
 
-  EventTimeUpgrade(ExecutionPlan plan, List<SourceSnapshot> sources) {
+  EventTimeUpgrade(ExecutionPlan plan, SavedClocks clocks, List<SourceSnapshot> sources) {
+    this.clocks = clocks;
     this.plan = plan;
     sources.forEach(source -> sourcesByName.put(source.name(), source));
   }
@@ -36,17 +37,29 @@ final class EventTimeUpgrade {
     return List.copyOf(sourcesByName.values());
   }
 
-  /** Returns {@code saved}, or for a new function an empty snapshot at its sources' watermark. */
-  OperatorSnapshot continueFunction(String name, @Nullable OperatorSnapshot saved) {
+  /** Returns the saved snapshot, or for a new function an empty one at its inputs' watermark. */
+  OperatorSnapshot continueFunction(String name) {
+    OperatorSnapshot saved = clocks.findFunction(name);
     long inputWatermark = Long.MAX_VALUE;
     for (SourceNode<?> source : plan.listUpstreamSources(name)) {
       long watermark = getSource(source).computeWatermark();
       if (saved != null && watermark < saved.watermark()) {
         throw new ConfigurationException(
-            "The source %s is behind the watermark of the function %s, which it now feeds, so its records could belong to timers that have fired. Add a source with a new name, which starts at the job watermark, or feed a function with a new name."
+            "The source %s is behind the watermark of the function %s, which it now feeds, so its records could belong to timers that have fired. Add a source with a new name, which starts at the function's watermark, or feed a function with a new name."
                 .formatted(source.name(), name));
       }
       inputWatermark = Math.min(inputWatermark, watermark);
+    }
+    // The timers of a saved function emit with its own watermark, whatever it reads now.
+    for (String upstreamName : plan.listUpstreamFunctions(name)) {
+      OperatorSnapshot upstream = clocks.findFunction(upstreamName);
+      if (upstream == null) continue;
+      if (saved != null && upstream.watermark() < saved.watermark()) {
+        throw new ConfigurationException(
+            "The function %1$s is behind the watermark of the function %2$s, which it now feeds, so the records of its timers could belong to timers of %2$s that have fired. First run a version in which %1$s reads its new input without feeding %2$s, or feed a function with a new name."
+                .formatted(upstreamName, name));
+      }
+      inputWatermark = Math.min(inputWatermark, upstream.watermark());
     }
     return saved == null ? new OperatorSnapshot(name, inputWatermark, List.of()) : saved;
   }

@@ -8,7 +8,6 @@ import dev.weir.api.graph.SourceNode;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.Sink;
-import dev.weir.api.source.EventTime;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
@@ -140,16 +139,24 @@ final class JobPreparer {
     }
     if (saved != null) checkCompatibility(saved, savedShapes, functions);
     Map<String, JobShape.StreamKey> streamKeys = continueStreams();
+    SavedClocks clocks =
+        new SavedClocks(
+            job.plan(),
+            saved,
+            new ClockJumpDecisions(
+                origin != null && origin.isInputReplaced()
+                    ? Map.of()
+                    : command.configuration().settings().clockJumpDecisions()));
     List<SourceSnapshot> sources = new ArrayList<>();
     for (SourceNode<?> node : job.plan().listSources())
-      sources.add(callServer(() -> discoverPartitions(node)));
-    checkNewRejections(sources);
-    EventTimeUpgrade upgrade = new EventTimeUpgrade(job.plan(), sources);
+      sources.add(callServer(() -> discoverPartitions(node, clocks)));
+    checkNewRejections(sources, clocks);
+    EventTimeUpgrade upgrade = new EventTimeUpgrade(job.plan(), clocks, sources);
     List<OperatorSnapshot> operators = new ArrayList<>();
     Map<String, JobShape.OperatorShape> shapes = new TreeMap<>();
     for (Map.Entry<String, StateDeclarations> function : functions.entrySet()) {
       String name = function.getKey();
-      OperatorSnapshot operator = upgrade.continueFunction(name, findOperator(name));
+      OperatorSnapshot operator = upgrade.continueFunction(name);
       Map<String, JobShape.Expiry> expiries = collectExpiries(savedShapes.get(name));
       operators.add(operator);
       JobShape.OperatorShape shape =
@@ -317,8 +324,9 @@ final class JobPreparer {
   }
 
   /** Returns the saved partitions and the new ones, whose watermark starts at the job watermark. */
-  private SourceSnapshot discoverPartitions(SourceNode<?> node) throws IOException {
-    Optional<SourceSnapshot> savedSource = findSource(saved, node);
+  private SourceSnapshot discoverPartitions(SourceNode<?> node, SavedClocks clocks)
+      throws IOException {
+    Optional<SourceSnapshot> savedSource = clocks.findSource(node);
     // A table's saved rows belong to its saved positions.
     boolean isInputReplaced =
         !node.isTable() && command.origin() != null && command.origin().isInputReplaced();
@@ -338,30 +346,22 @@ final class JobPreparer {
           .forEach(knownPositions::add);
     }
     List<PartitionPosition> positions = node.source().discoverPartitions(knownPositions);
-    long watermark =
-        node.isTable()
-            ? Long.MIN_VALUE
-            : savedSource
-                .map(SourceSnapshot::computeWatermark)
-                .orElseGet(this::findHighestWatermark);
-    long expiryLimit = savedSource.map(SourceSnapshot::computeExpiryLimit).orElse(Long.MIN_VALUE);
     if (positions.isEmpty())
       throw new ConfigurationException(
           "The input " + node.source().describeLocation() + " has no partitions");
-    if (positions.size() > partitions.size() && watermark == Long.MAX_VALUE) {
-      throw new ConfigurationException(
-          "The job has read its input to the end, so it cannot be extended with "
-              + node.source().describeLocation());
-    }
     for (int partition = partitions.size(); partition < positions.size(); partition++) {
       if (positions.get(partition).partition() != partition) {
         throw new ConfigurationException(
             "The source %s returned partition %d at index %d"
                 .formatted(node.name(), positions.get(partition).partition(), partition));
       }
-      partitions.add(
-          new PartitionState(positions.get(partition), EventTime.NO_CLOCK, watermark, null, null)
-              .raiseExpiryLimit(expiryLimit));
+      PartitionState added = clocks.createPartition(node, positions.get(partition));
+      if (added.watermark() == Long.MAX_VALUE) {
+        throw new ConfigurationException(
+            "The job has read its input to the end, so it cannot be extended with "
+                + node.source().describeLocation());
+      }
+      partitions.add(added);
     }
     return new SourceSnapshot(node.name(), partitions, node.isTable());
   }
@@ -372,25 +372,6 @@ final class JobPreparer {
     return manifest.sources().stream()
         .filter(source -> source.name().equals(node.name()) && source.isTable() == node.isTable())
         .findFirst();
-  }
-
-  /** Returns the highest saved watermark of a function that a stream feeds. */
-  private long findHighestWatermark() {
-    CheckpointManifest manifest = saved;
-    if (manifest == null) return Long.MIN_VALUE;
-    return manifest.operators().stream()
-        .filter(operator -> !TableUpgrade.isTableFunction(manifest, operator.name()))
-        .mapToLong(OperatorSnapshot::watermark)
-        .max()
-        .orElse(Long.MIN_VALUE);
-  }
-
-  private @Nullable OperatorSnapshot findOperator(String name) {
-    return Optional.ofNullable(saved).stream()
-        .flatMap(manifest -> manifest.operators().stream())
-        .filter(operator -> operator.name().equals(name))
-        .findFirst()
-        .orElse(null);
   }
 
   /**
@@ -419,7 +400,7 @@ final class JobPreparer {
   /**
    * Refuses to add a rejection of a record that was already read, since it would have no effect.
    */
-  private void checkNewRejections(List<SourceSnapshot> sources) {
+  private void checkNewRejections(List<SourceSnapshot> sources, SavedClocks clocks) {
     JobRecord.Configuration previous = command.job().configuration();
     if (previous == null) return;
     Map<String, Boolean> added =
@@ -431,8 +412,9 @@ final class JobPreparer {
       for (PartitionPosition position : sources.get(index).listPositions()) {
         String partition =
             PartitionState.formatName(index, sources.get(index).name(), position.partition());
-        Long offset = rejections.getRecordDecisions(partition).lowerKey(position.offset());
-        if (offset != null) {
+        for (long offset :
+            rejections.getRecordDecisions(partition).headMap(position.offset()).keySet()) {
+          if (clocks.isDiscarded(partition, offset)) continue;
           throw new ConfigurationException(
               "Invalid --on-clock-jump %s:%d=reject: the job has read this partition up to offset=%d, and its rows stand. To reject the record, start a new job with this decision, or one from an earlier savepoint."
                   .formatted(partition, offset, position.offset()));

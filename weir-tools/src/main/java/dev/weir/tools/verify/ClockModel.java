@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClockModel {
   private static final long NO_CLOCK = Long.MIN_VALUE;
+  private static final long NO_OFFSET = -1;
 
   private final int partition;
   private final ClockDecisions decisions;
@@ -25,6 +26,9 @@ final class ClockModel {
   private final long nowMillis;
   private long clock;
   private @Nullable LongSummaryStatistics run;
+
+  /** The offset of the record that started the clock without a decision, until the next one. */
+  private long firstOffset = NO_OFFSET;
 
   /** {@code initialWatermark} is the job watermark at which the partition joined. */
   ClockModel(int partition, long initialWatermark, Rules rules, long nowMillis) {
@@ -45,6 +49,17 @@ final class ClockModel {
   /** Applies a valid, published record, and returns false if a decision rejects it. */
   boolean applyRecord(Reading reading, long offset) {
     Decision decision = decisions.findRecordDecision(partition, offset);
+    if (decision == Decision.NONE
+        && firstOffset != NO_OFFSET
+        && clock - reading.receivedAt() > maxJumpMillis) {
+      throw new VerificationException(
+          "partition=%d offset=%d is a first record more than --max-clock-jump after the next one (received_at=%s and %s), and both were published, but no --on-clock-jump names it"
+              .formatted(
+                  partition,
+                  firstOffset,
+                  Instant.ofEpochMilli(clock),
+                  Instant.ofEpochMilli(reading.receivedAt())));
+    }
     // A range covers a first record, and one that halts the job at some wall-clock time.
     if (decision == Decision.NONE
         && (clock == NO_CLOCK || findHaltCause(reading, Long.MIN_VALUE) != null)) {
@@ -65,6 +80,7 @@ final class ClockModel {
                   Instant.ofEpochMilli(reading.receivedAt()),
                   Instant.ofEpochMilli(clock)));
     }
+    firstOffset = clock == NO_CLOCK && decision == Decision.NONE ? offset : NO_OFFSET;
     advanceClock(reading.receivedAt());
     return true;
   }

@@ -80,7 +80,7 @@ class ClockModelTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0 -86400, -86401, before the clock",
+    "0 0 -86400, -86401, before the clock",
     "0 10061, 10121, moves the clock",
   })
   void requiresDecisionOnRecordThatHalts(String earlierTimes, long receivedAt, String cause) {
@@ -88,7 +88,19 @@ class ClockModelTest {
 
     assertThatThrownBy(() -> applyHeartbeat(receivedAt))
         .isInstanceOf(VerificationException.class)
-        .hasMessageContainingAll("partition=0 offset=2", cause);
+        .hasMessageContainingAll("partition=0 offset=" + (offset - 1), cause);
+  }
+
+  @Test
+  void requiresDecisionOnStrayFirstRecord() {
+    applyHeartbeat(3601);
+    assertThatThrownBy(() -> applyHeartbeat(0))
+        .hasMessageContaining("partition=0 offset=0 is a first record");
+    assertThat(applyHeartbeat(1)).isEqualTo(3601);
+
+    offset = 0;
+    model = createModel(Long.MIN_VALUE, 60, "0:0=accept");
+    assertThat(LongStream.of(3601, 0).map(this::applyHeartbeat)).containsOnly(3601L);
   }
 
   @Test

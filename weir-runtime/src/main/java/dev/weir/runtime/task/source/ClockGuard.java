@@ -1,6 +1,7 @@
 package dev.weir.runtime.task.source;
 
 import dev.weir.api.Durations;
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.EventTime;
 import dev.weir.runtime.control.ClockJumpDecisions;
 import java.time.Duration;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the wall clock decides only whether a record halts the job, never whether it is
  * rejected. A decision on a range covers only records that violate a limit or start the clock, so
  * correct records with the same clock values are unaffected when their time comes.
+ *
+ * <p>Only the next record shows that a partition's first one is stray. The task then fails instead
+ * of waiting for a checkpoint, which would save the watermark and the rows of the stray record.
  */
 final class ClockGuard<T> {
   /** Why a record must not be applied. If {@code haltsJob} is false, the record is invalid. */
@@ -33,16 +37,23 @@ final class ClockGuard<T> {
   private final LongSupplier wallClock;
   private final long maxJumpMillis;
   private final long maxRegressionMillis;
+  private final String partitionName;
   private long nextDecidedOffset;
+
+  /** The offset of the record that started the clock, until another record has been applied. */
+  private @Nullable Long firstOffset;
 
   ClockGuard(
       EventTime<T> eventTime,
       PartitionClock clock,
+      @Nullable Long firstOffset,
       ClockJumpDecisions decisions,
       String partitionName,
       LongSupplier wallClock) {
     this.eventTime = eventTime;
     this.clock = clock;
+    this.firstOffset = firstOffset;
+    this.partitionName = partitionName;
     this.decisions = decisions;
     this.wallClock = wallClock;
     decisionsByOffset = decisions.getRecordDecisions(partitionName);
@@ -50,20 +61,69 @@ final class ClockGuard<T> {
     maxRegressionMillis = eventTime.maxClockRegression().toMillis();
   }
 
-  /** Returns null if the record, whose clock value is {@code value}, may be applied. */
+  @Nullable Long getFirstOffset() {
+    return firstOffset;
+  }
+
+  /**
+   * Returns null if the record, whose clock value is {@code value}, must be applied.
+   *
+   * @throws JobHaltedException if it shows that the partition's first record is stray
+   */
   @Nullable Refusal checkRecord(long offset, T record, long value) {
     long current = clock.getClock();
     boolean isWithinLimits =
         value == EventTime.NO_CLOCK
             || (current != EventTime.NO_CLOCK
-                && value - current <= maxJumpMillis
-                && current - value <= maxRegressionMillis);
+                && firstOffset == null
+                && !exceedsLimit(value, current, maxJumpMillis)
+                && !exceedsLimit(current, value, maxRegressionMillis));
     return isWithinLimits && offset < nextDecidedOffset
         ? null
         : decideRecord(offset, record, value);
   }
 
+  /** Returns whether {@code later - earlier}, which saturates, is above {@code limitMillis}. */
+  private static boolean exceedsLimit(long later, long earlier, long limitMillis) {
+    return later > earlier
+        && limitMillis != Long.MAX_VALUE
+        && Long.compareUnsigned(later - earlier, limitMillis) > 0;
+  }
+
   private @Nullable Refusal decideRecord(long offset, T record, long value) {
+    if (value != EventTime.NO_CLOCK) checkFirstRecord(offset, value);
+    Refusal refusal = findRefusal(offset, record, value);
+    if (refusal == null && value != EventTime.NO_CLOCK) {
+      boolean isFirst = clock.getClock() == EventTime.NO_CLOCK && maxJumpMillis != Long.MAX_VALUE;
+      firstOffset = isFirst ? offset : null;
+    }
+    return refusal;
+  }
+
+  /** A decision on the next record itself makes that one the exception. */
+  private void checkFirstRecord(long nextOffset, long nextValue) {
+    Long offset = firstOffset;
+    long value = clock.getClock();
+    if (offset == null
+        || !exceedsLimit(value, nextValue, maxJumpMillis)
+        || decisions.findDecision(partitionName, offset, value).orElse(false)
+        || decisionsByOffset.containsKey(nextOffset)) return;
+    throw new JobHaltedException(
+        ("Job halted at partition=%1$s offset=%2$d: the clock %3$s of the partition's first record"
+                + " is more than %4$s after the clock %5$s of the next record, at offset=%6$d. If"
+                + " the first is wrong, resume with --on-clock-jump %1$s:%2$d=reject, and otherwise"
+                + " with --on-clock-jump %1$s:%2$d=accept. To decide on the first records of all"
+                + " partitions, replace %1$s:%2$d with a range of clock values, FROM..TO.")
+            .formatted(
+                partitionName,
+                offset,
+                Instant.ofEpochMilli(value),
+                Durations.formatDuration(eventTime.maxClockJump()),
+                Instant.ofEpochMilli(nextValue),
+                nextOffset));
+  }
+
+  private @Nullable Refusal findRefusal(long offset, T record, long value) {
     nextDecidedOffset =
         Objects.requireNonNullElse(decisionsByOffset.higherKey(offset), Long.MAX_VALUE);
     Violation violation = findViolation(record, value);
@@ -84,7 +144,7 @@ final class ClockGuard<T> {
   /** Returns a violation that halts the job if there is one, and otherwise any. */
   private @Nullable Violation findViolation(T record, long value) {
     if (value == EventTime.NO_CLOCK || clock.getClock() == EventTime.NO_CLOCK) return null;
-    if (clock.getClock() - value > maxRegressionMillis) {
+    if (exceedsLimit(clock.getClock(), value, maxRegressionMillis)) {
       return new Violation(
           "the record's clock %s is %s"
               .formatted(
@@ -101,7 +161,8 @@ final class ClockGuard<T> {
 
   private @Nullable Violation findJump(long value, long nowMillis) {
     long earliest = clock.computeRunEarliest(value);
-    if (!clock.confirmsRun(value) || earliest - clock.getClock() <= maxJumpMillis) return null;
+    if (!clock.confirmsRun(value) || !exceedsLimit(earliest, clock.getClock(), maxJumpMillis))
+      return null;
     return new Violation(
         "the record's clock %s confirms a jump to %s, which is %s"
             .formatted(
@@ -117,8 +178,7 @@ final class ClockGuard<T> {
     if (limit == null) return null;
     long timestamp = limit.timestamp().applyAsLong(record);
     long earlierTime = Math.min(timestamp, value);
-    if (earlierTime <= clock.getLatestValue()
-        || earlierTime - clock.getLatestValue() <= maxJumpMillis) return null;
+    if (!exceedsLimit(earlierTime, clock.getLatestValue(), maxJumpMillis)) return null;
     return new Violation(
         "the record's clock %s and its timestamp %s are both %s"
             .formatted(

@@ -39,7 +39,8 @@ final class PartitionClock {
     if (restored.clock() != NO_CLOCK) {
       moveClock(restored.clock());
     } else if (watermark != Long.MIN_VALUE) {
-      moveClock(watermark + allowedDelayMillis); // A partition that joined at the job watermark.
+      // Before manifest version 5, a partition joined at the job watermark without a clock.
+      moveClock(Math.min(watermark, Long.MAX_VALUE - allowedDelayMillis) + allowedDelayMillis);
     }
     PartitionState.Run run = restored.run();
     if (run != null && confirmationMillis > 0) {

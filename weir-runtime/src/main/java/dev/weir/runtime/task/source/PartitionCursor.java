@@ -63,7 +63,9 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     this.partitionName = partitionName;
     clockFunction = eventTime.clock();
     clock = new PartitionClock(restored, eventTime);
-    guard = new ClockGuard<>(eventTime, clock, decisions, partitionName, wallClock);
+    guard =
+        new ClockGuard<>(
+            eventTime, clock, restored.firstOffset(), decisions, partitionName, wallClock);
     this.position = position;
     this.consumer = consumer;
     this.outputs = outputs;
@@ -145,13 +147,15 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
         reader == null || restoredPosition.isFinished()
             ? restoredPosition
             : reader.getPosition(partition);
-    return clock.captureState(
-        new PartitionPosition(
-            partition,
-            current.offset(),
-            isFinished(),
-            current.details(),
-            restoredPosition.startOffset()));
+    return clock
+        .captureState(
+            new PartitionPosition(
+                partition,
+                current.offset(),
+                isFinished(),
+                current.details(),
+                restoredPosition.startOffset()))
+        .withFirstOffset(isFinished() ? null : guard.getFirstOffset());
   }
 
   /** Returns this partition's share in the job watermark. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.PartitionState;
@@ -18,7 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A record is written as {@code CLOCK} or {@code CLOCK/TIMESTAMP}, in milliseconds. Its outcome is
- * {@code A} for applied, {@code R} for rejected or {@code H} for a halt.
+ * {@code A} for applied, {@code R} for rejected, {@code H} for a halt, or {@code F} for a halt that
+ * names the first record.
  */
 class ClockGuardTest {
   private record Sample(long clockValue, long timestamp) {}
@@ -31,7 +33,9 @@ class ClockGuardTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0, 1000 500 499, AAH",
+    "0, 1000 1000 500 499, AAAH",
+    "0, 1000 900 500, AAA",
+    "0, 1000 899, AF",
     "0, 1000 1100 1110, AAA",
     "0, 1000 1101 1110 1111, AAAH",
     "0, 1000 9000 1001 9010, AAAA",
@@ -62,6 +66,18 @@ class ClockGuardTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "0:0, true, 1000 800 499, AAH",
+    "0:0, false, 1000 800 699, RAF",
+    "0:1, true, 1000 800 800, AAA",
+    "0:1, false, 1000 800 800, ARF",
+  })
+  void appliesDecisionOnStrayFirstRecordOrTheNext(
+      String key, boolean isAccepted, String records, String expectedOutcomes) {
+    assertThat(checkRecords(0, Map.of(key, isAccepted), records)).isEqualTo(expectedOutcomes);
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {0, 2000})
   void rejectsOnlyViolationsInRangeAtAnyWallClockTime(long nowMillis) {
     Map<String, Boolean> decisions = Map.of(formatRange(1200, 2010), false);
@@ -75,9 +91,9 @@ class ClockGuardTest {
   @Test
   void prefersRecordDecisionAndThenShortestRange() {
     Map<String, Boolean> decisions =
-        Map.of(formatRange(1, 99), false, formatRange(10, 20), true, "0:4", false);
+        Map.of(formatRange(1, 99), false, formatRange(10, 20), true, "0:5", false);
 
-    assertThat(checkRecords(0, decisions, "1000 9 10 20 20 99 100")).isEqualTo("ARAARRH");
+    assertThat(checkRecords(0, decisions, "1000 1000 9 10 20 20 99 100")).isEqualTo("AARAARRH");
   }
 
   @ParameterizedTest
@@ -112,13 +128,17 @@ class ClockGuardTest {
             EVENT_TIME);
     ClockGuard<Sample> guard =
         new ClockGuard<>(
-            EVENT_TIME, clock, new ClockJumpDecisions(decisions), "0", () -> nowMillis);
+            EVENT_TIME, clock, null, new ClockJumpDecisions(decisions), "0", () -> nowMillis);
     StringBuilder outcomes = new StringBuilder();
     for (String text : records.split(" ", -1)) {
       String[] times = (text + "/0").split("/", -1);
       Sample sample = new Sample(Long.parseLong(times[0]), Long.parseLong(times[1]));
-      ClockGuard.Refusal refusal =
-          guard.checkRecord(outcomes.length(), sample, sample.clockValue());
+      ClockGuard.Refusal refusal;
+      try {
+        refusal = guard.checkRecord(outcomes.length(), sample, sample.clockValue());
+      } catch (JobHaltedException _) {
+        return outcomes.append('F').toString();
+      }
       if (refusal == null) clock.applyValue(sample.clockValue());
       else clock.clearRun();
       outcomes.append(refusal == null ? 'A' : refusal.haltsJob() ? 'H' : 'R');
