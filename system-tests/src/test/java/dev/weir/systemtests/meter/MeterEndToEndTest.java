@@ -135,7 +135,7 @@ class MeterEndToEndTest {
           });
       producer.send(new ProducerRecord<>(framed.topic(), new byte[] {8, 1})).get();
       Path output = directory.resolve("output");
-      String input = framed + "?format=confluent-protobuf&start=0:1000&group=framed";
+      String input = framed + "?format=confluent-protobuf&schema-ids=7&start=0:1000&group=framed";
       runAndVerifyJob(List.of("--input", input, "--output", output), "--bounded");
 
       assertThat(readRows(output, RowStream.BILLING)).isNotEmpty();

@@ -8,4 +8,7 @@ public interface RecordConsumer<T> {
   boolean acceptRecord(long offset, T record);
 
   boolean acceptInvalidRecord(long offset, String detail);
+
+  /** Names the record whose format has thrown. The reader throws that exception next. */
+  default void setFailedOffset(long offset) {}
 }

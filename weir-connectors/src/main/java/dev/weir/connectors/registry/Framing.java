@@ -7,6 +7,7 @@ import dev.weir.connectors.text.RecordDecoder;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,21 @@ public final class Framing {
       if (!invalidIds.contains(schemaId)) return decoder.decodeRecord(bytes, offset, length);
       throw new InvalidRecordException(
           "schema id %d is one of invalid-schema-ids".formatted(schemaId));
+    };
+  }
+
+  /**
+   * Returns {@code decoder}, which throws {@link UnknownSchemaException} for data whose id is not
+   * one of {@code knownIds}, the value of the option {@code optionName}.
+   */
+  public static <T> RecordDecoder<T> requireSchemaIds(
+      RecordDecoder<T> decoder, Set<Integer> knownIds, String optionName) {
+    int[] sortedIds = knownIds.stream().mapToInt(Integer::intValue).sorted().toArray();
+    return (bytes, offset, length) -> {
+      int schemaId = readSchemaId(bytes, offset, length);
+      if (Arrays.binarySearch(sortedIds, schemaId) < 0)
+        throw new UnknownSchemaException(schemaId, optionName);
+      return decoder.decodeRecord(bytes, offset, length);
     };
   }
 

@@ -56,6 +56,12 @@ final class RegistryClient implements AutoCloseable {
     return Optional.of(parseSchema(document, parser.setValidateDefaults(false), new HashSet<>()));
   }
 
+  /** Asks for any schema. That it is missing or forbidden says nothing about the job's schemas. */
+  void checkReachable() throws IOException {
+    int status = sendRequest(createRequest("/schemas/ids/1")).statusCode();
+    if (status != 403 && status != 404) checkStatus(status);
+  }
+
   @Override
   public void close() {
     client.shutdownNow();
@@ -79,13 +85,20 @@ final class RegistryClient implements AutoCloseable {
     }
   }
 
-  private JsonNode fetchDocument(String path) throws IOException {
+  private HttpRequest createRequest(String path) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url.toString().replaceFirst("/$", "") + path));
     if (authorization != null) request.header("Authorization", authorization);
-    HttpResponse<byte[]> response = sendRequest(request.build());
-    int status = response.statusCode();
+    return request.build();
+  }
+
+  private static void checkStatus(int status) throws IOException {
     if (status != 200) throw new IOException("HTTP status " + status + describeRemedy(status));
+  }
+
+  private JsonNode fetchDocument(String path) throws IOException {
+    HttpResponse<byte[]> response = sendRequest(createRequest(path));
+    checkStatus(response.statusCode());
     try {
       return JSON.readTree(response.body());
     } catch (IOException _) {

@@ -13,7 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.avro.Schema;
 
 /**
- * The schemas of one registry, which the readers of a source share. Thread-safe; never blocks.
+ * The schemas of one registry, which the readers of a source share. Thread-safe; no read blocks.
  *
  * <p>Invariant: only a schema decides about a record. No failure does, not even "not found",
  * because a replay could get another answer.
@@ -41,6 +41,17 @@ public final class SchemaRegistry {
   /** Returns why the last try to look up a schema that is still missing has failed. */
   public Optional<String> findOutage() {
     return failuresById.values().stream().findFirst();
+  }
+
+  /** Throws unless the registry answers this process and accepts its credentials. It blocks. */
+  public void checkReachable() throws IOException {
+    try (RegistryClient client = new RegistryClient(url, propertyLoader.loadProperties())) {
+      client.checkReachable();
+    } catch (IOException exception) {
+      throw new IOException(
+          "Cannot reach the Schema Registry at %s: %s".formatted(url, exception.getMessage()),
+          exception);
+    }
   }
 
   /** Returns the schema, or starts one try to look it up and throws SchemaPendingException. */

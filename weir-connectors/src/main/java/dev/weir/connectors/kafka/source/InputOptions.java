@@ -30,6 +30,8 @@ public final class InputOptions {
           "message-index",
           "key-message-index",
           "registry",
+          "schema-ids",
+          "key-schema-ids",
           "invalid-schema-ids");
 
   private final KafkaLocation location;

@@ -2,9 +2,12 @@ package dev.weir.connectors.kafka.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.Message;
+import dev.weir.connectors.registry.SchemaPendingException;
+import dev.weir.connectors.registry.UnknownSchemaException;
 import dev.weir.connectors.text.RecordDecoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -51,6 +54,9 @@ final class KafkaMessage<V> implements Message<V> {
   private final RecordDecoder<V> valueDecoder;
   private final Function<InputFormat<?>, RecordDecoder<?>> keyDecoders;
 
+  /** The first failure that is no property of the record, and which the mapper may have caught. */
+  private @Nullable Throwable engineFailure;
+
   KafkaMessage(
       byte[] bytes,
       int index,
@@ -87,6 +93,19 @@ final class KafkaMessage<V> implements Message<V> {
     return buffer.array();
   }
 
+  /** Returns the result of {@code mapper}, unless the engine has failed during its call. */
+  <T> T applyMapper(Mapper<V, T> mapper) throws InvalidRecordException {
+    T record;
+    try {
+      record = mapper.mapMessage(this);
+    } catch (InvalidRecordException | RuntimeException exception) {
+      checkEngineFailure();
+      throw exception;
+    }
+    checkEngineFailure();
+    return record;
+  }
+
   @Override
   public boolean hasValue() {
     return value.length() >= 0;
@@ -105,7 +124,14 @@ final class KafkaMessage<V> implements Message<V> {
   @Override
   @SuppressWarnings("unchecked") // The decoder was created for keyFormat.
   public <K> K decodeKey(InputFormat<K> keyFormat) throws InvalidRecordException {
-    return (K) decodeField("key", key, keyDecoders.apply(keyFormat));
+    RecordDecoder<?> decoder;
+    try {
+      decoder = keyDecoders.apply(keyFormat);
+    } catch (RuntimeException | Error failure) {
+      recordEngineFailure(failure);
+      throw failure;
+    }
+    return (K) decodeField("key", key, decoder);
   }
 
   @Override
@@ -128,7 +154,24 @@ final class KafkaMessage<V> implements Message<V> {
   private <T> T decodeField(String name, Field field, RecordDecoder<T> decoder)
       throws InvalidRecordException {
     if (field.length() < 0) throw new InvalidRecordException("the record " + name + " is null");
-    return decoder.decodeRecord(bytes, field.index(), field.length());
+    try {
+      return decoder.decodeRecord(bytes, field.index(), field.length());
+    } catch (SchemaPendingException
+        | UnknownSchemaException
+        | ConfigurationException
+        | VirtualMachineError failure) {
+      recordEngineFailure(failure);
+      throw failure;
+    }
+  }
+
+  private void recordEngineFailure(Throwable failure) {
+    if (engineFailure == null) engineFailure = failure;
+  }
+
+  private void checkEngineFailure() {
+    if (engineFailure instanceof RuntimeException exception) throw exception;
+    if (engineFailure instanceof Error error) throw error;
   }
 
   private Field readField(int index) throws InvalidRecordException {

@@ -1,11 +1,13 @@
 package dev.weir.connectors.kafka.source;
 
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.SourceReader;
 import dev.weir.connectors.kafka.MonotonicTime;
+import dev.weir.connectors.registry.UnknownSchemaException;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -74,6 +76,14 @@ final class KafkaReader<T> implements SourceReader<T> {
           chunk = queue.removeChunk();
         }
       }
+    } catch (UnknownSchemaException exception) {
+      throw new JobHaltedException(
+          "Kafka topic %s partition=%d offset=%d: %s"
+              .formatted(
+                  queue.getReadPosition().getTopicName(),
+                  partition,
+                  group.getFailedOffset(),
+                  exception.getMessage()));
     } finally {
       if (queue.endRead()) {
         refillablePartitions.set(partition);

@@ -10,6 +10,7 @@ import dev.weir.connectors.registry.Framing;
 import dev.weir.connectors.registry.SchemaRegistry;
 import dev.weir.connectors.text.JsonRecordDecoder;
 import dev.weir.connectors.text.RecordDecoder;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,12 +32,19 @@ final class RecordDecoding<T> {
   /** Bounds the cache of a job that creates a key format for each record. */
   private static final int MAX_KEY_DECODER_COUNT = 16;
 
+  /**
+   * Which framed values, or keys, are of the job's type.
+   *
+   * @param schemaIds the value of the option {@code idOptionName}, which is empty if that is absent
+   */
+  private record MessageType(List<Integer> indexes, Set<Integer> schemaIds, String idOptionName) {}
+
   private final InputFormat<T> format;
   private final InputOptions options;
   private final String valueFormatName;
   private final String keyFormatName;
-  private final List<Integer> valueMessageIndexes;
-  private final List<Integer> keyMessageIndexes;
+  private final MessageType valueType;
+  private final MessageType keyType;
   private final Set<Integer> invalidIds;
   private final @Nullable SchemaRegistry registry;
 
@@ -66,10 +74,9 @@ final class RecordDecoding<T> {
                 List.of(JSON, PROTOBUF, FRAMED_JSON, FRAMED_PROTOBUF, FRAMED_AVRO),
                 arguments)
             .orElse(valueFormatName);
-    valueMessageIndexes = getMessageIndexes("message-index", arguments);
-    keyMessageIndexes = getMessageIndexes("key-message-index", arguments);
-    invalidIds =
-        options.findOption("invalid-schema-ids", InputOptions::parseSchemaIds).orElse(Set.of());
+    valueType = getMessageType("message-index", "schema-ids", arguments);
+    keyType = getMessageType("key-message-index", "key-schema-ids", arguments);
+    invalidIds = getSchemaIds("invalid-schema-ids");
     registry =
         options
             .findOption("registry", InputOptions::parseRegistryUrl)
@@ -79,7 +86,7 @@ final class RecordDecoding<T> {
                         url,
                         () -> config.createClient(options.getLocation(), properties -> properties)))
             .orElse(null);
-    if (registry == null && List.of(valueFormatName, keyFormatName).contains(FRAMED_AVRO))
+    if (registry == null && needsRegistry())
       throw options.createError("registry", "it is missing, and " + FRAMED_AVRO + " needs it");
   }
 
@@ -96,40 +103,44 @@ final class RecordDecoding<T> {
     return Optional.ofNullable(registry).flatMap(SchemaRegistry::findOutage);
   }
 
+  void checkRegistryReachable() throws IOException {
+    if (needsRegistry()) Objects.requireNonNull(registry).checkReachable();
+  }
+
+  private boolean needsRegistry() {
+    return valueFormatName.equals(FRAMED_AVRO) || keyFormatName.equals(FRAMED_AVRO);
+  }
+
   /** Creates the decoders of one reader. */
   RecordGroup<T> createGroup() {
     if (format instanceof MessageFormat<?, T> messageFormat)
       return RecordGroup.forMessages(createMessageDecoder(messageFormat));
     if (isFramed(valueFormatName))
-      return RecordGroup.forFramedValues(
-          createDecoder(format, valueFormatName, valueMessageIndexes));
+      return RecordGroup.forFramedValues(createDecoder(format, valueFormatName, valueType));
     return valueFormatName.equals(JSON) || format.getProtobufSchema().isPresent()
-        ? RecordGroup.forDecoder(createDecoder(format, valueFormatName, valueMessageIndexes))
+        ? RecordGroup.forDecoder(createDecoder(format, valueFormatName, valueType))
         : RecordGroup.forBinary(format);
   }
 
   private <V> RecordDecoder<T> createMessageDecoder(MessageFormat<V, T> messageFormat) {
     RecordDecoder<V> valueDecoder =
-        createPartDecoder(messageFormat.valueFormat(), valueFormatName, valueMessageIndexes);
+        createPartDecoder(messageFormat.valueFormat(), valueFormatName, valueType);
     Map<InputFormat<?>, RecordDecoder<?>> keyDecoders = new HashMap<>();
     return (bytes, offset, length) -> {
       if (keyDecoders.size() > MAX_KEY_DECODER_COUNT) keyDecoders.clear();
-      return messageFormat
-          .mapper()
-          .mapMessage(
-              new KafkaMessage<>(
-                  bytes,
-                  offset,
-                  length,
-                  valueDecoder,
-                  keyFormat -> keyDecoders.computeIfAbsent(keyFormat, this::createKeyDecoder)));
+      return new KafkaMessage<>(
+              bytes,
+              offset,
+              length,
+              valueDecoder,
+              keyFormat -> keyDecoders.computeIfAbsent(keyFormat, this::createKeyDecoder))
+          .applyMapper(messageFormat.mapper());
     };
   }
 
   private RecordDecoder<?> createKeyDecoder(InputFormat<?> keyFormat) {
     List<String> names = listFormatNames(keyFormat);
-    if (names.contains(keyFormatName))
-      return createPartDecoder(keyFormat, keyFormatName, keyMessageIndexes);
+    if (names.contains(keyFormatName)) return createPartDecoder(keyFormat, keyFormatName, keyType);
     throw options.createError(
         "key-format",
         "the job cannot read a key as %s; expected %s"
@@ -138,8 +149,8 @@ final class RecordDecoding<T> {
 
   /** Returns the decoder of a message's key or value, whose failure names an unexpected prefix. */
   private <V> RecordDecoder<V> createPartDecoder(
-      InputFormat<V> partFormat, String formatName, List<Integer> messageIndexes) {
-    RecordDecoder<V> decoder = createDecoder(partFormat, formatName, messageIndexes);
+      InputFormat<V> partFormat, String formatName, MessageType type) {
+    RecordDecoder<V> decoder = createDecoder(partFormat, formatName, type);
     if (isFramed(formatName)) return decoder;
     return (bytes, offset, length) -> {
       try {
@@ -152,17 +163,20 @@ final class RecordDecoding<T> {
   }
 
   private <V> RecordDecoder<V> createDecoder(
-      InputFormat<V> partFormat, String formatName, List<Integer> messageIndexes) {
+      InputFormat<V> partFormat, String formatName, MessageType type) {
     if (!isFramed(formatName)) return createUnframedDecoder(partFormat, formatName);
-    return Framing.rejectSchemaIds(
+    RecordDecoder<V> decoder =
         switch (formatName) {
           case FRAMED_JSON -> Framing.createJsonDecoder(createUnframedDecoder(partFormat, JSON));
           case FRAMED_PROTOBUF ->
               Framing.createProtobufDecoder(
-                  createUnframedDecoder(partFormat, PROTOBUF), messageIndexes);
+                  createUnframedDecoder(partFormat, PROTOBUF), type.indexes());
           default -> Framing.createAvroDecoder(partFormat, Objects.requireNonNull(registry));
-        },
-        invalidIds);
+        };
+    // JSON and Avro name their fields. In Protobuf, only the schema id tells two types apart.
+    if (formatName.equals(FRAMED_PROTOBUF) || !type.schemaIds().isEmpty())
+      decoder = Framing.requireSchemaIds(decoder, type.schemaIds(), type.idOptionName());
+    return Framing.rejectSchemaIds(decoder, invalidIds);
   }
 
   private static <V> RecordDecoder<V> createUnframedDecoder(
@@ -179,9 +193,17 @@ final class RecordDecoding<T> {
     return findSavedOption(name, text -> InputOptions.checkChoice(text, choices), arguments);
   }
 
-  private List<Integer> getMessageIndexes(String name, JobArguments arguments) {
-    return findSavedOption(name, InputOptions::parseMessageIndexes, arguments)
-        .orElse(Framing.FIRST_MESSAGE_INDEXES);
+  private MessageType getMessageType(
+      String indexOptionName, String idOptionName, JobArguments arguments) {
+    return new MessageType(
+        findSavedOption(indexOptionName, InputOptions::parseMessageIndexes, arguments)
+            .orElse(Framing.FIRST_MESSAGE_INDEXES),
+        getSchemaIds(idOptionName),
+        idOptionName);
+  }
+
+  private Set<Integer> getSchemaIds(String optionName) {
+    return options.findOption(optionName, InputOptions::parseSchemaIds).orElse(Set.of());
   }
 
   /** An option that affects results is saved as the parameter {@code TOPIC.NAME}. */

@@ -46,6 +46,11 @@ final class RecordGroup<T> {
 
   private @Nullable CompletableFuture<?> awaitedLookup;
 
+  /** What the decoder threw for the record at which {@link #decodeRecords} has stopped. */
+  private @Nullable RuntimeException decoderFailure;
+
+  private long failedOffset;
+
   private RecordGroup(Content content, Decoder<T> decoder) {
     this.content = content;
     this.decoder = decoder;
@@ -95,14 +100,24 @@ final class RecordGroup<T> {
     valueLengths[index] = valueLength;
   }
 
+  /** Returns the offset of the record whose decoder's exception was thrown last. */
+  long getFailedOffset() {
+    return failedOffset;
+  }
+
   long getOffset(int index) {
     return offsets[index];
   }
 
-  /** Passes on the first {@code count} records, and returns how many {@code consumer} consumed. */
+  /**
+   * Passes on the first {@code count} records, and returns how many {@code consumer} consumed. A
+   * decoder's exception is thrown only after the earlier records, so grouping changes no outcome.
+   */
   @SuppressWarnings("unchecked")
   int emitRecords(byte[] bytes, int count, RecordConsumer<T> consumer) {
     int decodedCount = decodeRecords(bytes, count);
+    RuntimeException failure = decoderFailure;
+    if (failure != null) decoderFailure = null;
     for (int index = 0; index < decodedCount; index++) {
       T record = (T) records[index];
       boolean isConsumed =
@@ -111,10 +126,13 @@ final class RecordGroup<T> {
               : consumer.acceptRecord(offsets[index], record);
       if (!isConsumed) return index;
     }
-    return decodedCount;
+    if (failure == null) return decodedCount;
+    failedOffset = offsets[decodedCount];
+    consumer.setFailedOffset(failedOffset);
+    throw failure;
   }
 
-  /** Returns {@code count}, or the index of a record that must wait for its schema. */
+  /** Returns {@code count}, or the index of a record that has failed or waits for its schema. */
   @SuppressWarnings({"unchecked", "ReferenceEquality"})
   private int decodeRecords(byte[] bytes, int count) {
     for (int index = 0; index < count; index++) {
@@ -123,13 +141,16 @@ final class RecordGroup<T> {
         if (valueLengths[index] == NULL_LENGTH)
           throw new InvalidRecordException("the record value is null");
         T record = decoder.decodeRecord(bytes, valueIndexes[index], valueLengths[index], previous);
-        if (record != previous)
-          records[index] = Objects.requireNonNull(record, "A format returned null");
+        Objects.requireNonNull(record, "A format or its mapper returned null");
+        if (record != previous) records[index] = record;
       } catch (InvalidRecordException exception) {
         records[index] = null;
         failures[index] = describeFailure(exception, bytes, index);
       } catch (SchemaPendingException pending) {
         awaitedLookup = pending.getLookup();
+        return index;
+      } catch (RuntimeException exception) {
+        decoderFailure = exception;
         return index;
       }
     }

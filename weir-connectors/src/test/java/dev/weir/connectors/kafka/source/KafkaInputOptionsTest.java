@@ -9,6 +9,8 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobArguments;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.InvalidRecordException;
+import dev.weir.api.source.Message;
 import dev.weir.api.source.OffsetListener;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ProtobufSchema;
@@ -24,10 +26,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -212,7 +216,7 @@ final class KafkaInputOptionsTest {
         new TextFormat()
             .withProtobufSchema(
                 new ProtobufSchema().withField(ProtobufSchema.Type.STRING, "text", 1));
-    String query = "?format=confluent-protobuf&invalid-schema-ids=9";
+    String query = "?format=confluent-protobuf&schema-ids=7&invalid-schema-ids=9";
     try (ReaderDriver driver = new ReaderDriver(createStream(query, format, "direct"))) {
       assertThat(driver.readToOffset(0, 3))
           .satisfiesExactly(
@@ -228,6 +232,108 @@ final class KafkaInputOptionsTest {
               record -> assertThat(record).isEqualTo("1=b"),
               record -> assertThat(record).startsWith("2!"));
     }
+  }
+
+  /** Both types are the first message of their schemas, and have a string as field 1. */
+  @Test
+  void haltsAtSchemaIdThatIsNotKnownToBeTheJobsType() throws Exception {
+    topic.createTopic(1);
+    try (var producer = topic.createProducer(Map.of())) {
+      sendRecords(producer, "\0\0\0\0\3\0\n\1k", "\0\0\0\0\7\0\n\1a");
+      sendRecords(producer, "\0\0\0\0\3\0\n\1k", "\0\0\0\0\10\0\n\1b");
+    }
+    InputFormat<String> format =
+        new TextFormat()
+            .withProtobufSchema(
+                new ProtobufSchema().withField(ProtobufSchema.Type.STRING, "text", 1));
+    InputFormat<String> keyedFormat =
+        format.mapMessages(catchAll(message -> message.decodeKey(format) + message.getValue()));
+    String query = "?format=confluent-protobuf";
+    assertHaltsAt(query, format, 0, "schema id 7, which is not in the option schema-ids");
+    assertHaltsAt(query + "&schema-ids=7", format, 1, "schema id 8");
+    assertHaltsAt(query + "&schema-ids=3,7,8", keyedFormat, 0, "the option key-schema-ids");
+    assertHaltsAt("?format=confluent-json&schema-ids=7", format, 1, "schema id 8");
+    try (ReaderDriver driver =
+        new ReaderDriver(
+            createStream(query + "&schema-ids=7,8&key-schema-ids=3", keyedFormat, "direct"))) {
+      assertThat(driver.readToOffset(0, 2)).containsExactly("0=ka", "1=kb");
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void failsAtTheOffsetOfANullFromTheMapper(String readerName) throws Exception {
+    topic.createTopic(3);
+    List<List<String>> valuesByPartition =
+        List.of(
+            List.of("null"),
+            List.of("a", "b", "null"),
+            Stream.concat(Collections.nCopies(70, "bad").stream(), Stream.of("null")).toList());
+    try (var producer = topic.createProducer(Map.of("linger.ms", 60_000))) {
+      for (int partition = 0; partition < 3; partition++)
+        topic.appendValues(producer, partition, valuesByPartition.get(partition));
+    }
+    InputFormat<String> format =
+        new TextFormat()
+            .mapMessages(message -> message.getValue().equals("null") ? null : message.getValue());
+    for (int index = 0; index < 3; index++) {
+      int partition = index;
+      int nullOffset = valuesByPartition.get(partition).size() - 1;
+      try (ReaderDriver driver = new ReaderDriver(createStream("", format, readerName))) {
+        assertThatThrownBy(() -> driver.readToOffset(partition, nullOffset + 1))
+            .hasMessageContaining("returned null");
+        assertThat(driver.getCollector(partition).records).hasSize(nullOffset);
+        assertThat(driver.getCollector(partition).failedOffset).isEqualTo(nullOffset);
+      }
+    }
+  }
+
+  @Test
+  void waitsForTheSchemaWhateverTheMapperCatches(@TempDir Path directory) throws Exception {
+    topic.createTopic(1);
+    try (var producer = topic.createProducer(Map.of())) {
+      sendRecords(producer, "\0\0\0\0\3\2k", "\0\0\0\0\7\4ab");
+    }
+    Message.Mapper<String, String> mapper =
+        message -> message.getValue() + message.decodeKey(new TextFormat());
+    Message.Mapper<String, String> rejectingMapper =
+        message -> {
+          try {
+            return mapper.mapMessage(message);
+          } catch (RuntimeException exception) {
+            throw new InvalidRecordException("wrapped " + exception);
+          }
+        };
+    try (MockRegistry registry = new MockRegistry("a:b")) {
+      registry.addDocument("/schemas/ids/7", Map.of("schema", TEXT_SCHEMA));
+      registry.addDocument("/schemas/ids/3", Map.of("schema", "\"string\""));
+      for (var each : List.of(catchAll(mapper), rejectingMapper)) {
+        Source<String> source =
+            createAvroStream(registry, "a:b", new TextFormat().mapMessages(each), directory);
+        try (ReaderDriver driver = new ReaderDriver(source)) {
+          assertThat(driver.readToOffset(0, 1)).containsExactly("0=abk");
+        }
+      }
+    }
+  }
+
+  @Test
+  void isReachableOnlyIfTheRegistryAnswers(@TempDir Path directory) throws Exception {
+    topic.createTopic(1);
+    Source<String> source;
+    List<PartitionPosition> positions;
+    try (MockRegistry registry = new MockRegistry("a:b")) {
+      source = createAvroStream(registry, "a:b", new TextFormat(), directory);
+      positions = source.discoverPartitions(List.of());
+      source.checkReachable(positions); // The registry has no schema.
+      Source<String> refused = createAvroStream(registry, "a:old", new TextFormat(), directory);
+      assertThatThrownBy(() -> refused.checkReachable(positions))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("HTTP status 401");
+    }
+    assertThatThrownBy(() -> source.checkReachable(positions))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("Schema Registry");
   }
 
   @Test
@@ -385,6 +491,39 @@ final class KafkaInputOptionsTest {
           assertThat(outage).doesNotContain("hunter2", "a:old", "Basic");
           return List.of(expectedTexts).stream().allMatch(outage::contains);
         });
+  }
+
+  private static Message.Mapper<String, String> catchAll(Message.Mapper<String, String> mapper) {
+    return message -> {
+      try {
+        return mapper.mapMessage(message);
+      } catch (InvalidRecordException | RuntimeException exception) {
+        return "caught " + exception;
+      }
+    };
+  }
+
+  private void assertHaltsAt(
+      String query, InputFormat<String> format, int expectedOffset, String expectedText)
+      throws IOException {
+    try (ReaderDriver driver = new ReaderDriver(createStream(query, format, "direct"))) {
+      assertThatThrownBy(() -> driver.readToOffset(0, 2))
+          .isInstanceOf(JobHaltedException.class)
+          .hasMessageContainingAll(expectedText, "partition=0 offset=" + expectedOffset);
+      assertThat(driver.getCollector(0).records).hasSize(expectedOffset);
+    }
+  }
+
+  private Source<String> createAvroStream(
+      MockRegistry registry, String userInfo, InputFormat<String> format, Path directory)
+      throws IOException {
+    Path configFile = Files.createTempFile(directory, "config", "");
+    Files.writeString(configFile, "basic.auth.user.info=" + userInfo);
+    return new KafkaConnectorFactory()
+        .createSource(
+            topic.getLocation() + "?format=confluent-avro&registry=" + registry.getUrl(),
+            format,
+            new JobArguments(Map.of("kafka-config", configFile.toString())));
   }
 
   private List<Long> resolveStart(String start) throws IOException {

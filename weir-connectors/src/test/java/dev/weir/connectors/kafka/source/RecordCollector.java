@@ -8,10 +8,16 @@ import java.util.List;
 final class RecordCollector implements RecordConsumer<String> {
   final List<String> records = new ArrayList<>();
   int maxRecordCount = Integer.MAX_VALUE;
+  long failedOffset = -1;
 
   @Override
   public boolean acceptRecord(long offset, String record) {
     return records.size() < maxRecordCount && records.add(offset + "=" + record);
+  }
+
+  @Override
+  public void setFailedOffset(long offset) {
+    failedOffset = offset;
   }
 
   @Override

@@ -1,0 +1,17 @@
+package dev.weir.connectors.registry;
+
+/**
+ * A record can be neither decoded nor rejected until an operator has said whether its schema id is
+ * of the job's type. The reader halts the job.
+ */
+public final class UnknownSchemaException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  UnknownSchemaException(int schemaId, String optionName) {
+    super(
+        ("the record has schema id %1$d, which is not in the option %2$s, so it may be of another"
+                + " type; resume the job with %1$d in the location's option %2$s if that schema is"
+                + " a version of the job's type, and otherwise in invalid-schema-ids")
+            .formatted(schemaId, optionName));
+  }
+}
