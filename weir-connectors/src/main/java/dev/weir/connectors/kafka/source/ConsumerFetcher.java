@@ -36,8 +36,10 @@ import org.apache.kafka.common.errors.RecordDeserializationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.WakeupException;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.serialization.Deserializer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,6 +84,7 @@ final class ConsumerFetcher extends Fetcher {
   private final KafkaClientConfig config;
   private final BrokerClient client;
   private final TopicInspector inspector;
+  private final DivergenceCheck divergenceCheck;
   private final Map<TopicPartition, PartitionQueue> queuesByPartition = new HashMap<>();
   private final Map<PartitionQueue, Long> activityMillisByQueue = new HashMap<>();
   private final Map<PartitionQueue, GapVerifier> verifiersByQueue = new HashMap<>();
@@ -92,6 +95,12 @@ final class ConsumerFetcher extends Fetcher {
   private final StallDetector stallDetector = new StallDetector();
   private ConsumerRecords<byte[], byte[]> heldRecords = ConsumerRecords.empty();
   private boolean isVerified;
+
+  /** The result of the last {@link #verifyTopic}. */
+  private @Nullable TopicMetadata verifiedMetadata;
+
+  /** The queues for whose position the leader has returned no batch, although its log goes on. */
+  private final Set<PartitionQueue> unreadableQueues = new HashSet<>();
 
   /** The addresses of the brokers in the latest metadata, or else the location's servers. */
   private List<String> liveServers;
@@ -118,6 +127,7 @@ final class ConsumerFetcher extends Fetcher {
     liveServers = List.of(location.getBootstrapServers().split(",", -1));
     client = new BrokerClient(location, config);
     inspector = new TopicInspector(client, location);
+    divergenceCheck = new DivergenceCheck(inspector);
     try {
       consumer = config.createClient(location, this::createConsumer);
     } catch (IOException | RuntimeException exception) {
@@ -127,7 +137,9 @@ final class ConsumerFetcher extends Fetcher {
     for (PartitionQueue queue : queues) {
       queuesByPartition.put(getTopicPartition(queue), queue);
       verifiersByQueue.put(
-          queue, new GapVerifier(start -> inspector.fetchBatches(start, partitionFetchBytes)));
+          queue,
+          new GapVerifier(
+              start -> inspector.fetchBatches(getVerifiedMetadata(), start, partitionFetchBytes)));
       recordActivity(queue);
     }
   }
@@ -286,6 +298,7 @@ final class ConsumerFetcher extends Fetcher {
           unassignPartition(queue);
           recordFailure(queue, exception.getMessage());
           hasFailed = true;
+          isVerified = false; // The leader may have changed.
         }
       }
       if ((next != null || queue.hasBacklog()) && !queue.hasFailure()) {
@@ -307,10 +320,13 @@ final class ConsumerFetcher extends Fetcher {
   private boolean queueRecords(
       PartitionQueue queue, List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next)
       throws IOException {
+    // The consumer accepts a longer log of an earlier epoch.
+    divergenceCheck.verifyPosition(getVerifiedMetadata(), queue.getFetchPosition().toPosition());
     Objects.requireNonNull(verifiersByQueue.get(queue))
         .verifyRecords(queue.getFetchPosition(), records, next.offset());
     stallDetector.recordFetch(queue.getFetchPosition().getPartition());
     recordActivity(queue);
+    unreadableQueues.remove(queue);
     queue.clearFailure();
     int leaderEpoch = next.leaderEpoch().orElse(KafkaPosition.NO_EPOCH);
     ConsumerChunk chunk = new ConsumerChunk(records, next.offset(), leaderEpoch, readsMessages);
@@ -345,12 +361,25 @@ final class ConsumerFetcher extends Fetcher {
       idleQueues.forEach(this::recordActivity);
       return;
     }
-    idleQueues.forEach(PartitionQueue::clearFailure);
+    for (PartitionQueue queue : idleQueues) {
+      if (endOffsets.getOrDefault(queue.getFetchPosition().getPartition(), 0L)
+          <= queue.getFetchPosition().getOffset()) {
+        recordActivity(queue);
+        unreadableQueues.remove(queue);
+      }
+      if (!unreadableQueues.contains(queue)) queue.clearFailure();
+    }
     for (PartitionQueue queue : idleQueues) {
       KafkaPosition position = queue.getFetchPosition().toPosition();
-      if (endOffsets.getOrDefault(position.partition(), 0L) <= position.offset()) {
-        recordActivity(queue);
-      } else if (stallDetector.detectStall(position.partition(), nowMillis)) {
+      if (endOffsets.getOrDefault(position.partition(), 0L) > position.offset()
+          && stallDetector.detectStall(position.partition(), nowMillis)) {
+        if (!FetchResponse.recordsOrFail(inspector.fetchBatches(metadata, position, 1))
+            .batches()
+            .iterator()
+            .hasNext()) {
+          unreadableQueues.add(queue);
+          recordFailure(queue, InputFailures.describeMissingBatch(position.offset()));
+        }
         LOG.warn(
             "Replacing the consumer of {}, which does not return the available records", location);
         replaceConsumer();
@@ -364,11 +393,18 @@ final class ConsumerFetcher extends Fetcher {
    * answers its fetches and look-ups as if it still were the leader.
    */
   private TopicMetadata verifyTopic() throws IOException {
-    TopicMetadata metadata = inspector.verifyTopic(listUnfinishedPositions());
+    List<KafkaPosition> positions = listUnfinishedPositions();
+    TopicMetadata metadata = inspector.describeTopic(positions);
+    divergenceCheck.verifyEndOffsets(metadata, positions);
+    verifiedMetadata = metadata;
     liveServers = metadata.brokers().stream().map(BrokerClient::formatAddress).toList();
     consumerServers.addAll(liveServers);
     if (!liveServers.containsAll(consumerServers)) replaceConsumer();
     return metadata;
+  }
+
+  private TopicMetadata getVerifiedMetadata() {
+    return Objects.requireNonNull(verifiedMetadata);
   }
 
   private void recordActivity(PartitionQueue queue) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -55,6 +56,7 @@ final class DirectFetcher extends Fetcher {
   private final BrokerClient inspectorClient;
 
   private final TopicInspector inspector;
+  private final DivergenceCheck divergenceCheck;
   private final InputMemory memory;
   private final List<PartitionFetchState> partitions;
   private final Map<Node, BrokerFetchState> brokersByNode = new HashMap<>();
@@ -85,6 +87,7 @@ final class DirectFetcher extends Fetcher {
       throw exception;
     }
     inspector = new TopicInspector(inspectorClient, location);
+    divergenceCheck = new DivergenceCheck(inspector);
   }
 
   @Override
@@ -194,7 +197,9 @@ final class DirectFetcher extends Fetcher {
     String failure = "it has no leader";
     long fetchedMillis = getNowMillis();
     try {
-      MetadataCache.Entry entry = inspector.verifyTopicWithCache(listUnfinishedPositions());
+      List<KafkaPosition> positions = listUnfinishedPositions();
+      MetadataCache.Entry entry = inspector.describeTopicWithCache(positions);
+      divergenceCheck.verifyEndOffsets(entry.metadata(), positions);
       leadersByPartition = entry.metadata().leadersByPartition();
       fetchedMillis = entry.fetchedMillis();
     } catch (IOException exception) {
@@ -277,20 +282,28 @@ final class DirectFetcher extends Fetcher {
     }
     List<PartitionFetchState> servedPartitions = new ArrayList<>();
     boolean isBacklogChanged = false;
+    boolean hasEarlierRecords = false;
     for (FetchableTopicResponse topic : response.data().responses()) {
       for (FetchResponseData.PartitionData result : topic.partitions()) {
         PartitionFetchState partition = broker.removeRequestedPartition(result.partitionIndex());
         if (partition != null && checkResult(broker, partition, result)) {
+          long offset = partition.position.getOffset();
           if (partition.queueBatches(result, memory.arrays)) {
             servedPartitions.add(partition);
+            partition.queue.clearFailure();
+          } else if (offset < result.lastStableOffset() && !hasEarlierRecords) {
+            // The first partition with records gets a whole batch, whatever the size limits are.
+            partition.queue.recordFailure(InputFailures.describeMissingBatch(offset));
+          } else {
+            partition.queue.clearFailure();
           }
           partition.isSuspended = false;
-          partition.queue.clearFailure();
           partition.queue.recordEndOffset(result.lastStableOffset());
           isBacklogChanged |=
               partition.queue.updateBacklog(
                   partition.position.getOffset() < result.lastStableOffset());
         }
+        hasEarlierRecords |= FetchResponse.recordsSize(result) > 0;
       }
     }
     broker.recordResponse(servedPartitions);
@@ -310,8 +323,8 @@ final class DirectFetcher extends Fetcher {
     switch (error) {
       case NONE -> {
         if (FetchResponse.isDivergingEpoch(result)) {
-          throw InputFailures.createTruncated(
-              topicName, position.getPartition(), position.getOffset());
+          handleDivergingEpoch(partition, result.divergingEpoch());
+          return false;
         }
         if (!FetchResponse.isPreferredReplica(result)) {
           return true;
@@ -336,6 +349,23 @@ final class DirectFetcher extends Fetcher {
       default -> suspendPartition(partition, "broker " + broker.node.id() + " answered " + error);
     }
     return false;
+  }
+
+  /** Halts, unless the leader lacks the position's epoch only because of compaction. */
+  private void handleDivergingEpoch(
+      PartitionFetchState partition, FetchResponseData.EpochEndOffset end) {
+    KafkaPosition position = partition.position.toPosition();
+    Leader leader =
+        new Leader(Objects.requireNonNull(partition.leader).node, partition.currentLeaderEpoch);
+    try {
+      divergenceCheck.verifyEpochEnd(
+          new TopicMetadata(position.topic(), 0, List.of(), Map.of(position.partition(), leader)),
+          position,
+          new TopicInspector.EpochEnd(end.epoch(), end.endOffset()));
+      partition.replaceCompactedEpoch(end.epoch());
+    } catch (IOException exception) {
+      suspendPartition(partition, exception.getMessage());
+    }
   }
 
   private static long getNowMillis() {

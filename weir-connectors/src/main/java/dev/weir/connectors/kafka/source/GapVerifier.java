@@ -94,7 +94,7 @@ final class GapVerifier {
       scannedOffset = batch.nextOffset();
     }
     if (scannedOffset <= offset) {
-      throw new IOException("the leader returned no batch for offset=" + offset);
+      throw new IOException(InputFailures.describeMissingBatch(offset));
     }
   }
 }

@@ -55,6 +55,14 @@ final class InputFailures {
             .formatted(topicName, partition, offset, cause));
   }
 
+  /** The cause of an outage, because a read from tiered storage may also return no batch. */
+  static String describeMissingBatch(long offset) {
+    return ("the leader returns no record batch at offset=%d, which is before the end of its log;"
+            + " if that lasts, the batch's length is corrupt, so move the partition's leader to an"
+            + " intact replica")
+        .formatted(offset);
+  }
+
   static JobHaltedException createUnauthorized(String topicName) {
     return new JobHaltedException(
         ("Access to Kafka topic %s was denied; grant Read and DescribeConfigs on it to the"

@@ -108,7 +108,7 @@ public final class KafkaSource<T> implements Source<T> {
       while (!isBounded && positions.size() < metadata.partitionCount()) {
         // Offset 0 rather than the first offset, so that deleted records halt the job.
         positions.add(
-            new KafkaPosition(metadata.identity(), positions.size(), 0, NO_EPOCH, NO_END, NO_EPOCH)
+            KafkaPosition.createUnbounded(metadata.identity(), positions.size(), 0, NO_EPOCH)
                 .encodePosition(false));
       }
       return positions;
@@ -120,7 +120,7 @@ public final class KafkaSource<T> implements Source<T> {
     return groupCommitter;
   }
 
-  /** Asks each partition's leader. */
+  /** Asks each partition's leader, and the Schema Registry if the format needs it. */
   @Override
   public void checkReachable(List<PartitionPosition> savedPositions) throws IOException {
     try (BrokerClient client = new BrokerClient(location, config)) {
@@ -130,6 +130,7 @@ public final class KafkaSource<T> implements Source<T> {
           savedPositions.stream().map(PartitionPosition::partition).toList(),
           ListOffsetsRequest.EARLIEST_TIMESTAMP);
     }
+    decoding.checkRegistryReachable();
   }
 
   @Override
@@ -194,6 +195,9 @@ public final class KafkaSource<T> implements Source<T> {
         isBounded
             ? inspector.listOffsets(metadata, partitions, ListOffsetsRequest.LATEST_TIMESTAMP)
             : Map.of();
+    DivergenceCheck check = new DivergenceCheck(inspector);
+    Map<Integer, Integer> firstEpochs = check.findRecordEpochs(metadata, firstOffsets);
+    Map<Integer, Integer> endEpochs = check.findRecordEpochs(metadata, endOffsets);
     List<PartitionPosition> positions = new ArrayList<>();
     for (int partition : partitions) {
       KafkaPosition position =
@@ -201,9 +205,10 @@ public final class KafkaSource<T> implements Source<T> {
               metadata.identity(),
               partition,
               getOffset(firstOffsets, partition),
-              NO_EPOCH,
+              firstEpochs.getOrDefault(partition, NO_EPOCH),
               isBounded ? getOffset(endOffsets, partition) : NO_END,
-              isBounded ? inspector.getLeader(metadata, partition).epoch() : NO_EPOCH);
+              isBounded ? inspector.getLeader(metadata, partition).epoch() : NO_EPOCH,
+              endEpochs.getOrDefault(partition, NO_EPOCH));
       positions.add(position.encodePosition(false).markAsStart());
     }
     return positions;

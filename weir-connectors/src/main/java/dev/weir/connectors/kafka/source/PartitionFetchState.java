@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the {@link DirectFetcher}'s thread knows of one partition. */
 final class PartitionFetchState {
+  /** The leader of {@code leaderEpoch} counts {@code recordEpoch} as {@code knownEpoch}. */
+  private record CompactedEpoch(int leaderEpoch, int recordEpoch, int knownEpoch) {}
+
   final PartitionQueue queue;
   final ReadPosition position;
 
@@ -28,6 +31,7 @@ final class PartitionFetchState {
   private final Uuid topicId;
   private final int fetchBytes;
   private int nextBatchBytes;
+  private @Nullable CompactedEpoch compactedEpoch;
 
   PartitionFetchState(PartitionQueue queue, int fetchBytes) {
     this.queue = queue;
@@ -42,14 +46,23 @@ final class PartitionFetchState {
     return !isSuspended && !queue.isFull();
   }
 
+  /** Names {@code knownEpoch} to the current leader, which lacks the position's compacted epoch. */
+  void replaceCompactedEpoch(int knownEpoch) {
+    compactedEpoch = new CompactedEpoch(currentLeaderEpoch, position.getLeaderEpoch(), knownEpoch);
+  }
+
   FetchRequest.PartitionData createQuery() {
+    int recordEpoch = position.getLeaderEpoch();
+    if (compactedEpoch != null
+        && compactedEpoch.leaderEpoch() == currentLeaderEpoch
+        && compactedEpoch.recordEpoch() == recordEpoch) recordEpoch = compactedEpoch.knownEpoch();
     return new FetchRequest.PartitionData(
         topicId,
         position.getOffset(),
         FetchRequest.INVALID_LOG_START_OFFSET,
         Math.max(fetchBytes, nextBatchBytes),
         Optional.of(currentLeaderEpoch),
-        Optional.of(position.getLeaderEpoch()));
+        Optional.of(recordEpoch));
   }
 
   /** Queues or discards the complete batches of {@code result}. Returns whether there were any. */

@@ -59,10 +59,12 @@ final class TopicInspector {
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final short LAST_FETCH_VERSION_WITH_NAMES = 12;
 
+  /** The last leader epoch that is not above a requested one, and the offset after it. */
+  record EpochEnd(int epoch, long offset) {}
+
   private final BrokerClient client;
   private final KafkaLocation location;
   private final String topicName;
-  private final Map<Integer, Integer> verifiedEpochsByPartition = new HashMap<>();
   private MetadataCache.@Nullable Entry usedEntry;
 
   TopicInspector(BrokerClient client, KafkaLocation location) {
@@ -109,18 +111,10 @@ final class TopicInspector {
   }
 
   /**
-   * Returns {@link #describeTopic}, after also checking that no new leader has truncated the log
-   * below the end offset of a bounded position.
+   * Like {@link #describeTopic}, but sends no request if {@link MetadataCache} has an entry that
+   * this method has not returned before.
    */
-  TopicMetadata verifyTopic(List<KafkaPosition> positions) throws IOException {
-    return verifyEndOffsets(describeTopic(positions), positions);
-  }
-
-  /**
-   * Like {@link #verifyTopic}, but sends no metadata request if {@link MetadataCache} has an entry
-   * that this method has not returned before.
-   */
-  MetadataCache.Entry verifyTopicWithCache(List<KafkaPosition> positions) throws IOException {
+  MetadataCache.Entry describeTopicWithCache(List<KafkaPosition> positions) throws IOException {
     long nowMillis = MonotonicTime.INSTANCE.milliseconds();
     MetadataCache.Entry entry =
         positions.isEmpty()
@@ -133,25 +127,7 @@ final class TopicInspector {
     }
     usedEntry = entry;
     client.setKnownBrokers(entry.metadata().brokers());
-    verifyEndOffsets(entry.metadata(), positions);
     return entry;
-  }
-
-  private TopicMetadata verifyEndOffsets(TopicMetadata metadata, List<KafkaPosition> positions)
-      throws IOException {
-    for (KafkaPosition position : positions) {
-      Leader leader = metadata.leadersByPartition().get(position.partition());
-      int verifiedEpoch =
-          verifiedEpochsByPartition.getOrDefault(position.partition(), position.endLeaderEpoch());
-      if (position.isBounded() && leader != null && leader.epoch() > verifiedEpoch) {
-        if (fetchEpochEndOffset(leader, position) < position.endOffset()) {
-          throw InputFailures.createTruncated(
-              topicName, position.partition(), position.endOffset());
-        }
-        verifiedEpochsByPartition.put(position.partition(), leader.epoch());
-      }
-    }
-    return metadata;
   }
 
   /** Halts the job if the topic is compacted, because a replay could then differ. */
@@ -249,10 +225,13 @@ final class TopicInspector {
     return InputFailures.createTruncated(topicName, partition, position.offset());
   }
 
-  /** Returns the batches from {@code position} on, as the leader stores them. */
-  FetchResponseData.PartitionData fetchBatches(KafkaPosition position, int maxBytes)
-      throws IOException {
-    Leader leader = getLeader(describeTopic(List.of(position)), position.partition());
+  /**
+   * Returns the batches from {@code position} on, as the leader stores them. It waits while a quota
+   * throttles the client, because a caller that fetched anything else first would use it up again.
+   */
+  FetchResponseData.PartitionData fetchBatches(
+      TopicMetadata metadata, KafkaPosition position, int maxBytes) throws IOException {
+    Leader leader = getLeader(metadata, position.partition());
     FetchRequest.PartitionData query =
         new FetchRequest.PartitionData(
             Uuid.ZERO_UUID,
@@ -267,11 +246,14 @@ final class TopicInspector {
                 /* minBytes= */ 0,
                 Map.of(new TopicPartition(topicName, position.partition()), query))
             .isolationLevel(IsolationLevel.READ_COMMITTED);
-    FetchResponse response =
-        client.executeRequest(leader.broker(), request, FetchResponse.class, REQUEST_TIMEOUT);
-    checkErrorCode(response.error().code());
+    FetchResponse response;
+    do {
+      response =
+          client.executeRequest(leader.broker(), request, FetchResponse.class, REQUEST_TIMEOUT);
+      checkErrorCode(response.error().code());
+    } while (response.data().responses().isEmpty() && response.throttleTimeMs() > 0);
     if (response.data().responses().isEmpty()) {
-      throw new IOException("a quota throttles the fetch of offset=" + position.offset());
+      throw new IOException("the leader's response lacks the partition");
     }
     FetchResponseData.PartitionData result =
         response.data().responses().getFirst().partitions().getFirst();
@@ -320,8 +302,9 @@ final class TopicInspector {
     for (MetadataResponsePartition partition : topic.partitions()) {
       Node broker = brokersById.get(partition.leaderId());
       if (broker != null) {
-        leadersByPartition.put(
-            partition.partitionIndex(), new Leader(broker, partition.leaderEpoch()));
+        int epoch =
+            response.hasReliableLeaderEpochs() ? partition.leaderEpoch() : KafkaPosition.NO_EPOCH;
+        leadersByPartition.put(partition.partitionIndex(), new Leader(broker, epoch));
       }
     }
     return new TopicMetadata(
@@ -353,26 +336,37 @@ final class TopicInspector {
     return null;
   }
 
-  /**
-   * Returns the offset up to which the leader's log dates from {@code endLeaderEpoch} or before.
-   */
-  private long fetchEpochEndOffset(Leader leader, KafkaPosition position) throws IOException {
-    OffsetForLeaderPartition query =
-        new OffsetForLeaderPartition()
-            .setPartition(position.partition())
-            .setCurrentLeaderEpoch(leader.epoch())
-            .setLeaderEpoch(position.endLeaderEpoch());
-    OffsetForLeaderTopicCollection queries = new OffsetForLeaderTopicCollection();
-    queries.add(new OffsetForLeaderTopic().setTopic(topicName).setPartitions(List.of(query)));
-    OffsetsForLeaderEpochResponse response =
-        client.executeRequest(
-            leader.broker(),
-            OffsetsForLeaderEpochRequest.Builder.forConsumer(queries),
-            OffsetsForLeaderEpochResponse.class,
-            REQUEST_TIMEOUT);
-    EpochEndOffset result = response.data().topics().iterator().next().partitions().getFirst();
-    checkErrorCode(result.errorCode());
-    return result.endOffset();
+  /** Returns the end of an epoch of each partition. Both of its fields are -1 if it is unknown. */
+  Map<Integer, EpochEnd> fetchEpochEnds(
+      TopicMetadata metadata, Map<Integer, Integer> epochsByPartition) throws IOException {
+    Map<Node, List<OffsetForLeaderPartition>> queriesByBroker = new HashMap<>();
+    for (Map.Entry<Integer, Integer> entry : epochsByPartition.entrySet()) {
+      Leader leader = getLeader(metadata, entry.getKey());
+      queriesByBroker
+          .computeIfAbsent(leader.broker(), _ -> new ArrayList<>())
+          .add(
+              new OffsetForLeaderPartition()
+                  .setPartition(entry.getKey())
+                  .setCurrentLeaderEpoch(leader.epoch())
+                  .setLeaderEpoch(entry.getValue()));
+    }
+    Map<Integer, EpochEnd> endsByPartition = new HashMap<>();
+    for (Map.Entry<Node, List<OffsetForLeaderPartition>> entry : queriesByBroker.entrySet()) {
+      OffsetForLeaderTopicCollection queries = new OffsetForLeaderTopicCollection();
+      queries.add(new OffsetForLeaderTopic().setTopic(topicName).setPartitions(entry.getValue()));
+      OffsetsForLeaderEpochResponse response =
+          client.executeRequest(
+              entry.getKey(),
+              OffsetsForLeaderEpochRequest.Builder.forConsumer(queries),
+              OffsetsForLeaderEpochResponse.class,
+              REQUEST_TIMEOUT);
+      for (EpochEndOffset result : response.data().topics().iterator().next().partitions()) {
+        checkErrorCode(result.errorCode());
+        endsByPartition.put(
+            result.partition(), new EpochEnd(result.leaderEpoch(), result.endOffset()));
+      }
+    }
+    return endsByPartition;
   }
 
   private void checkErrorCode(short errorCode) throws IOException {

@@ -384,6 +384,7 @@ final class BatchChunkTest {
 
   private static ReadPosition createPosition(long offset, long endOffset) {
     return new ReadPosition(
-        new KafkaPosition(TOPIC, 0, offset, KafkaPosition.NO_EPOCH, endOffset, LEADER_EPOCH));
+        new KafkaPosition(
+            TOPIC, 0, offset, KafkaPosition.NO_EPOCH, endOffset, LEADER_EPOCH, LEADER_EPOCH));
   }
 }

@@ -5,11 +5,9 @@ import static dev.weir.connectors.kafka.source.TestTopic.generateValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.api.JobArguments;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.connectors.kafka.FenceableCluster;
-import dev.weir.connectors.kafka.KafkaConnectorFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -91,11 +89,7 @@ final class FencedBrokerInputTest {
   void loadsTableFromCurrentLeader() throws Exception {
     for (String readerName : READER_NAMES) {
       Source<String> table =
-          new KafkaConnectorFactory()
-              .createTableSource(
-                  getLocation(topic),
-                  new TextFormat(),
-                  new JobArguments(Map.of("bounded", "true", "kafka-reader", readerName)));
+          TestTopic.createTable(getLocation(topic), readerName, "bounded", "true");
       try (ReaderDriver driver = new ReaderDriver(table)) {
         assertThat(driver.readToEnd(0)).isEqualTo(RECORDS);
       }

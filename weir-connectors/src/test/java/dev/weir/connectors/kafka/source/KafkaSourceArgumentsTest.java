@@ -158,7 +158,7 @@ final class KafkaSourceArgumentsTest {
     Source<String> source = createSource(createLocation(Ports.findFreePort()), readerName);
     TopicIdentity topic = new TopicIdentity("cluster", "topic", Uuid.ONE_UUID);
     PartitionPosition position =
-        new KafkaPosition(topic, 0, 5, 1, KafkaPosition.NO_END, -1).encodePosition(false);
+        KafkaPosition.createUnbounded(topic, 0, 5, 1).encodePosition(false);
     try (ReaderDriver driver = new ReaderDriver(source, List.of(position))) {
       ReaderDriver.waitUntil("an outage is reported", () -> driver.reader.findOutage().isPresent());
       assertThat(driver.reader.findOutage().orElseThrow()).contains("Cannot reach Kafka");

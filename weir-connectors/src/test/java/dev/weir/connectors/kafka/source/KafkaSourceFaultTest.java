@@ -6,11 +6,13 @@ import static dev.weir.connectors.kafka.source.TestTopic.READER_NAMES;
 import static dev.weir.connectors.kafka.source.TestTopic.generateValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.Source;
 import dev.weir.servers.KafkaCluster;
+import dev.weir.servers.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +24,7 @@ import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -54,6 +57,8 @@ final class KafkaSourceFaultTest {
                     "3000",
                     "request.timeout.ms",
                     "3000",
+                    "log.cleaner.backoff.ms",
+                    "100",
                     "auto.leader.rebalance.enable",
                     "false"))
             .start();
@@ -227,11 +232,147 @@ final class KafkaSourceFaultTest {
     }
   }
 
+  /** The first leader returns with a longer log, and has never had the second leader's epoch. */
+  @Test
+  void haltsOnLongerLogOfEarlierEpoch() throws Exception {
+    topic.createTopic(
+        new NewTopic(topic.name, Map.of(0, List.of(0, 1)))
+            .configs(Map.of("min.insync.replicas", "1", "unclean.leader.election.enable", "true")));
+    topic.appendValues(0, generateValues("common", 10));
+    cluster.getBroker(1).kill();
+    topic.waitForDescription(description -> description.partitions().getFirst().isr().size() == 1);
+    topic.appendValues(0, generateValues("first", 30));
+    replaceLeader(0, 1);
+    topic.appendValues(0, generateValues("second", 10));
+    PartitionPosition latestPosition = discoverLatestPosition();
+    PartitionPosition boundedPosition =
+        topic.createBoundedSource("direct").discoverPartitions(List.of()).getFirst();
+    List<ReaderDriver> runningDrivers = openDrivers(topic::createUnboundedSource, List.of());
+    for (ReaderDriver driver : runningDrivers) driver.readToOffset(0, 20);
+    PartitionPosition readPosition = runningDrivers.getFirst().reader.getPosition(0);
+
+    replaceLeader(1, 0);
+    try {
+      assertSoftly(
+          softly -> {
+            softly.check(() -> assertResumeHalts(topic::createUnboundedSource, latestPosition));
+            softly.check(() -> assertResumeHalts(topic::createBoundedSource, boundedPosition));
+            softly.check(() -> assertResumeHalts(topic::createUnboundedSource, readPosition));
+          });
+      for (ReaderDriver driver : runningDrivers) {
+        assertHalts(() -> driver.readRecords(0, 21), "truncated below offset=20");
+      }
+    } finally {
+      cluster.getBroker(1).restart();
+    }
+  }
+
+  /** No replica keeps an epoch without records, so a saved offset must not depend on it. */
+  @Test
+  void continuesFromOffsetsThatWereTakenInEpochWithoutRecords() throws Exception {
+    topic.createTopic(new NewTopic(topic.name, Map.of(0, List.of(0))));
+    List<String> oldRecords = topic.appendValues(0, generateValues("old", 10));
+    moveReplica(1);
+    PartitionPosition latestPosition = discoverLatestPosition();
+    KafkaPosition bounded =
+        KafkaPosition.decodePosition(
+            topic.createBoundedSource("direct").discoverPartitions(List.of()).getFirst());
+    String firstVersionDetails =
+        "kafka1 -1 10 %d %s %s %s"
+            .formatted(
+                bounded.endLeaderEpoch(),
+                topic.name,
+                bounded.topic().topicId(),
+                bounded.topic().clusterId());
+    moveReplica(2);
+    List<String> newRecords = topic.appendValues(0, generateValues("new", 10));
+
+    for (ReaderDriver driver : openDrivers(topic::createUnboundedSource, List.of(latestPosition))) {
+      assertThat(driver.readToOffset(0, 20)).isEqualTo(newRecords);
+    }
+    for (PartitionPosition position :
+        List.of(
+            bounded.encodePosition(false),
+            new PartitionPosition(0, 0, false, firstVersionDetails))) {
+      for (ReaderDriver driver : openDrivers(topic::createBoundedSource, List.of(position))) {
+        assertThat(driver.readToEnd(0)).isEqualTo(oldRecords);
+      }
+    }
+  }
+
+  /** A new replica learns epochs from the batches that it copies. */
+  @Test
+  void continuesTableOnReplicaThatLacksCompactedEpoch() throws Exception {
+    topic.createTopic(
+        new NewTopic(topic.name, Map.of(0, List.of(0)))
+            .configs(
+                Map.of(
+                    "cleanup.policy",
+                    "compact",
+                    "min.cleanable.dirty.ratio",
+                    "0",
+                    "segment.ms",
+                    "1")));
+    Function<String, Source<String>> tableFactory =
+        readerName -> TestTopic.createTable(topic.getLocation(), readerName, "bounded", "true");
+    try (var producer = topic.createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic.name, "other key", "kept")).get();
+    }
+    moveReplica(1);
+    // Compaction would keep the empty last batch of an idempotent producer.
+    try (var producer = topic.createProducer(Map.of("enable.idempotence", false))) {
+      topic.appendValues(producer, 0, List.of("replaced"));
+    }
+    ReaderDriver firstDriver = openDrivers(tableFactory, List.of()).getFirst();
+    firstDriver.readRecords(0, 2);
+    PartitionPosition position = firstDriver.reader.getPosition(0);
+    moveReplica(0);
+    Polling.waitUntil(
+        () -> {
+          topic.appendValues(0, List.of("later"));
+          try (ReaderDriver driver = new ReaderDriver(tableFactory.apply("direct"))) {
+            return driver.readToEnd(0);
+          }
+        },
+        records -> !records.contains("1=replaced"),
+        ReaderDriver.TIMEOUT);
+    moveReplica(2);
+    String lastRecord = topic.appendValues(0, List.of("last")).getFirst();
+
+    for (ReaderDriver driver : openDrivers(tableFactory, List.of(position))) {
+      assertThat(driver.readToEnd(0)).endsWith(lastRecord);
+    }
+  }
+
+  private PartitionPosition discoverLatestPosition() throws IOException {
+    return TestTopic.createSource(topic.getLocation() + "?start=latest", "direct")
+        .discoverPartitions(List.of())
+        .getFirst();
+  }
+
+  /** Causes an unclean election of {@code newLeaderId}, which is stopped. */
+  private void replaceLeader(int oldLeaderId, int newLeaderId) throws Exception {
+    cluster.getBroker(oldLeaderId).kill();
+    cluster.getBroker(newLeaderId).restart();
+    topic.waitForLeader(0, newLeaderId);
+  }
+
+  /** Makes {@code brokerId} the only replica of partition 0. */
+  private void moveReplica(int brokerId) throws Exception {
+    NewPartitionReassignment reassignment = new NewPartitionReassignment(List.of(brokerId));
+    admin
+        .alterPartitionReassignments(
+            Map.of(new TopicPartition(topic.name, 0), Optional.of(reassignment)))
+        .all()
+        .get();
+    topic.waitForLeader(0, brokerId);
+  }
+
   private void assertResumeHalts(
       Function<String, Source<String>> sourceFactory, PartitionPosition position)
       throws IOException {
     for (ReaderDriver driver : openDrivers(sourceFactory, List.of(position))) {
-      assertHalts(() -> driver.readToEnd(position.partition()), "truncated below offset=20");
+      assertHalts(() -> driver.readRecords(position.partition(), 1), "truncated below offset=20");
       assertThat(driver.getCollector(position.partition()).records).isEmpty();
     }
   }

@@ -37,6 +37,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -73,15 +74,7 @@ final class KafkaSourceTest {
   void reportsNoOutageWhileQuotaThrottlesFetches(@TempDir Path directory) throws Exception {
     topic.createTopic(1);
     List<String> expectedRecords = topic.appendValues(0, generateValues("v".repeat(1000), 1500));
-    ClientQuotaEntity client =
-        new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, topic.name));
-    admin
-        .alterClientQuotas(
-            List.of(
-                new ClientQuotaAlteration(
-                    client, List.of(new ClientQuotaAlteration.Op("consumer_byte_rate", 90_000.0)))))
-        .all()
-        .get();
+    setFetchQuota(ClientQuotaEntity.CLIENT_ID, topic.name, 90_000.0);
     Path configFile =
         Files.writeString(directory.resolve("client.properties"), "client.id=" + topic.name);
     Source<String> source =
@@ -106,6 +99,56 @@ final class KafkaSourceTest {
             }
           });
       assertThat(driver.getCollector(0).records).isEqualTo(expectedRecords);
+    }
+  }
+
+  /** The consumer's own fetch uses the principal's quota up before a marker is fetched again. */
+  @Test
+  void passesTransactionMarkerUnderQuota() throws Exception {
+    topic.createTopic(1);
+    List<String> expectedRecords = new ArrayList<>();
+    try (var producer = topic.createProducer(Map.of("transactional.id", topic.name))) {
+      producer.initTransactions();
+      for (int recordCount : List.of(1, 1500)) {
+        producer.beginTransaction();
+        expectedRecords.addAll(
+            topic.appendValues(producer, 0, generateValues("v".repeat(1000), recordCount)));
+        producer.commitTransaction();
+      }
+    }
+    setFetchQuota(ClientQuotaEntity.USER, "ANONYMOUS", 150_000.0);
+    try (ReaderDriver driver = new ReaderDriver(topic.createUnboundedSource("consumer"))) {
+      ReaderDriver.waitUntil(
+          "the record after the marker is read", () -> driver.pollRecords(0).size() >= 2);
+      assertThat(driver.getCollector(0).records)
+          .startsWith(expectedRecords.get(0), expectedRecords.get(1));
+    } finally {
+      setFetchQuota(ClientQuotaEntity.USER, "ANONYMOUS", null);
+    }
+  }
+
+  @Test
+  void reportsBatchWhoseLengthExceedsTheLog() throws Exception {
+    topic.createTopic(1).appendValues(0, List.of("intact"));
+    long batchIndex = Files.size(getLogFile());
+    topic.appendValues(0, List.of("damaged"));
+    topic.appendValues(0, List.of("later"));
+    try (FileChannel channel = FileChannel.open(getLogFile(), StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.wrap(new byte[] {1}), batchIndex + 9); // Adds 64 KiB to the length.
+    }
+    try (ReaderDriver direct = new ReaderDriver(topic.createUnboundedSource("direct"));
+        ReaderDriver consumer = new ReaderDriver(topic.createUnboundedSource("consumer"))) {
+      for (ReaderDriver driver : List.of(direct, consumer)) {
+        ReaderDriver.waitUntil(
+            "the batch is reported",
+            () ->
+                driver.pollRecords(0).equals(List.of("0=intact"))
+                    && driver
+                        .reader
+                        .findOutage()
+                        .orElse("")
+                        .contains("partition=0: the leader returns no record batch at offset=1"));
+      }
     }
   }
 
@@ -334,12 +377,7 @@ final class KafkaSourceTest {
   void haltsOnCorruptBatch(String readerName) throws Exception {
     topic.createTopic(1).appendValues(0, List.of("intact"));
     topic.appendValues(0, List.of("damaged"));
-    Path logFile =
-        cluster
-            .getBroker(0)
-            .getDataDirectory()
-            .resolve(topic.name + "-0/" + "0".repeat(20) + ".log");
-    try (FileChannel channel = FileChannel.open(logFile, StandardOpenOption.WRITE)) {
+    try (FileChannel channel = FileChannel.open(getLogFile(), StandardOpenOption.WRITE)) {
       channel.write(ByteBuffer.wrap(new byte[] {'X'}), channel.size() - 3);
     }
     topic.appendValues(0, List.of("later"));
@@ -454,13 +492,7 @@ final class KafkaSourceTest {
     assertHalts(() -> otherSource.discoverPartitions(positions), "has read topic " + topic.name);
     Uuid topicId = KafkaPosition.decodePosition(positions.getFirst()).topic().topicId();
     PartitionPosition otherClusterPosition =
-        new KafkaPosition(
-                new TopicIdentity("other id", topic.name, topicId),
-                0,
-                0,
-                -1,
-                KafkaPosition.NO_END,
-                -1)
+        KafkaPosition.createUnbounded(new TopicIdentity("other id", topic.name, topicId), 0, 0, -1)
             .encodePosition(false);
     assertHalts(
         () -> source.discoverPartitions(List.of(otherClusterPosition)), "Kafka cluster other id");
@@ -482,6 +514,22 @@ final class KafkaSourceTest {
             Map.of("transactional.id", topic.name + suffix, "compression.type", "lz4"));
     producer.initTransactions();
     return producer;
+  }
+
+  private Path getLogFile() {
+    return cluster
+        .getBroker(0)
+        .getDataDirectory()
+        .resolve(topic.name + "-0/" + "0".repeat(20) + ".log");
+  }
+
+  private static void setFetchQuota(
+      String entityType, String entityName, @Nullable Double bytesPerSecond) throws Exception {
+    ClientQuotaAlteration alteration =
+        new ClientQuotaAlteration(
+            new ClientQuotaEntity(Map.of(entityType, entityName)),
+            List.of(new ClientQuotaAlteration.Op("consumer_byte_rate", bytesPerSecond)));
+    admin.alterClientQuotas(List.of(alteration)).all().get();
   }
 
   private void setTopicConfig(String name, String value) throws Exception {

@@ -7,6 +7,7 @@ import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +61,16 @@ final class ReaderDriver implements AutoCloseable {
 
   List<String> readToEnd(int partition) throws Exception {
     readUntil(partition, status -> status == ReadStatus.FINISHED);
+    return getCollector(partition).records;
+  }
+
+  /** Reads once without waiting, and returns all records that were read so far. */
+  List<String> pollRecords(int partition) {
+    try {
+      reader.readRecords(partition, 1_000, getCollector(partition));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
     return getCollector(partition).records;
   }
 

@@ -55,15 +55,25 @@ final class TestTopic {
 
   /** Creates a source; {@code flags} are alternating names and values. */
   static Source<String> createSource(String location, String readerName, String... flags) {
-    Map<String, String> valuesByName = new HashMap<>(Map.of("kafka-reader", readerName));
-    for (int index = 0; index < flags.length; index += 2) {
-      valuesByName.put(flags[index], flags[index + 1]);
-    }
-    JobArguments arguments = new JobArguments(valuesByName);
+    JobArguments arguments = createArguments(readerName, flags);
     Source<String> source =
         new KafkaConnectorFactory().createSource(location, new TextFormat(), arguments);
     arguments.checkAllFlagsRead();
     return source;
+  }
+
+  /** Like {@link #createSource}, for a table. */
+  static Source<String> createTable(String location, String readerName, String... flags) {
+    return new KafkaConnectorFactory()
+        .createTableSource(location, new TextFormat(), createArguments(readerName, flags));
+  }
+
+  private static JobArguments createArguments(String readerName, String... flags) {
+    Map<String, String> valuesByName = new HashMap<>(Map.of("kafka-reader", readerName));
+    for (int index = 0; index < flags.length; index += 2) {
+      valuesByName.put(flags[index], flags[index + 1]);
+    }
+    return new JobArguments(valuesByName);
   }
 
   /** Returns {@code count} values that start with {@code prefix}. */
