@@ -1,6 +1,7 @@
 package dev.weir.state;
 
 import java.io.IOException;
+import java.util.List;
 
 /**
  * Opens the stores of one worker, which share its memory budget and local disk cache. Thread-safe.
@@ -11,6 +12,12 @@ public interface StateBackend extends AutoCloseable {
 
   /** Makes a later {@link #openStore} of similar state faster, with bounded work. Blocks. */
   default void rehearseRestore(StoreSpec spec) throws IOException {}
+
+  /**
+   * Has the next snapshot of each store verify the tables that it has in these objects. It uploads
+   * the local copy of a lost table, and fails if there is none.
+   */
+  default void reportSuspectObjects(List<String> names) {}
 
   /** Deletes the local files of a job that no longer runs. Blocks. */
   void deleteLocalFiles(String jobId);

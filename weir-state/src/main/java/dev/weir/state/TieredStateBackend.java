@@ -8,12 +8,14 @@ import dev.weir.state.snapshot.RootCache;
 import dev.weir.state.snapshot.RunSet;
 import dev.weir.state.snapshot.SharedResources;
 import dev.weir.state.snapshot.SnapshotRoot;
+import dev.weir.state.snapshot.SuspectObjects;
 import dev.weir.state.store.RestoreRehearsal;
 import dev.weir.state.store.TieredStore;
 import dev.weir.state.table.DiskCache;
 import dev.weir.state.table.TableCache;
 import dev.weir.state.table.TableSizes;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -51,6 +53,7 @@ public final class TieredStateBackend implements StateBackend {
             new DiskCache(settings.cacheDirectory(), settings.diskBudgetBytes()),
             tableSizes,
             new RootCache(),
+            new SuspectObjects(),
             restoreExecutor,
             new BackgroundQueue(blockingExecutor, MAX_RUNNING_LOOKUPS)::submitJob,
             new BackgroundQueue(blockingExecutor, MAX_RUNNING_COMPACTIONS),
@@ -71,6 +74,11 @@ public final class TieredStateBackend implements StateBackend {
   @Override
   public void rehearseRestore(StoreSpec spec) throws IOException {
     RestoreRehearsal.loadSample(spec, resources);
+  }
+
+  @Override
+  public void reportSuspectObjects(List<String> names) {
+    resources.suspectObjects().reportNames(names);
   }
 
   @Override

@@ -109,15 +109,25 @@ public final class ClusterCommand {
           ClusterSettings.readSettings(directory.getSettingsFile())
               .orElse(
                   new ClusterSettings(
-                      ClusterSettings.VERSION, 2, 1, zookeeper == null, "", location, 0, 0, 0));
+                      ClusterSettings.VERSION,
+                      directory.root().toString(),
+                      2,
+                      1,
+                      zookeeper == null,
+                      "",
+                      location,
+                      0,
+                      0,
+                      0));
       if (previous.isZookeeperEmbedded() && zookeeper != null) {
         throw new CommandException(
             ExitCode.REFUSED,
             "--zookeeper is refused: the jobs of %s are recorded in its embedded ZooKeeper"
                 .formatted(directory.root()));
       }
-      if (snapshots != null && !location.equals(previous.snapshots())) {
-        throw SnapshotLocation.createMismatchFailure(location, previous.snapshots());
+      String ownLocation = ClusterRelocation.resolveSnapshots(directory, previous);
+      if (snapshots != null && !location.equals(ownLocation)) {
+        throw SnapshotLocation.createMismatchFailure(location, ownLocation);
       }
       if (workerMemory != null && workerMemory.value() < MIN_WORKER_MEMORY_BYTES) {
         throw new ConfigurationException("--worker-memory is below the minimum of 256m");
@@ -129,6 +139,7 @@ public final class ClusterCommand {
       }
       return new ClusterSettings(
           ClusterSettings.VERSION,
+          directory.root().toString(),
           Ranges.checkRange(
               "--workers", requireNonNullElse(workerCount, previous.workerCount()), 1, 256),
           Ranges.checkRange(
@@ -138,7 +149,7 @@ public final class ClusterCommand {
               9),
           isEmbedded,
           address,
-          snapshots == null ? previous.snapshots() : location,
+          ownLocation,
           Ranges.checkPort("--http-port", requireNonNullElse(httpPort, previous.httpPort())),
           workerCoreCount == null
               ? previous.workerCoreCount()

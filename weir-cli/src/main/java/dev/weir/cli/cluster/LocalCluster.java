@@ -154,11 +154,13 @@ public final class LocalCluster {
     return Math.clamp(byteCount >> 20, 1, 999_999) + "m";
   }
 
-  private static List<String> createNodeArguments(
+  private List<String> createNodeArguments(
       String role, String name, ClusterSettings settings, @Nullable Path faultTrigger) {
     List<String> arguments = new ArrayList<>(List.of(role, "--name=" + name, "--port=0"));
     arguments.add("--zookeeper=" + settings.zookeeper());
     arguments.add("--snapshots=" + settings.snapshots());
+    if (ClusterRelocation.isSelfContained(directory, settings))
+      arguments.add("--relocatable-snapshots");
     if (faultTrigger != null) {
       arguments.add("--fault-trigger=" + faultTrigger.toAbsolutePath() + "." + name);
     }

@@ -55,6 +55,10 @@ final class NodeOptions {
       description = "s3://BUCKET/PREFIX, or a directory that all processes share.")
   private String snapshots = "";
 
+  /** For {@code weir cluster start}, if one directory holds both the metadata and the snapshots. */
+  @Option(names = "--relocatable-snapshots", hidden = true)
+  private boolean isStoreRelocatable;
+
   @Option(
       names = "--name",
       paramLabel = "NAME",
@@ -108,7 +112,8 @@ final class NodeOptions {
             : Map.of();
     MetadataStore metadata =
         openWithRetries(() -> ZooKeeperMetadataStore.openStore(zookeeper, credentials, properties));
-    ObjectStore objects = openWithRetries(() -> SnapshotLocation.openStore(metadata, location));
+    ObjectStore objects =
+        openWithRetries(() -> SnapshotLocation.openStore(metadata, location, isStoreRelocatable));
     return new Platform(
         new ThreadScheduler(taskThreadCount),
         transport,

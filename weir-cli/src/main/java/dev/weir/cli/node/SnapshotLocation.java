@@ -7,6 +7,7 @@ import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.http.ApiJson;
 import dev.weir.runtime.platform.MetadataStore;
+import dev.weir.runtime.storage.AbsentDirectoryException;
 import dev.weir.runtime.storage.ObjectStores;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
@@ -47,47 +48,71 @@ public final class SnapshotLocation {
             .formatted(location, recordedLocation));
   }
 
-  /** Opens the store at a normalized {@code location}, if it is the cluster's. */
-  static ObjectStore openStore(MetadataStore metadata, String location) throws IOException {
-    Optional<Entry> recorded = readEntry(metadata, location);
-    ObjectStore store = ObjectStores.openStore(location);
-    try {
-      while (recorded.isEmpty()) {
-        String marker =
-            store.uploadObject(() -> "clusters/" + UUID.randomUUID(), location.getBytes(UTF_8));
-        Entry entry = new Entry(VERSION, location, marker);
-        byte[] json = ApiJson.formatJson(entry).getBytes(UTF_8);
-        if (!metadata.compareAndSet(KEY, MetadataStore.ABSENT, json)) {
-          store.deleteObjects(List.of(entry.markerObject()));
-        }
-        recorded = readEntry(metadata, location);
+  /**
+   * Opens the store at a normalized {@code location}, if it is the cluster's. Only the cluster's
+   * first process creates it.
+   *
+   * @param isRelocatable whether the store moves with the metadata, so that the marker alone
+   *     identifies it
+   */
+  static ObjectStore openStore(MetadataStore metadata, String location, boolean isRelocatable)
+      throws IOException {
+    while (true) {
+      Optional<MetadataStore.Entry> stored = metadata.readEntry(KEY);
+      if (stored.isEmpty()) {
+        createStore(metadata, location);
+        continue;
       }
-      store.getObject(recorded.get().markerObject());
-      return store;
-    } catch (ObjectNotFoundException exception) {
-      store.close();
+      Entry entry = parseEntry(stored.get().value());
+      if (entry.location().equals(location)) return openMarkedStore(location, entry.markerObject());
+      if (!isRelocatable) throw createMismatchFailure(location, entry.location());
+      openMarkedStore(location, entry.markerObject()).close();
+      writeEntry(metadata, stored.get().version(), location, entry.markerObject());
+    }
+  }
+
+  private static void createStore(MetadataStore metadata, String location) throws IOException {
+    try (ObjectStore store = ObjectStores.openStore(location)) {
+      String marker =
+          store.uploadObject(() -> "clusters/" + UUID.randomUUID(), location.getBytes(UTF_8));
+      if (!writeEntry(metadata, MetadataStore.ABSENT, location, marker))
+        store.deleteObjects(List.of(marker));
+    }
+  }
+
+  private static ObjectStore openMarkedStore(String location, String marker) throws IOException {
+    try {
+      ObjectStore store = ObjectStores.openExistingStore(location, marker);
+      try {
+        store.getObject(marker);
+        return store;
+      } catch (IOException | RuntimeException exception) {
+        store.close();
+        throw exception;
+      }
+    } catch (ObjectNotFoundException | AbsentDirectoryException exception) {
       throw new IOException(
           "--snapshots=%s is not the store that the cluster's other processes use, or it has lost data: %s"
               .formatted(location, exception.getMessage()),
           exception);
-    } catch (IOException | RuntimeException exception) {
-      store.close();
-      throw exception;
     }
   }
 
-  private static Optional<Entry> readEntry(MetadataStore metadata, String location)
+  private static boolean writeEntry(
+      MetadataStore metadata, long expectedVersion, String location, String marker)
       throws IOException {
-    Optional<MetadataStore.Entry> stored = metadata.readEntry(KEY);
-    if (stored.isEmpty()) return Optional.empty();
-    Entry entry = ApiJson.parseStrictly(stored.get().value(), Entry.class);
+    byte[] json = ApiJson.formatJson(new Entry(VERSION, location, marker)).getBytes(UTF_8);
+    return metadata.compareAndSet(KEY, expectedVersion, json);
+  }
+
+  private static Entry parseEntry(byte[] json) throws IOException {
+    Entry entry = ApiJson.parseStrictly(json, Entry.class);
     if (entry.version() != VERSION) {
       throw new CommandException(
           ExitCode.REFUSED,
           "The metadata key %s has version=%d; expected %d"
               .formatted(KEY, entry.version(), VERSION));
     }
-    if (!entry.location().equals(location)) throw createMismatchFailure(location, entry.location());
-    return Optional.of(entry);
+    return entry;
   }
 }

@@ -8,6 +8,7 @@ import dev.weir.cli.http.ApiServer;
 import dev.weir.cli.http.ApiTokens;
 import dev.weir.cli.node.PidFile;
 import dev.weir.cli.node.WorkerOptions;
+import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.coordinator.Coordinator;
@@ -24,6 +25,7 @@ import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.lang.ref.Reference;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +70,7 @@ public final class LocalEngine implements AutoCloseable {
         EmbeddedZooKeeper.startServer(
             directory.getZooKeeperDirectory(), ClusterCredentials.createInMemory());
     metadata = zooKeeper.openStore();
-    objects = ObjectStores.openStore(getSnapshotLocation());
+    objects = openObjects(metadata, getSnapshotLocation());
     scheduler = new ThreadScheduler(taskThreadCount);
 
     ApiRoutes routes = httpPort == null ? null : new ApiRoutes(objects, getSnapshotLocation());
@@ -80,6 +82,23 @@ public final class LocalEngine implements AutoCloseable {
                 "coordinator", ProcessHandle.current().pid(), url, /* resumesJobs= */ false));
     coordinator.start();
     if (routes != null) routes.attachControl(coordinator);
+  }
+
+  /** Creates a missing directory only while no job has objects in it. */
+  private static ObjectStore openObjects(MetadataStore metadata, String location)
+      throws IOException {
+    return Files.isDirectory(Path.of(location, JobRecord.PARENT_KEY)) || hasAcceptedJob(metadata)
+        ? ObjectStores.openExistingStore(location, JobRecord.PARENT_KEY)
+        : ObjectStores.openStore(location);
+  }
+
+  private static boolean hasAcceptedJob(MetadataStore metadata) throws IOException {
+    for (String name : metadata.listChildren(JobRecord.PARENT_KEY)) {
+      String key = JobRecord.getKey(name);
+      byte[] record = metadata.readEntry(key).orElseThrow().value();
+      if (JobRecord.FORMAT.decodeDocument(key, record).configuration() != null) return true;
+    }
+    return false;
   }
 
   public ClusterControl getControl() {

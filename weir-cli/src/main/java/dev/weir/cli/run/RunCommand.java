@@ -80,16 +80,10 @@ public final class RunCommand implements Callable<Integer> {
             resources.getCoreCount(),
             httpPort,
             FaultTrigger.createObserver(faultTrigger))) {
-      List<JobStatus> jobs = engine.waitUntilLeader().jobs();
+      List<JobStatus> jobs = selectOwnJob(engine.waitUntilLeader().jobs());
       // A saved job has run without the flag, and must be able to resume.
       if (jobs.isEmpty() || isUpgrade) options.checkFlagsUnambiguous();
       for (JobStatus job : jobs) {
-        if (!job.name().equals(jobType)) {
-          throw new CommandException(
-              ExitCode.REFUSED,
-              "--directory=%s holds the state of the job %s, not of %s"
-                  .formatted(root, job.name(), jobType));
-        }
         if (isUpgrade && job.state() == JobState.HALTED)
           TerminationHook.stopHaltedJob(engine.getControl(), job, root);
         // A decision on a record stands, also when the record is replayed in a later run.
@@ -109,6 +103,18 @@ public final class RunCommand implements Callable<Integer> {
           engine.getControl(), new JobSubmission(jobType, definition, settings, isUpgrade, null));
     }
     return 0;
+  }
+
+  /** Returns no job for a new directory. Others may have been submitted through the HTTP API. */
+  private List<JobStatus> selectOwnJob(List<JobStatus> jobs) {
+    List<JobStatus> ownJobs = jobs.stream().filter(job -> job.name().equals(jobType)).toList();
+    if (ownJobs.isEmpty() && !jobs.isEmpty()) {
+      throw new CommandException(
+          ExitCode.REFUSED,
+          "--directory=%s holds the state of the job %s, not of %s"
+              .formatted(root, jobs.getFirst().name(), jobType));
+    }
+    return ownJobs;
   }
 
   private void runJob(ClusterControl control, JobSubmission submission)

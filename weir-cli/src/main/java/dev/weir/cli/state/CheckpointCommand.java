@@ -10,6 +10,7 @@ import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.http.ApiMessages.LatestCheckpoint;
 import dev.weir.cli.run.LocalEngine;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.ClusterControl;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -32,10 +34,15 @@ import picocli.CommandLine.Parameters;
 abstract class CheckpointCommand implements Callable<Integer> {
   private static final int MAX_ATTEMPT_COUNT = 5;
 
-  /** {@code objects} is the whole store, and {@code jobObjects} the job's view of it. */
+  /**
+   * {@code objects} is the whole store, and {@code jobObjects} the job's view of it.
+   *
+   * @param unpublishedManifests the manifest objects whose output a resume must publish
+   */
   record SavedCheckpoint(
       JobDefinition definition,
       CheckpointManifest manifest,
+      List<String> unpublishedManifests,
       ObjectStore objects,
       ObjectStore jobObjects) {}
 
@@ -102,7 +109,8 @@ abstract class CheckpointCommand implements Callable<Integer> {
   private static ObjectStore openStore(String location, ThreadScheduler scheduler)
       throws IOException {
     return new RetryingObjectStore(
-        RetryingObjectStore.callThroughOutage(scheduler, () -> ObjectStores.openStore(location)),
+        RetryingObjectStore.callThroughOutage(
+            scheduler, () -> ObjectStores.openExistingStore(location, JobRecord.PARENT_KEY)),
         scheduler);
   }
 
@@ -112,6 +120,8 @@ abstract class CheckpointCommand implements Callable<Integer> {
     ObjectStore jobObjects = objects.withPrefix(location.jobPrefix());
     CheckpointManifest manifest =
         CheckpointManifest.FORMAT.readDocument(jobObjects, location.manifestObject());
-    return readCheckpoint(new SavedCheckpoint(definition, manifest, objects, jobObjects));
+    return readCheckpoint(
+        new SavedCheckpoint(
+            definition, manifest, location.unpublishedManifests(), objects, jobObjects));
   }
 }

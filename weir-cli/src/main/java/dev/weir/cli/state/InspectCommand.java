@@ -6,6 +6,8 @@ import dev.weir.cli.client.Result;
 import dev.weir.cli.console.Table;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
+import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.runtime.publish.StagedOutput;
 import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
 import dev.weir.state.StateSummary;
@@ -48,6 +50,8 @@ final class InspectCommand extends CheckpointCommand {
 
   @Override
   Result readCheckpoint(SavedCheckpoint checkpoint) throws IOException {
+    // A running job deletes its staged output sooner than its state.
+    if (!isSizesOnly) verifyStagedOutput(checkpoint);
     CheckpointManifest manifest = checkpoint.manifest();
 
     List<FunctionSummary> functions = new ArrayList<>();
@@ -81,6 +85,15 @@ final class InspectCommand extends CheckpointCommand {
                 offsets.size(),
                 isSizesOnly ? "checksums not verified" : "all checksums are correct",
                 table));
+  }
+
+  private static void verifyStagedOutput(SavedCheckpoint checkpoint) throws IOException {
+    for (String name : checkpoint.unpublishedManifests()) {
+      for (StagedPart part :
+          CheckpointManifest.FORMAT.readDocument(checkpoint.jobObjects(), name).output()) {
+        var _ = StagedOutput.readPart(checkpoint.jobObjects(), part);
+      }
+    }
   }
 
   private static Map<String, StateSize> verifyStates(

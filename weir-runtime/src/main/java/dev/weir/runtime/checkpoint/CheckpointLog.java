@@ -80,15 +80,12 @@ public record CheckpointLog(
     return new CheckpointLog(nextCheckpoint, saved, remaining, checkpoint, savepoints);
   }
 
-  /** Keeps the saved checkpoint as a savepoint. */
+  /** Keeps the saved checkpoint as a savepoint. A savepoint with its number is never replaced. */
   public CheckpointLog withSavepoint() {
     CheckpointRef latest = findLastCheckpoint().orElse(Objects.requireNonNull(saved));
+    if (findSavepoint(latest.checkpoint()).isPresent()) return this;
     return new CheckpointLog(
-        nextCheckpoint,
-        saved,
-        unpublished,
-        published,
-        appendRef(withoutSavepoint(latest.checkpoint()).savepoints, latest));
+        nextCheckpoint, saved, unpublished, published, appendRef(savepoints, latest));
   }
 
   public CheckpointLog withoutSavepoint(long checkpoint) {

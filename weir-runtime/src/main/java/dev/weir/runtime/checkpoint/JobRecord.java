@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     waits briefly for as many
  * @param configuration null until the first submission is accepted
  * @param shares absent in records of version 1
+ * @param origin null unless the job has started from a savepoint; absent before version 3
  */
 public record JobRecord(
     String name,
@@ -29,9 +30,10 @@ public record JobRecord(
     @Nullable Configuration configuration,
     Goal goal,
     CheckpointLog checkpoints,
-    List<Share> shares) {
+    List<Share> shares,
+    @Nullable Origin origin) {
   public static final DocumentFormat<JobRecord> FORMAT =
-      new DocumentFormat<>("job", 2, JobRecord.class);
+      new DocumentFormat<>("job", 3, JobRecord.class);
   public static final DocumentFormat<JobDefinition> DEFINITION_FORMAT =
       new DocumentFormat<>("definition", 1, JobDefinition.class);
   public static final String PARENT_KEY = "jobs";
@@ -60,6 +62,9 @@ public record JobRecord(
    */
   public record Share(String jobName, CheckpointRef savepoint) {}
 
+  /** The checkpoint of another job from which this one has started. */
+  public record Origin(String jobId, long checkpoint, boolean isInputReplaced) {}
+
   public JobRecord {
     shares = Objects.requireNonNullElse(shares, List.of());
   }
@@ -74,7 +79,8 @@ public record JobRecord(
         null,
         new Goal(JobState.CANCELLED, "No submission was accepted.", false),
         CheckpointLog.EMPTY,
-        List.of());
+        List.of(),
+        null);
   }
 
   public static String getKey(String jobName) {
@@ -121,12 +127,17 @@ public record JobRecord(
 
   private JobRecord withShares(List<Share> newShares) {
     return new JobRecord(
-        name, id, term, epoch, workerCount, configuration, goal, checkpoints, newShares);
+        name, id, term, epoch, workerCount, configuration, goal, checkpoints, newShares, origin);
+  }
+
+  public JobRecord withOrigin(@Nullable Origin newOrigin) {
+    return new JobRecord(
+        name, id, term, epoch, workerCount, configuration, goal, checkpoints, shares, newOrigin);
   }
 
   public JobRecord withTerm(long newTerm) {
     return new JobRecord(
-        name, id, newTerm, epoch, workerCount, configuration, goal, checkpoints, shares);
+        name, id, newTerm, epoch, workerCount, configuration, goal, checkpoints, shares, origin);
   }
 
   /** Starts a new attempt, which shares no checkpoint number with an earlier one. */
@@ -140,26 +151,27 @@ public record JobRecord(
         configuration,
         goal,
         epoch == 0 ? checkpoints : checkpoints.withUsedNumbersSkipped(),
-        shares);
+        shares,
+        origin);
   }
 
   public JobRecord withWorkerCount(int newWorkerCount) {
     return new JobRecord(
-        name, id, term, epoch, newWorkerCount, configuration, goal, checkpoints, shares);
+        name, id, term, epoch, newWorkerCount, configuration, goal, checkpoints, shares, origin);
   }
 
   public JobRecord withConfiguration(Configuration newConfiguration) {
     return new JobRecord(
-        name, id, term, epoch, workerCount, newConfiguration, goal, checkpoints, shares);
+        name, id, term, epoch, workerCount, newConfiguration, goal, checkpoints, shares, origin);
   }
 
   public JobRecord withGoal(Goal newGoal) {
     return new JobRecord(
-        name, id, term, epoch, workerCount, configuration, newGoal, checkpoints, shares);
+        name, id, term, epoch, workerCount, configuration, newGoal, checkpoints, shares, origin);
   }
 
   public JobRecord withCheckpoints(CheckpointLog newCheckpoints) {
     return new JobRecord(
-        name, id, term, epoch, workerCount, configuration, goal, newCheckpoints, shares);
+        name, id, term, epoch, workerCount, configuration, goal, newCheckpoints, shares, origin);
   }
 }

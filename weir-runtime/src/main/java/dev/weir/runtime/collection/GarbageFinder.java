@@ -5,17 +5,18 @@ import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
-import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: garbage is named for a checkpoint up to the published one of some durable record,
  * and neither that checkpoint nor a savepoint references it. By {@link ObjectNames} that holds
  * however old the record is. It also holds for a copy of the record, which may save other
- * checkpoints, but cannot publish them in the same output.
+ * checkpoints, but cannot publish them in the same output. A copy whose job does not run is checked
+ * by {@link ObjectAudit#findLaterManifest}.
  */
 public final class GarbageFinder {
   private final ObjectStore objects;
@@ -37,13 +39,13 @@ public final class GarbageFinder {
   /** The workers that reference each name in {@link #applied}. A restore shares objects. */
   private final Map<String, Integer> referenceCounts = new HashMap<>();
 
-  private final Set<CheckpointRef> savepoints = new HashSet<>();
-  private final Set<String> savepointNames = new HashSet<>();
+  private final SavepointReferences savepoints;
   private @Nullable SavedChanges applied;
   private volatile boolean isIndependent;
 
   public GarbageFinder(ObjectStore objects) {
     this.objects = objects;
+    savepoints = new SavepointReferences(objects);
   }
 
   /**
@@ -68,22 +70,32 @@ public final class GarbageFinder {
   }
 
   /**
-   * Makes every stored object a candidate, to find what no acknowledgement has reported. Blocks.
+   * Makes every stored object a candidate, to find what no acknowledgement has reported. Returns
+   * the names that the applied checkpoint references or has reserved, and that are not listed.
+   * Blocks.
    */
-  public void listCandidates() throws IOException {
-    objects.listObjects(ObjectNames.DATA_PREFIX).stream()
-        .map(ObjectInfo::name)
+  public List<String> listCandidates(ObjectAudit audit) throws IOException {
+    audit.listNames().stream()
         .filter(name -> ObjectNames.parseCheckpoint(name).isPresent())
         .forEach(candidates::add);
+    List<String> unlistedNames = new ArrayList<>();
+    for (String name : new TreeSet<>(referenceCounts.keySet())) {
+      if (audit.getListedSize(name) < 0) unlistedNames.add(name);
+    }
+    return unlistedNames;
   }
 
   /**
-   * Returns and forgets the garbage among the candidates. It reads each savepoint once, and the
-   * published checkpoint only if its changes were not applied. Blocks.
+   * Returns and forgets the garbage among the candidates. It reads the published checkpoint only if
+   * its changes were not applied. While a savepoint is unreadable, only later objects are garbage.
+   * With an {@code audit}, it also checks the savepoints. Blocks.
    */
-  public List<String> takeGarbage(CheckpointLog log) throws IOException {
+  public List<String> takeGarbage(CheckpointLog log, @Nullable ObjectAudit audit)
+      throws IOException {
     CheckpointRef published = Objects.requireNonNull(log.published());
-    updateSavepoints(log.savepoints());
+    savepoints.updateSavepoints(log.savepoints(), audit, candidates);
+    Set<String> savepointNames = savepoints.getNames();
+    long unreadLimit = savepoints.getUnreadLimit();
     Set<String> publishedNames =
         applied != null && applied.ref().equals(published)
             ? referenceCounts.keySet()
@@ -91,11 +103,13 @@ public final class GarbageFinder {
     if (!isIndependent) {
       candidates.removeIf(ObjectNames::isSharedName);
       isIndependent =
-          Stream.concat(publishedNames.stream(), savepointNames.stream())
-              .noneMatch(ObjectNames::isSharedName);
+          unreadLimit < 0
+              && Stream.concat(publishedNames.stream(), savepointNames.stream())
+                  .noneMatch(ObjectNames::isSharedName);
     }
     List<String> dueNames =
         candidates.stream()
+            .filter(name -> ObjectNames.parseCheckpoint(name).orElse(-1) > unreadLimit)
             .filter(
                 name ->
                     ObjectNames.parseCheckpoint(name).orElse(Long.MAX_VALUE)
@@ -117,17 +131,9 @@ public final class GarbageFinder {
     return isIndependent;
   }
 
-  private void updateSavepoints(List<CheckpointRef> current) throws IOException {
-    if (!current.containsAll(savepoints)) {
-      candidates.addAll(savepointNames);
-      savepointNames.clear();
-      savepoints.clear();
-    }
-    for (CheckpointRef savepoint : current) {
-      if (savepoints.contains(savepoint)) continue;
-      savepointNames.addAll(readReferences(savepoint));
-      savepoints.add(savepoint);
-    }
+  /** Describes a savepoint that cannot be restored. Thread-safe. */
+  public Optional<String> findSavepointDamage() {
+    return savepoints.findDamage();
   }
 
   private Set<String> readReferences(CheckpointRef ref) throws IOException {

@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
@@ -44,12 +46,13 @@ public final class Retrier {
    * Calls until there is no {@link IOException}.
    *
    * @param action completes the sentence "Cannot ..."
-   * @throws JobHaltedException if an object is damaged or stays missing
+   * @throws JobHaltedException if an object stays damaged or missing
    * @throws CancellationException after {@link #cancelCalls}
    */
   public <T> T callUntilSuccess(String action, IoCall<T> call) throws InterruptedIOException {
     int failureCount = 0;
     int notFoundCount = 0;
+    Set<String> damageMessages = new HashSet<>();
     try {
       while (!isCancelled) {
         IOException failure;
@@ -62,7 +65,10 @@ public final class Retrier {
         }
         notFoundCount = failure instanceof ObjectNotFoundException ? notFoundCount + 1 : 0;
         String message = "Cannot %s: %s".formatted(action, failure.getMessage());
-        if (failure instanceof CorruptObjectException || notFoundCount == MAX_NOT_FOUND_COUNT) {
+        // One response may be damaged in transit, so only a second equal report counts.
+        boolean isDamaged =
+            failure instanceof CorruptObjectException && !damageMessages.add(message);
+        if (isDamaged || notFoundCount == MAX_NOT_FOUND_COUNT) {
           throw new JobHaltedException(
               message + ". Restore the object from a backup, then resume the job.", failure);
         }

@@ -1,7 +1,17 @@
 package dev.weir.runtime.control;
 
+import java.util.List;
+import java.util.Objects;
+
 /**
  * A checkpoint manifest: {@code manifestObject} is relative to {@code jobPrefix} in the snapshot
  * store.
+ *
+ * @param unpublishedManifests the manifests of the saved checkpoints that are not published yet
  */
-public record CheckpointLocation(String jobPrefix, long checkpoint, String manifestObject) {}
+public record CheckpointLocation(
+    String jobPrefix, long checkpoint, String manifestObject, List<String> unpublishedManifests) {
+  public CheckpointLocation {
+    unpublishedManifests = Objects.requireNonNullElse(unpublishedManifests, List.of());
+  }
+}

@@ -122,6 +122,9 @@ public sealed interface Command {
   /** Checks that the worker reaches the snapshot store. Only a success is reported. */
   record ProbeStore(long roundNumber) implements Command {}
 
+  /** Names objects that the store may have lost, so that the next snapshots replace them. */
+  record VerifyObjects(List<String> names) implements Command {}
+
   /** Ends an attempt. */
   record Cancel(AttemptId attempt, boolean deletesLocalFiles) implements Command {}
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -29,12 +30,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores each object as a file below one directory, which several processes may share.
  *
  * <p>Invariant: a file gets its name only after its content is synced, and {@link #putObject}
- * returns only after every directory entry on its path is synced.
+ * returns only after every directory entry on its path is synced. While the root is absent, as with
+ * an unmounted volume, every call fails, and none creates it or reports an object as missing.
  */
 public final class DirectoryObjectStore implements ObjectStore {
   /** No object name starts with a dot. */
@@ -48,15 +51,29 @@ public final class DirectoryObjectStore implements ObjectStore {
 
   private final Path root;
   private final Path temporaryDirectory;
+
+  /** Exists as long as the root is this store, and not a mount point or another store. */
+  private final Path markerPath;
+
   private final Set<Path> syncedDirectories = ConcurrentHashMap.newKeySet();
 
   /** Opens the store, creating {@code directory} if it is missing. */
   public DirectoryObjectStore(Path directory) throws IOException {
+    this(directory, null);
+  }
+
+  /**
+   * Opens a store that has the object or prefix {@code markerName}. If that is null, it creates a
+   * missing {@code directory}.
+   */
+  DirectoryObjectStore(Path directory, @Nullable String markerName) throws IOException {
     root = directory.toAbsolutePath().normalize();
     temporaryDirectory = root.resolve(TEMPORARY_DIRECTORY);
+    markerPath = markerName == null ? temporaryDirectory : resolveName(markerName);
+    if (markerName != null) checkPresence();
     try {
-      DurableFiles.createPrivateDirectory(root);
-      DurableFiles.createDirectories(temporaryDirectory);
+      if (markerName == null) DurableFiles.createPrivateDirectory(root);
+      createSyncedDirectory(temporaryDirectory);
       deleteAbandonedFiles();
     } catch (IOException e) {
       throw new StoreRefusedException("Cannot use " + root + " as the snapshot directory: " + e, e);
@@ -68,8 +85,8 @@ public final class DirectoryObjectStore implements ObjectStore {
     Objects.checkFromIndexSize(offset, length, bytes.length);
     Path file = resolveName(name);
     Path temporaryFile = temporaryDirectory.resolve(UUID.randomUUID().toString());
+    checkPresence();
     try {
-      // This fails if the root has disappeared, as with an unmounted volume; it is not recreated.
       try (FileChannel channel = FileChannel.open(temporaryFile, CREATE_NEW, WRITE)) {
         for (int position = 0; position < length; ) {
           int byteCount = Math.min(TRANSFER_BYTES, length - position);
@@ -83,6 +100,7 @@ public final class DirectoryObjectStore implements ObjectStore {
       Files.deleteIfExists(temporaryFile);
       throw new IOException("Cannot write " + file + ": " + e, e);
     }
+    checkPresence();
   }
 
   @Override
@@ -122,22 +140,32 @@ public final class DirectoryObjectStore implements ObjectStore {
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException failure)
               throws IOException {
-            if (failure instanceof NoSuchFileException && Files.isDirectory(temporaryDirectory)) {
+            if (failure instanceof NoSuchFileException) {
               return FileVisitResult.CONTINUE; // Never written, or deleted concurrently.
             }
             throw failure;
           }
         });
+    checkPresence();
     objects.sort(Comparator.comparing(ObjectInfo::name));
     return objects;
   }
 
   @Override
   public void deleteObjects(Collection<String> names) throws IOException {
+    checkPresence();
     for (String name : names) {
       Files.deleteIfExists(resolveName(name));
     }
     deleteAbandonedFiles();
+  }
+
+  private void checkPresence() throws IOException {
+    try {
+      Files.readAttributes(markerPath, BasicFileAttributes.class);
+    } catch (NoSuchFileException _) {
+      throw new AbsentDirectoryException(root, markerPath);
+    }
   }
 
   private Path resolveName(String name) {
@@ -148,6 +176,7 @@ public final class DirectoryObjectStore implements ObjectStore {
     try {
       return FileChannel.open(resolveName(name));
     } catch (NoSuchFileException e) {
+      checkPresence();
       throw new ObjectNotFoundException(name);
     }
   }
@@ -175,7 +204,11 @@ public final class DirectoryObjectStore implements ObjectStore {
     }
     Path parent = DurableFiles.getParent(directory);
     createSyncedDirectory(parent);
-    Files.createDirectories(directory);
+    try {
+      if (!Files.isDirectory(directory)) Files.createDirectory(directory);
+    } catch (FileAlreadyExistsException _) {
+      // Another thread or process has created it.
+    }
     DurableFiles.syncPath(parent);
     syncedDirectories.add(directory);
   }

@@ -12,12 +12,26 @@ public final class ObjectStores {
   private ObjectStores() {}
 
   /**
-   * Opens a directory path or {@code s3://bucket/prefix}.
+   * Opens a directory path or {@code s3://bucket/prefix}. It creates a missing directory, so only
+   * the first user of a store may call it.
    *
    * @throws IOException with a one-line message, if the location is malformed or unusable
    */
   public static ObjectStore openStore(String location) throws IOException {
     return openStore(location, System.getenv());
+  }
+
+  /**
+   * Opens a store that has the object or prefix {@code markerName}. A directory without it counts
+   * as absent, now and in each later call.
+   *
+   * @throws AbsentDirectoryException if the directory is absent
+   */
+  public static ObjectStore openExistingStore(String location, String markerName)
+      throws IOException {
+    return location.contains("://")
+        ? openStore(location)
+        : new DirectoryObjectStore(Path.of(location), markerName);
   }
 
   /** Like {@link #openStore(String)}, with the AWS variables taken from {@code environment}. */

@@ -294,17 +294,21 @@ final class S3ObjectStore implements ObjectStore {
             .maxKeys(maxKeys);
     return requester.sendRequest(
         describeRequest("list", prefix),
-        attempt -> {
-          request.overrideConfiguration(attempt.limitTime(maxKeys * BYTES_PER_KEY));
-          ListObjectsV2Response page = attempt.client().listObjectsV2(request.build());
-          if (page.isTruncated() == null && page.name() == null) {
-            throw new IOException("The response is not a list page");
-          }
-          if (isTruncated(page) && page.nextContinuationToken() == null) {
-            throw new IOException("The list page is truncated and has no continuation token");
-          }
-          return page;
-        });
+        attempt -> requestPage(attempt, request, maxKeys * BYTES_PER_KEY));
+  }
+
+  private static ListObjectsV2Response requestPage(
+      S3Requester.Attempt attempt, ListObjectsV2Request.Builder request, long expectedBytes)
+      throws IOException {
+    request.overrideConfiguration(attempt.limitTime(expectedBytes));
+    ListObjectsV2Response page = attempt.client().listObjectsV2(request.build());
+    if (page.isTruncated() == null && page.name() == null) {
+      throw new IOException("The response is not a list page");
+    }
+    if (isTruncated(page) && page.nextContinuationToken() == null) {
+      throw new IOException("The list page is truncated and has no continuation token");
+    }
+    return page;
   }
 
   /**
@@ -347,18 +351,16 @@ final class S3ObjectStore implements ObjectStore {
    * read as soon as enough drives lack the object, and in a mirrored pair one replaced drive is
    * enough. A listing waits for all drives, which a probe must not.
    */
-  private IOException confirmAbsence(S3Requester.Attempt attempt, String name) {
+  private IOException confirmAbsence(S3Requester.Attempt attempt, String name) throws IOException {
     if (name.equals(StoreProbe.ABSENT_OBJECT)) return new ObjectNotFoundException(name);
     String key = resolveName(name);
-    ListObjectsV2Response page =
-        attempt
-            .client()
-            .listObjectsV2(
-                list ->
-                    list.bucket(bucket)
-                        .prefix(key)
-                        .maxKeys(1)
-                        .overrideConfiguration(attempt.limitTime(0)));
+    ListObjectsV2Request.Builder request =
+        ListObjectsV2Request.builder().bucket(bucket).prefix(key).maxKeys(1);
+    ListObjectsV2Response page;
+    do { // An empty page says nothing if it has a successor.
+      page = requestPage(attempt, request, /* expectedBytes= */ 0);
+      request.continuationToken(page.nextContinuationToken());
+    } while (page.contents().isEmpty() && isTruncated(page));
     return page.contents().stream().anyMatch(object -> key.equals(object.key()))
         ? new IOException("The server answered 404 for an object that it lists")
         : new ObjectNotFoundException(name);

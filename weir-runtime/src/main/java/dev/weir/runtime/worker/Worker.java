@@ -253,6 +253,8 @@ public final class Worker implements AutoCloseable {
         case Command.Prepare prepare -> prepareJob(prepare);
         case Command.Probe probe -> prober.probeServers(probe);
         case Command.ProbeStore probe -> prober.probeStore(probe);
+        case Command.VerifyObjects verify ->
+            context.stateBackend().reportSuspectObjects(verify.names());
         case Command.ProbeMachine probe -> prober.probeMachine(probe);
         case Command.UpdatePeers update -> preloader.updatePeers(update);
         case Command.LoadJob load -> preloader.loadJob(load);

@@ -40,9 +40,27 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
     assertThatThrownBy(() -> store.putObject("data/a", new byte[1]))
         .isInstanceOf(IOException.class);
     assertThatThrownBy(() -> store.listObjects("data/")).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> store.getObject("data/a")).hasMessageContaining("is absent");
     Files.move(directory.resolve("unmounted"), directory.resolve("store"));
     store.putObject("data/a", new byte[1]);
     assertThat(store.listObjects("data/")).hasSize(1);
+  }
+
+  @Test
+  void existingStoreUsesOnlyTheDirectoryThatHasItsMarker() throws IOException {
+    Path root = directory.resolve("store");
+    store.putObject("clusters/marker", new byte[1]);
+    try (ObjectStore marked = ObjectStores.openExistingStore(root.toString(), "clusters/marker")) {
+      Files.move(root, directory.resolve("unmounted"));
+      assertThatThrownBy(() -> ObjectStores.openExistingStore(root.toString(), "clusters/marker"))
+          .isInstanceOf(AbsentDirectoryException.class);
+      assertThat(root).doesNotExist();
+
+      ObjectStore other = openEmptyStore();
+      assertThatThrownBy(() -> marked.putObject("data/a", new byte[1]))
+          .isInstanceOf(AbsentDirectoryException.class);
+      assertThat(other.listObjects("")).isEmpty();
+    }
   }
 
   @Test

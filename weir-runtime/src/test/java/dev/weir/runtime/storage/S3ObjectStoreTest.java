@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class S3ObjectStoreTest extends ObjectStoreContract {
+  private static final String SECOND_PAGE_KEY = "object-on-second-page";
   private static final String LISTED_KEY = "object-listed";
   private static final String COPY_RESULT = "<CopyObjectResult><ETag>1</ETag></CopyObjectResult>";
   private static MinioServer minio;
@@ -207,6 +208,16 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void confirmsNoAbsenceByAnEmptyPageThatHasASuccessor() throws IOException {
+    runWithMockServer(
+        exchange -> sendResponse(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>"),
+        mocked ->
+            assertThatThrownBy(() -> mocked.getObject(SECOND_PAGE_KEY))
+                .isNotInstanceOf(ObjectNotFoundException.class)
+                .hasMessageContaining("404 for an object that it lists"));
+  }
+
+  @Test
   void deletesLaterBatchesAfterErrorsOfSingleKeys() throws IOException {
     List<String> names = IntStream.range(0, 2001).mapToObj(index -> "object-" + index).toList();
     runWithMockServer(
@@ -321,6 +332,12 @@ class S3ObjectStoreTest extends ObjectStoreContract {
               query.contains("prefix=object")
                   ? "<Contents><Key>" + LISTED_KEY + "</Key></Contents>"
                   : "";
+          if (query.contains("prefix=" + SECOND_PAGE_KEY)) {
+            contents =
+                query.contains("continuation-token=next")
+                    ? "<Contents><Key>" + SECOND_PAGE_KEY + "</Key></Contents>"
+                    : "<IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken>";
+          }
           String page =
               "<ListBucketResult><Name>weir</Name>%s</ListBucketResult>"
                   .formatted(

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -31,6 +32,11 @@ final class CompactionScheduler {
   /** Returns whether the runs of the latest {@link #planCompactions} may have dropped data. */
   boolean hasDroppedData() {
     return !unfilteredRuns.isEmpty();
+  }
+
+  /** Records that each key of {@code replacements} has moved to the objects of its value. */
+  void replaceRuns(Map<Run, Run> replacements) {
+    unfilteredRuns.replaceAll(run -> replacements.getOrDefault(run, run));
   }
 
   /**

@@ -60,6 +60,8 @@ final class LocalCopies {
     files = resources.diskCache().getJobFiles(spec.jobId());
     reader =
         new TableReader(spec.objects(), files, resources.tableCache(), this::recordRemoteLookup);
+    reader.setLossListener(
+        table -> resources.suspectObjects().reportNames(List.of(table.getObjectName())));
     queue = resources.downloadQueue();
   }
 

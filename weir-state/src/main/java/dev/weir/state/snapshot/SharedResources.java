@@ -20,6 +20,7 @@ public record SharedResources(
     DiskCache diskCache,
     TableSizes tableSizes,
     RootCache rootCache,
+    SuspectObjects suspectObjects,
     Executor restoreExecutor,
     Executor lookupExecutor,
     BackgroundQueue compactionQueue,

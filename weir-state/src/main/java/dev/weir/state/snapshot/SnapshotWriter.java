@@ -16,10 +16,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +70,9 @@ public final class SnapshotWriter {
   private volatile @Nullable StateHandle latestSpill;
 
   private volatile boolean isClosed;
+
+  /** The reports of {@link SuspectObjects} that the runs have been checked against. */
+  private volatile long checkedReportCount;
 
   public SnapshotWriter(
       StoreSpec spec,
@@ -238,9 +244,10 @@ public final class SnapshotWriter {
     }
 
     /** The new runs are no input of a compaction yet, because their locations are not final. */
-    private List<Run> planRuns() {
+    private List<Run> planRuns() throws IOException {
       List<Run> runs = new ArrayList<>(runSet.getAllRuns());
       runs.removeIf(run -> state.isObsolete(run) || droppedStates.containsId(run.getTreeId()));
+      if (!state.isSpill()) replaceLostObjects(runs);
       compactions.adoptResults(runs, objects);
       compactions.planCompactions(new RunSet(state.sequence(), runs), state);
       budget.startCheckpoint(
@@ -250,6 +257,25 @@ public final class SnapshotWriter {
       runs.addAll(writtenRuns);
       runs.replaceAll(state::expireTimers);
       return new RunSet(state.sequence(), runs).getAllRuns();
+    }
+
+    /** Changes nothing if it fails. A compaction of a replaced run starts again. */
+    private void replaceLostObjects(List<Run> runs) throws IOException {
+      SuspectObjects suspects = resources.suspectObjects();
+      long reportCount = suspects.getReportCount();
+      if (reportCount == checkedReportCount) return;
+      Predicate<String> isSuspect = name -> suspects.isReportedAfter(name, checkedReportCount);
+      Map<Run, Run> replacements =
+          new TableRepair(getReader(), objects, createName("repair-")).repairRuns(runs, isSuspect);
+      runs.replaceAll(run -> replacements.getOrDefault(run, run));
+      compactions.replaceRuns(replacements);
+      // A root is also reported if its nested root is lost.
+      if (Stream.of(previousRoot, previousNestedRoot)
+          .anyMatch(root -> root != null && isSuspect.test(root.location().objectName()))) {
+        previousRoot = null;
+        previousNestedRoot = null;
+      }
+      checkedReportCount = reportCount;
     }
 
     /** Returns the root of {@code runs}, after it has stored the nested root if that changed. */

@@ -15,7 +15,9 @@ import java.util.regex.Pattern;
 public final class ObjectNames {
   public static final String DATA_PREFIX = "data/";
 
-  private static final Pattern NAME_PATTERN = Pattern.compile(DATA_PREFIX + "(\\d{12})-e\\d+-.+");
+  private static final Pattern NAME_PATTERN = Pattern.compile(DATA_PREFIX + "(\\d{12})-e(\\d+)-.+");
+  private static final Pattern MANIFEST_PATTERN =
+      Pattern.compile(DATA_PREFIX + "\\d{12}-e\\d+-manifest(-[\\w-]+)?");
 
   /** Starts a name that is relative to the store's root and not to the job's prefix. */
   private static final String SHARED_PREFIX = "/";
@@ -55,9 +57,22 @@ public final class ObjectNames {
 
   /** Returns the checkpoint in {@code name}, if {@link #createName} created it. */
   public static OptionalLong parseCheckpoint(String name) {
+    return parseNumber(name, 1);
+  }
+
+  /** Returns the epoch in {@code name}, if {@link #createName} created it. */
+  public static OptionalLong parseEpoch(String name) {
+    return parseNumber(name, 2);
+  }
+
+  public static boolean isManifestName(String name) {
+    return MANIFEST_PATTERN.matcher(name).matches();
+  }
+
+  private static OptionalLong parseNumber(String name, int group) {
     Matcher matcher = NAME_PATTERN.matcher(name);
     return matcher.matches()
-        ? OptionalLong.of(Long.parseLong(matcher.group(1)))
+        ? OptionalLong.of(Long.parseLong(matcher.group(group)))
         : OptionalLong.empty();
   }
 }

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * The objects of {@code store} below {@code prefix}. Only reads accept the shared names of {@link
- * ObjectNames}.
+ * The objects of {@code store} below {@code prefix}. Only reads and listings accept the shared
+ * names of {@link ObjectNames}.
  */
 record PrefixedObjectStore(ObjectStore store, String prefix) implements ObjectStore {
   @Override
@@ -32,8 +32,12 @@ record PrefixedObjectStore(ObjectStore store, String prefix) implements ObjectSt
 
   @Override
   public List<ObjectInfo> listObjects(String listPrefix) throws IOException {
-    return store.listObjects(prefix + listPrefix).stream()
-        .map(object -> new ObjectInfo(object.name().substring(prefix.length()), object.byteCount()))
+    String fullPrefix = ObjectNames.resolveName(prefix, listPrefix);
+    return store.listObjects(fullPrefix).stream()
+        .map(
+            object ->
+                new ObjectInfo(
+                    listPrefix + object.name().substring(fullPrefix.length()), object.byteCount()))
         .toList();
   }
 

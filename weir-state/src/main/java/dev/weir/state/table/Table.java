@@ -87,6 +87,10 @@ public final class Table {
     return byteCount;
   }
 
+  public TableLocation getLocation() {
+    return location;
+  }
+
   public String getObjectName() {
     return location.objectName();
   }

@@ -1,6 +1,7 @@
 package dev.weir.state.table;
 
 import dev.weir.state.storage.CorruptObjectException;
+import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.util.Arrays;
@@ -17,10 +18,15 @@ public final class TableReader {
     byte[] getRange(String objectName, long offset, int length) throws IOException;
   }
 
+  private interface RangeParser<T> {
+    T parseRange(byte[] bytes) throws CorruptObjectException;
+  }
+
   private final RangeSource objects;
   private final DiskCache.JobFiles files;
   private final TableCache cache;
   private final Consumer<Table> remoteLookupListener;
+  private Consumer<Table> lossListener = _ -> {};
 
   /** {@code remoteLookupListener} gets the table of each remote read of a lookup, not of a scan. */
   public TableReader(
@@ -40,6 +46,11 @@ public final class TableReader {
     this.files = files;
     this.cache = cache;
     this.remoteLookupListener = remoteLookupListener;
+  }
+
+  /** Sets who gets each table that a read finds missing or damaged. Call it before any read. */
+  public void setLossListener(Consumer<Table> listener) {
+    lossListener = listener;
   }
 
   /** Returns a reader that always reads the snapshot store. */
@@ -72,7 +83,8 @@ public final class TableReader {
 
   private TableIndex readRemoteIndex(Table table) throws IOException {
     int length = table.byteCount - table.indexOffset;
-    return new TableIndex(table, readRemoteRange(table, table.indexOffset, length));
+    return readVerifiedRange(
+        table, table.indexOffset, length, bytes -> new TableIndex(table, bytes));
   }
 
   private @Nullable TableIndex readLocalIndex(Table table) {
@@ -126,16 +138,61 @@ public final class TableReader {
   private byte[] readRemoteBlocks(Table table, TableIndex index, int startBlock, int endBlock)
       throws IOException {
     int offset = index.getBlockStart(startBlock);
-    byte[] bytes =
-        readRemoteRange(
-            table, table.startOffset + offset, index.getBlockEnd(endBlock - 1) - offset);
-    index.verifyBlocks(table.name, startBlock, endBlock, bytes, 0);
+    return readVerifiedRange(
+        table,
+        table.startOffset + offset,
+        index.getBlockEnd(endBlock - 1) - offset,
+        bytes -> {
+          index.verifyBlocks(table.name, startBlock, endBlock, bytes, 0);
+          return bytes;
+        });
+  }
+
+  /** Repeats a damaged read once, because the response may be at fault and not the object. */
+  private <T> T readVerifiedRange(Table table, int offset, int length, RangeParser<T> parser)
+      throws IOException {
+    for (boolean isRepeated = false; ; isRepeated = true) {
+      try {
+        return parser.parseRange(readRemoteRange(table, offset, length));
+      } catch (CorruptObjectException e) {
+        if (!isRepeated) continue;
+        lossListener.accept(table);
+        throw e;
+      }
+    }
+  }
+
+  /** Reads all of {@code table} from the snapshot store, and checks every checksum. */
+  public void verifyRemoteTable(Table table) throws IOException {
+    var _ = readVerifiedRange(table, 0, table.byteCount, bytes -> verifyTable(table, bytes));
+  }
+
+  /** Returns all of {@code table}, or null if there is no intact local copy. */
+  public byte @Nullable [] readLocalTable(Table table) {
+    byte[] bytes = new byte[table.byteCount];
+    try {
+      return files.readRange(table.name, 0, bytes, bytes.length) ? verifyTable(table, bytes) : null;
+    } catch (CorruptObjectException e) {
+      files.discardFile(table.name, e);
+      return null;
+    }
+  }
+
+  private static byte[] verifyTable(Table table, byte[] bytes) throws CorruptObjectException {
+    TableIndex index =
+        new TableIndex(table, Arrays.copyOfRange(bytes, table.indexOffset, table.byteCount));
+    index.verifyBlocks(table.name, 0, index.getBlockCount(), bytes, 0);
     return bytes;
   }
 
   /** Returns unverified bytes of {@code table} from the snapshot store. */
   public byte[] readRemoteRange(Table table, int offset, int length) throws IOException {
-    return objects.getRange(table.getObjectName(), table.location.offset() + offset, length);
+    try {
+      return objects.getRange(table.getObjectName(), table.location.offset() + offset, length);
+    } catch (ObjectNotFoundException | CorruptObjectException e) {
+      lossListener.accept(table);
+      throw e;
+    }
   }
 
   public boolean hasLocalCopy(Table table) {

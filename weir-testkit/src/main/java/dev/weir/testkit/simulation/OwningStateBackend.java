@@ -59,6 +59,11 @@ final class OwningStateBackend implements StateBackend {
   }
 
   @Override
+  public void reportSuspectObjects(List<String> names) {
+    backend.reportSuspectObjects(names);
+  }
+
+  @Override
   public void deleteLocalFiles(String jobId) {
     backend.deleteLocalFiles(jobId);
   }

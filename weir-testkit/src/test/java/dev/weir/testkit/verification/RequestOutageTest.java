@@ -160,12 +160,10 @@ final class RequestOutageTest {
               .getStoredObjects()
               .invertContent(location.jobPrefix() + location.manifestObject());
           sendRequest(control -> control.createSavepoint("original"));
-          // A leader reads each savepoint once, so only the next one finds the damage.
-          cluster.crashNode("coordinator0", Duration.ofSeconds(1).toNanos());
           loop.sleepFor(OUTAGE.toNanos());
 
           JobStatus status = client.findJobStatus("original").orElseThrow();
-          assertThat(status.message()).contains("store is growing", location.manifestObject());
+          assertThat(status.message()).contains("cannot be restored", location.manifestObject());
           assertThat(status.garbageCollectionFailure()).contains(location.manifestObject());
 
           sendRequest(

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The faults that random seeds omit, most because the job must then stop making progress. */
 final class ScriptedFaultTest {
@@ -85,16 +84,15 @@ final class ScriptedFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void haltsOnDamagedStateAndResumesAfterRepair(boolean damagesTables) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void haltsOnDamagedStateAndResumesAfterRepair(boolean damagesTables, boolean restartsWorkers) {
     loop.runScenario(
         () -> {
           startJob();
           long savepoint =
               client.sendRequest(control -> control.stopJob(job.getName()), TIMEOUT).orElseThrow();
           invertState(damagesTables);
-          // A worker that keeps running has intact roots in its memory.
-          restartWorkers();
+          if (restartsWorkers) restartWorkers();
 
           operator.resumeJob();
           loop.waitUntil(() -> !getStatus().state().isActive(), TIMEOUT);
@@ -113,9 +111,8 @@ final class ScriptedFaultTest {
    * task also needs the other worker's root.
    */
   @ParameterizedTest
-  @CsvSource({"false, 2, false", "true, 2, true", "false, 1, true", "true, 1, true"})
-  void publishesOnlyExactOutputWhenRunningWorkersResumeDamagedState(
-      boolean damagesTables, int parallelism, boolean expectsHalt) {
+  @CsvSource({"false, 2", "true, 2", "false, 1", "true, 1"})
+  void haltsWhenRunningWorkersResumeDamagedState(boolean damagesTables, int parallelism) {
     loop.runScenario(
         () -> {
           startJob();
@@ -126,13 +123,11 @@ final class ScriptedFaultTest {
           operator.resumeJob(parallelism);
           loop.waitUntil(() -> !getStatus().state().isActive(), TIMEOUT);
 
-          if (expectsHalt) {
-            assertThat(getStatus().state()).isEqualTo(JobState.HALTED);
-            assertThat(getStatus().message()).contains("is damaged");
-            assertThat(job.findLastCommit().orElseThrow().checkpoint()).isEqualTo(savepoint);
-            invertState(damagesTables);
-            operator.resumeJob();
-          }
+          assertThat(getStatus().state()).isEqualTo(JobState.HALTED);
+          assertThat(getStatus().message()).contains("is damaged");
+          assertThat(job.findLastCommit().orElseThrow().checkpoint()).isEqualTo(savepoint);
+          invertState(damagesTables);
+          operator.resumeJob();
           finishJob();
         });
   }

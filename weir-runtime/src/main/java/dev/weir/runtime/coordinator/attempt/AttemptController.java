@@ -233,6 +233,11 @@ public final class AttemptController {
     CheckpointManifest manifest =
         checkpoint.buildManifest(Objects.requireNonNull(savedManifest), placement.getParallelism());
     publication.beginEarly(manifest);
+    new SaveCheck(job, loop, retrier, listener)
+        .checkObjects(savedManifest, manifest, () -> uploadManifest(checkpoint, manifest));
+  }
+
+  private void uploadManifest(PendingCheckpoint checkpoint, CheckpointManifest manifest) {
     loop.runBlocking(
         () ->
             retrier.uploadObject(

@@ -16,6 +16,14 @@ public interface AttemptListener {
   JobRecord completeSave(
       JobRecord saved, CheckpointManifest manifest, Optional<String> haltMessage);
 
+  /** Returns whether {@code checkpoint}, which is triggered, will be kept as a savepoint. */
+  boolean isSavepoint(long checkpoint);
+
+  /**
+   * Returns whether no checkpoint has been saved since an operator submitted or resumed the job.
+   */
+  boolean isSubmissionUnsaved();
+
   /** Returns whether a planned change follows the publication of the latest checkpoint. */
   boolean isLastCheckpointSaved();
 

@@ -3,6 +3,7 @@ package dev.weir.runtime.coordinator.attempt;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.collection.GarbageFinder;
+import dev.weir.runtime.collection.ObjectAudit;
 import dev.weir.runtime.collection.SavedChanges;
 import dev.weir.runtime.collection.SweepSchedule;
 import dev.weir.runtime.concurrent.Backoff;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes a job's garbage in the background, one collection at a time. Runs in the leader's event
  * loop. A collection follows each publication, and usually sends only deletions. A <em>sweep</em>
- * also lists the job's objects.
+ * also lists the job's objects, and tells the workers which referenced ones it has not found.
  */
 public final class GarbageCollector {
   private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
@@ -39,6 +40,8 @@ public final class GarbageCollector {
   private boolean needsSweep;
   private boolean isRunning;
   private int failureCount;
+  private boolean isSavepointCheckScheduled;
+  private int savepointCheckCount;
   private @Nullable String failureMessage;
 
   public GarbageCollector(JobContext job) {
@@ -66,26 +69,29 @@ public final class GarbageCollector {
             ? hasChanged && sweeps.takeDueSweep(record.epoch(), job.leader().getNanos())
             : hasChanged || wasActive;
     wasActive = record.needsAttempt();
-    if (hasChanged || needsSweep) startCollection(log);
+    if (hasChanged || needsSweep) startCollection(record);
   }
 
-  private void startCollection(CheckpointLog log) {
+  private void startCollection(JobRecord record) {
+    CheckpointLog log = record.getRetainedCheckpoints();
     List<SavedChanges> publishedChanges =
         unappliedChanges.stream()
             .takeWhile(saved -> saved.ref().checkpoint() <= log.getPublishedNumber())
             .toList();
     unappliedChanges.subList(0, publishedChanges.size()).clear();
     boolean isSweep = needsSweep;
+    needsSweep = false;
     isRunning = true;
     job.leader()
         .loop()
         .runBlocking(
-            () -> deleteGarbage(log, publishedChanges, isSweep),
-            _ -> {
+            () -> deleteGarbage(record, publishedChanges, isSweep),
+            unlistedNames -> {
+              job.reportSuspects(unlistedNames);
+              scheduleSavepointCheck();
               collectedLog = log;
               failureMessage = null;
               failureCount = 0;
-              needsSweep = false;
               isRunning = false;
             },
             failure -> {
@@ -93,7 +99,7 @@ public final class GarbageCollector {
               if (failureMessage == null) LOG.warn("Job {}: {}", job.getRecord().name(), message);
               failureMessage = message;
               needsSweep = true; // The finder has forgotten the names that were not deleted.
-              Duration delay = RETRY_DELAY.plus(Backoff.computeDelay(++failureCount, MAX_BACKOFF));
+              Duration delay = computeRetryDelay(++failureCount);
               job.leader().loop().scheduleEvent(delay, () -> isRunning = false);
             });
   }
@@ -103,18 +109,55 @@ public final class GarbageCollector {
     return finder.isIndependent();
   }
 
-  /** Returns why the latest collection failed, if it did. */
+  /** Returns why the latest collection failed or was incomplete, if so. */
   public Optional<String> findFailure() {
-    return Optional.ofNullable(failureMessage);
+    return Optional.ofNullable(failureMessage).or(finder::findSavepointDamage);
   }
 
-  private int deleteGarbage(CheckpointLog log, List<SavedChanges> publishedChanges, boolean isSweep)
-      throws IOException {
+  /** Returns {@link #findFailure} with its consequence. */
+  public Optional<String> findWarning() {
+    return Optional.ofNullable(failureMessage)
+        .map("The snapshot store is growing. "::concat)
+        .or(finder::findSavepointDamage);
+  }
+
+  /**
+   * Repeats the sweep while a savepoint is damaged, because the report may be false or repaired.
+   */
+  private void scheduleSavepointCheck() {
+    if (finder.findSavepointDamage().isEmpty()) {
+      savepointCheckCount = 0;
+    } else if (!isSavepointCheckScheduled) {
+      isSavepointCheckScheduled = true;
+      job.leader()
+          .loop()
+          .scheduleEvent(
+              computeRetryDelay(++savepointCheckCount),
+              () -> {
+                isSavepointCheckScheduled = false;
+                needsSweep = true;
+              });
+    }
+  }
+
+  private static Duration computeRetryDelay(int count) {
+    return RETRY_DELAY.plus(Backoff.computeDelay(count, MAX_BACKOFF));
+  }
+
+  /** Returns the referenced names that a sweep has not found. */
+  private List<String> deleteGarbage(
+      JobRecord record, List<SavedChanges> publishedChanges, boolean isSweep) throws IOException {
+    CheckpointLog log = record.getRetainedCheckpoints();
     publishedChanges.forEach(finder::applyChanges);
-    if (isSweep) finder.listCandidates();
-    List<String> garbage = finder.takeGarbage(log);
+    ObjectAudit audit = isSweep ? new ObjectAudit(job.objects()) : null;
+    List<String> unlistedNames = audit == null ? List.of() : finder.listCandidates(audit);
+    if (audit != null && !record.needsAttempt()) {
+      Optional<String> laterManifest = ObjectAudit.findLaterManifest(audit.listNames(), record);
+      if (laterManifest.isPresent()) throw new IOException(laterManifest.get());
+    }
+    List<String> garbage = finder.takeGarbage(log, audit);
     job.leader().observeStep(ProtocolStep.GARBAGE_LISTED);
     if (!garbage.isEmpty()) job.objects().deleteObjects(garbage);
-    return garbage.size();
+    return unlistedNames;
   }
 }

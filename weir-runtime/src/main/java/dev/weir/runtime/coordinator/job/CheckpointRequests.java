@@ -17,7 +17,11 @@ final class CheckpointRequests {
     RESTART,
     UPGRADE,
     /** Another coordinator becomes the leader. */
-    HANDOVER
+    HANDOVER;
+
+    boolean takesSavepoint() {
+      return this == SAVEPOINT || this == STOP || this == UPGRADE;
+    }
   }
 
   private static final class Request {
@@ -33,6 +37,10 @@ final class CheckpointRequests {
       this.kind = kind;
       this.reason = reason;
       this.minCheckpoint = minCheckpoint;
+    }
+
+    boolean awaitsCheckpoint(long candidate) {
+      return checkpoint == 0 && minCheckpoint <= candidate;
     }
   }
 
@@ -58,6 +66,12 @@ final class CheckpointRequests {
         .anyMatch(request -> request.checkpoint != 0 && request.kind != Kind.SAVEPOINT);
   }
 
+  /** Returns whether {@link #assignCheckpoint} will make {@code checkpoint} a savepoint. */
+  boolean awaitsSavepoint(long checkpoint) {
+    return requests.stream()
+        .anyMatch(request -> request.awaitsCheckpoint(checkpoint) && request.kind.takesSavepoint());
+  }
+
   boolean awaitsCheckpoint() {
     return requests.stream().anyMatch(request -> request.checkpoint == 0);
   }
@@ -69,7 +83,7 @@ final class CheckpointRequests {
   Set<Kind> assignCheckpoint(long checkpoint) {
     Set<Kind> kinds = EnumSet.noneOf(Kind.class);
     for (Request request : requests) {
-      if (request.checkpoint != 0 || request.minCheckpoint > checkpoint) continue;
+      if (!request.awaitsCheckpoint(checkpoint)) continue;
       request.checkpoint = checkpoint;
       kinds.add(request.kind);
     }

@@ -87,6 +87,8 @@ public final class JobController implements AttemptListener {
   /** Whether this term has compared the record with the output. One comparison is enough. */
   private boolean isOutputChecked;
 
+  private boolean isSubmissionUnsaved;
+
   /** Creates a controller. {@code taskCounter} gives a worker's task count over all jobs. */
   public JobController(
       LeaderContext leader, JobRecordStore store, ToIntFunction<WorkerSession> taskCounter) {
@@ -263,8 +265,10 @@ public final class JobController implements AttemptListener {
             record -> accepted.applyTo(record, report.restorePoint()),
             () -> {
               if (phase instanceof Suspended) phase = new Waiting();
-              if (accepted.getKind() == Preparation.Kind.SUBMISSION)
+              if (accepted.getKind() == Preparation.Kind.SUBMISSION) {
                 placements.recordSubmission(accepted.findOriginJobId());
+                isSubmissionUnsaved = true;
+              }
               isOutputChecked = true;
               restarts.recordProgress();
               accepted.getResult().complete(null);
@@ -395,7 +399,7 @@ public final class JobController implements AttemptListener {
       JobRecord saved, CheckpointManifest manifest, Optional<String> haltMessage) {
     Set<Kind> kinds = requests.assignCheckpoint(manifest.checkpoint());
     JobRecord record = saved.withWorkerCount(placements.getLastWorkerCount());
-    if (kinds.contains(Kind.SAVEPOINT) || kinds.contains(Kind.STOP) || kinds.contains(Kind.UPGRADE))
+    if (kinds.stream().anyMatch(Kind::takesSavepoint))
       record = record.withCheckpoints(record.checkpoints().withSavepoint());
     if (manifest.isInputFinished())
       return record.withGoal(new Goal(JobState.FINISHED, "All input is published.", true));
@@ -403,6 +407,16 @@ public final class JobController implements AttemptListener {
     return haltMessage.isPresent()
         ? record.withGoal(new Goal(JobState.HALTED, haltMessage.get(), true))
         : record;
+  }
+
+  @Override
+  public boolean isSavepoint(long checkpoint) {
+    return requests.awaitsSavepoint(checkpoint);
+  }
+
+  @Override
+  public boolean isSubmissionUnsaved() {
+    return isSubmissionUnsaved;
   }
 
   @Override
@@ -417,6 +431,7 @@ public final class JobController implements AttemptListener {
   @Override
   public void handleSaved(SavedChanges saved) {
     collector.recordSave(saved);
+    isSubmissionUnsaved = false;
     isOutputChecked = true;
     restarts.recordProgress();
     requests.completeRequests(Kind.SAVEPOINT, saved.ref().checkpoint());

@@ -1,7 +1,9 @@
 package dev.weir.runtime.coordinator.job;
 
+import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.collection.ObjectAudit;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.JobSettings;
@@ -15,8 +17,10 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -31,8 +35,25 @@ public record JobOperations(JobController controller) {
 
   public CompletableFuture<Void> submitJob(
       JobSubmission submission, Command.@Nullable Origin origin) {
-    return storeConfiguration(submission)
+    return checkStoreNotAhead()
+        .thenCompose(_ -> storeConfiguration(submission))
         .thenCompose(configuration -> prepareJob(configuration, submission.isUpgrade(), origin));
+  }
+
+  /**
+   * A copy of the metadata that continued in another output would delete the original's objects.
+   * The write of the record fences a replaced leader, whose record is behind too.
+   */
+  private CompletableFuture<Void> checkStoreNotAhead() {
+    if (controller.isActive() || getRecord().configuration() == null)
+      return CompletableFuture.completedFuture(null);
+    return runBlocking(() -> new ObjectAudit(getObjects()).listNames())
+        .thenCompose(names -> updateRecord(record -> record).thenApply(_ -> names))
+        .thenAccept(
+            names -> {
+              Optional<String> problem = ObjectAudit.findLaterManifest(names, getRecord());
+              if (problem.isPresent()) throw refuseRequest(problem.get());
+            });
   }
 
   public CompletableFuture<Void> upgradeJob(JobSubmission submission) {
@@ -69,8 +90,13 @@ public record JobOperations(JobController controller) {
       JobRecord.Configuration configuration, boolean isUpgrade, Command.@Nullable Origin origin) {
     JobRecord record = getRecord();
     Optional<Preparation> preparation = controller.getPreparation();
-    if (preparation.filter(other -> other.getConfiguration().equals(configuration)).isPresent())
-      return preparation.get().getResult();
+    JobRecord.Origin requested = Preparation.describeOrigin(origin);
+    boolean hasState = record.configuration() != null;
+    if (hasState && requested != null && !requested.equals(record.origin())) throw refuseOrigin();
+    if (preparation
+        .filter(other -> other.getConfiguration().equals(configuration))
+        .filter(other -> hasState || other.hasOrigin(requested))
+        .isPresent()) return preparation.get().getResult();
     if (controller.isActive()
         && configuration.equals(record.configuration())
         && record.goal().state().isActive()) return CompletableFuture.completedFuture(null);
@@ -79,16 +105,18 @@ public record JobOperations(JobController controller) {
           "The job %s is already running. Stop it first, or choose another --name."
               .formatted(record.name()));
     }
-    if (origin != null && record.configuration() != null) {
-      throw refuseRequest(
-          "The job %s has its own state, so it cannot start from another job's savepoint. Choose another --name."
-              .formatted(record.name()));
-    }
+    if (hasState && origin != null) throw refuseOrigin();
     boolean allowsNewParameters =
         origin != null
             || (isUpgrade && record.goal().state() == JobState.STOPPED && !record.needsAttempt());
     return controller.startPreparation(
         Preparation.createForSubmission(configuration, allowsNewParameters, origin));
+  }
+
+  private RequestException refuseOrigin() {
+    return refuseRequest(
+        "The job %s has its own state, so it cannot start from another job's savepoint. Choose another --name."
+            .formatted(getRecord().name()));
   }
 
   public CompletableFuture<JobSubmission> getSubmission() {
@@ -106,6 +134,12 @@ public record JobOperations(JobController controller) {
 
   /** Creates a savepoint. A job that is not running keeps its latest saved checkpoint as one. */
   public CompletableFuture<Long> createSavepoint(boolean stopsJob) {
+    return createSavepoint(stopsJob, null);
+  }
+
+  /** The objects of {@code verified} are known to exist. The job may change during that check. */
+  private CompletableFuture<Long> createSavepoint(
+      boolean stopsJob, @Nullable CheckpointRef verified) {
     if (getRecord().checkpoints().savepoints().size() >= MAX_SAVEPOINT_COUNT && !stopsJob) {
       throw refuseRequest(
           "The job has %d savepoints, which is the limit; delete one first"
@@ -120,6 +154,12 @@ public record JobOperations(JobController controller) {
           "The job has unpublished output or is starting; let it run before taking a savepoint");
     }
     long checkpoint = Objects.requireNonNull(getRecord().checkpoints().saved()).checkpoint();
+    CheckpointRef savepoint =
+        getRecord().checkpoints().withSavepoint().findSavepoint(checkpoint).orElseThrow();
+    if (!savepoint.equals(verified)) {
+      return runBlocking(() -> verifyObjects(savepoint))
+          .thenCompose(_ -> createSavepoint(stopsJob, savepoint));
+    }
     return updateRecord(
             record ->
                 record
@@ -129,6 +169,15 @@ public record JobOperations(JobController controller) {
                             ? JobController.createStoppedGoal(checkpoint)
                             : record.goal()))
         .thenApply(_ -> checkpoint);
+  }
+
+  private boolean verifyObjects(CheckpointRef ref) throws IOException {
+    CheckpointManifest manifest =
+        CheckpointManifest.FORMAT.readDocument(getObjects(), ref.manifestObject());
+    SortedMap<String, IOException> losses =
+        new ObjectAudit(getObjects()).findLosses(manifest, List.of());
+    if (!losses.isEmpty()) throw losses.firstEntry().getValue();
+    return true;
   }
 
   public CompletableFuture<Void> deleteSavepoint(long checkpoint) {
@@ -178,7 +227,12 @@ public record JobOperations(JobController controller) {
   public CheckpointLocation locateLatestCheckpoint() {
     CheckpointRef saved = Objects.requireNonNull(getRecord().checkpoints().saved());
     return new CheckpointLocation(
-        JobRecord.getPrefix(getRecord().id()), saved.checkpoint(), saved.manifestObject());
+        JobRecord.getPrefix(getRecord().id()),
+        saved.checkpoint(),
+        saved.manifestObject(),
+        getRecord().checkpoints().unpublished().stream()
+            .map(CheckpointRef::manifestObject)
+            .toList());
   }
 
   private String storeDefinition(String name, byte[] definition) throws IOException {

@@ -10,6 +10,7 @@ import dev.weir.runtime.protocol.Command;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +70,20 @@ public final class Preparation {
         record.withCheckpoints(record.checkpoints().withRestorePoint(restorePoint));
     if (kind == Kind.NEW_PARTITION) return prepared;
     boolean isFinished = record.goal().state() == JobState.FINISHED;
-    return prepared
+    return (origin == null ? prepared : prepared.withOrigin(describeOrigin(origin)))
         .withConfiguration(configuration)
         .withGoal(isFinished ? record.goal() : JobRecord.Goal.RUN);
+  }
+
+  static JobRecord.@Nullable Origin describeOrigin(Command.@Nullable Origin origin) {
+    return origin == null
+        ? null
+        : new JobRecord.Origin(
+            origin.jobId(), origin.savepoint().checkpoint(), origin.isInputReplaced());
+  }
+
+  boolean hasOrigin(JobRecord.@Nullable Origin other) {
+    return Objects.equals(describeOrigin(origin), other);
   }
 
   Kind getKind() {

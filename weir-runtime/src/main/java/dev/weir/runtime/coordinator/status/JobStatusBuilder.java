@@ -118,7 +118,7 @@ public record JobStatusBuilder(
             () ->
                 StageWatermarks.findLaggingPartition(watermarks)
                     .filter(_ -> monitor.findBottleneck().isEmpty()))
-        .or(() -> collector.findFailure().map("The snapshot store is growing. "::concat))
+        .or(collector::findWarning)
         .or(this::findRepeatedRecovery)
         .or(
             () ->

@@ -1,0 +1,65 @@
+package dev.weir.cli.cluster;
+
+import dev.weir.cli.console.CommandException;
+import dev.weir.cli.console.ExitCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * Selects the snapshot store of a cluster directory that may have been moved or copied. A copy of
+ * an embedded ZooKeeper cannot fence the original, so the two must never share a store.
+ */
+final class ClusterRelocation {
+  private ClusterRelocation() {}
+
+  /** Returns whether the metadata and the snapshots are both in {@code directory}. */
+  static boolean isSelfContained(ClusterDirectory directory, ClusterSettings settings) {
+    return settings.isZookeeperEmbedded()
+        && settings.snapshots().equals(directory.getSnapshotDirectory().toString());
+  }
+
+  /** Returns the location of the store, given the {@code saved} settings of the previous start. */
+  static String resolveSnapshots(ClusterDirectory directory, ClusterSettings saved)
+      throws IOException {
+    ClusterDirectory former = findFormerDirectory(directory, saved).orElse(directory);
+    if (!saved.isZookeeperEmbedded() || former.equals(directory)) return saved.snapshots();
+    String location =
+        isSelfContained(former, saved)
+            ? directory.getSnapshotDirectory().toString()
+            : saved.snapshots();
+    if (usesStore(former, location) && !Files.isSameFile(former.root(), directory.root())) {
+      throw new CommandException(
+          ExitCode.REFUSED,
+          "%s is a copy of the cluster in %s. Both would use the snapshot store %s, and delete each other's checkpoints. Start the original; or, to replace it by this copy, stop it and move it away first."
+              .formatted(directory.root(), former.root(), location));
+    }
+    return location;
+  }
+
+  /** Version 1 of the settings names its directory only as the parent of the default store. */
+  private static Optional<ClusterDirectory> findFormerDirectory(
+      ClusterDirectory directory, ClusterSettings saved) {
+    if (saved.directory() != null)
+      return Optional.of(new ClusterDirectory(Path.of(saved.directory())));
+    return Optional.ofNullable(Path.of(saved.snapshots()).getParent())
+        .map(ClusterDirectory::new)
+        .filter(former -> isSelfContained(former, saved))
+        .filter(_ -> Files.isDirectory(directory.getSnapshotDirectory()))
+        .filter(
+            former ->
+                Files.exists(former.getSettingsFile())
+                    || !Files.exists(former.getSnapshotDirectory()));
+  }
+
+  private static boolean usesStore(ClusterDirectory directory, String location) throws IOException {
+    Optional<ClusterSettings> settings = ClusterSettings.readSettings(directory.getSettingsFile());
+    if (settings.isEmpty()) return false;
+    String other = settings.get().snapshots();
+    return other.equals(location)
+        || (Files.exists(Path.of(other))
+            && Files.exists(Path.of(location))
+            && Files.isSameFile(Path.of(other), Path.of(location)));
+  }
+}

@@ -1,0 +1,123 @@
+package dev.weir.runtime.collection;
+
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.state.StateHandle;
+import dev.weir.state.snapshot.RunSet;
+import dev.weir.state.snapshot.SnapshotRoot;
+import dev.weir.state.storage.CorruptObjectException;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNames;
+import dev.weir.state.storage.ObjectNotFoundException;
+import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.table.Table;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Compares what a job's objects should be with a listing of them. It lists each prefix at most
+ * once, so an instance serves one check. Its methods block.
+ */
+public final class ObjectAudit {
+  private final ObjectStore objects;
+  private final Map<String, Map<String, Long>> sizesByPrefix = new HashMap<>();
+
+  /** {@code objects} is the store below the job's prefix. */
+  public ObjectAudit(ObjectStore objects) {
+    this.objects = objects;
+  }
+
+  /** Returns the names of the job's own objects. */
+  public Collection<String> listNames() throws IOException {
+    return listSizes(ObjectNames.DATA_PREFIX).keySet();
+  }
+
+  /**
+   * Returns the cause for each object of {@code manifest}'s state, or of {@code output}, that is
+   * missing or too short, or has a damaged root. It reads the roots, and no table.
+   */
+  public SortedMap<String, IOException> findLosses(
+      CheckpointManifest manifest, List<StagedPart> output) throws IOException {
+    SortedMap<String, IOException> losses = new TreeMap<>();
+    Map<String, Long> minSizes = new TreeMap<>();
+    for (StateHandle handle : manifest.streamHandles().toList()) {
+      if (handle.rootObject() == null) continue;
+      try {
+        addMinSizes(SnapshotRoot.loadRoot(objects, handle), minSizes);
+      } catch (ObjectNotFoundException | CorruptObjectException loss) {
+        losses.put(handle.rootObject(), loss);
+      }
+    }
+    for (StagedPart part : output)
+      minSizes.merge(part.object(), (long) part.offset() + part.length(), Math::max);
+    losses.putAll(findLosses(minSizes));
+    return losses;
+  }
+
+  /** Adds the size that each object needs to hold the tables of {@code root}. */
+  static void addMinSizes(SnapshotRoot root, Map<String, Long> minSizes) {
+    for (Table table : RunSet.listTables(root.runs())) {
+      long endOffset = (long) table.getLocation().offset() + table.getByteCount();
+      minSizes.merge(table.getObjectName(), endOffset, Math::max);
+    }
+  }
+
+  /** A listing may be incomplete during a fault, so a read confirms each loss. */
+  SortedMap<String, IOException> findLosses(Map<String, Long> minSizes) throws IOException {
+    SortedMap<String, IOException> losses = new TreeMap<>();
+    for (Map.Entry<String, Long> entry : minSizes.entrySet()) {
+      if (getListedSize(entry.getKey()) >= entry.getValue()) continue;
+      try {
+        var _ = objects.getRange(entry.getKey(), entry.getValue() - 1, 1);
+      } catch (ObjectNotFoundException | CorruptObjectException loss) {
+        losses.put(entry.getKey(), loss);
+      }
+    }
+    return losses;
+  }
+
+  /** Returns -1 if the listing lacks {@code name}, which may be an object of another job. */
+  long getListedSize(String name) throws IOException {
+    return listSizes(name.substring(0, name.lastIndexOf('/') + 1)).getOrDefault(name, -1L);
+  }
+
+  private Map<String, Long> listSizes(String prefix) throws IOException {
+    Map<String, Long> sizes = sizesByPrefix.get(prefix);
+    if (sizes != null) return sizes;
+    sizes = new TreeMap<>();
+    for (ObjectInfo object : objects.listObjects(prefix))
+      sizes.put(object.name(), object.byteCount());
+    sizesByPrefix.put(prefix, sizes);
+    return sizes;
+  }
+
+  /**
+   * Describes a manifest among {@code names} that no attempt of {@code record} can have stored. A
+   * copy of the record has then continued the job, and needs objects that this one would delete.
+   */
+  public static Optional<String> findLaterManifest(Collection<String> names, JobRecord record) {
+    return names.stream()
+        .filter(ObjectNames::isManifestName)
+        .filter(name -> isLater(name, record))
+        .findFirst()
+        .map(
+            name ->
+                "The snapshot store is ahead of the state: it has %s, and the job's record is at epoch %d. This cluster's metadata is a copy or a backup of one that has continued the job. Use that cluster; or end it, and continue the job in a new cluster with --from-savepoint JOB_ID:CHECKPOINT."
+                    .formatted(JobRecord.getPrefix(record.id()) + name, record.epoch()));
+  }
+
+  /** A first submission that was never accepted leaves a manifest of any number in epoch 0. */
+  private static boolean isLater(String name, JobRecord record) {
+    long epoch = ObjectNames.parseEpoch(name).orElseThrow();
+    long checkpoint = ObjectNames.parseCheckpoint(name).orElseThrow();
+    return epoch > record.epoch()
+        || (epoch > 0 && checkpoint > record.checkpoints().nextCheckpoint() + 1);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.weir.runtime.coordinator.attempt;
+
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.collection.ObjectAudit;
+import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.protocol.Failure;
+import dev.weir.state.storage.CorruptObjectException;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * Checks that the objects of a savepoint exist before it is saved, and likewise those of the first
+ * checkpoint after a submission. Workers may have read only local copies. Runs in the attempt's
+ * event loop.
+ *
+ * <p>A loss ends the attempt. The first snapshots of the next one upload the lost tables again, or
+ * halt the job.
+ */
+record SaveCheck(JobContext job, EventLoop loop, Retrier retrier, AttemptListener listener) {
+  private static final String ACTION = "verify the objects of a checkpoint";
+
+  /** Allows one attempt to store the roots again, and one to store the tables. */
+  private static final int HALT_COUNT = 3;
+
+  /** Runs {@code continuation} if {@code next}, the successor of {@code saved}, may be saved. */
+  void checkObjects(CheckpointManifest saved, CheckpointManifest next, Runnable continuation) {
+    boolean isSavepoint = listener.isSavepoint(next.checkpoint());
+    boolean isResumed = listener.isSubmissionUnsaved();
+    if (!isSavepoint && !isResumed) {
+      continuation.run();
+      return;
+    }
+    loop.runBlocking(
+        () ->
+            retrier.callUntilSuccess(ACTION, () -> findLosses(saved, next, isResumed, isSavepoint)),
+        losses -> {
+          if (losses.isEmpty()) {
+            continuation.run();
+            return;
+          }
+          job.reportSuspects(losses.keySet());
+          String cause = losses.firstEntry().getValue().getMessage();
+          listener.handleFailure(new Failure("Cannot save a checkpoint: " + cause, HALT_COUNT));
+        },
+        thrown -> listener.handleFailure(Failure.classifyFailure(ACTION, thrown)));
+  }
+
+  private SortedMap<String, IOException> findLosses(
+      CheckpointManifest saved, CheckpointManifest next, boolean isResumed, boolean isSavepoint)
+      throws IOException {
+    ObjectAudit audit = new ObjectAudit(job.objects());
+    SortedMap<String, IOException> savedLosses =
+        isResumed ? audit.findLosses(saved, List.of()) : Collections.emptySortedMap();
+    for (IOException loss : savedLosses.values()) {
+      if (loss instanceof CorruptObjectException) throw loss;
+    }
+    return isSavepoint || !savedLosses.isEmpty()
+        ? audit.findLosses(next, next.output())
+        : savedLosses;
+  }
+}

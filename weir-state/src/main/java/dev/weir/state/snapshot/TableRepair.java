@@ -1,0 +1,58 @@
+package dev.weir.state.snapshot;
+
+import dev.weir.state.storage.CorruptObjectException;
+import dev.weir.state.storage.ObjectNotFoundException;
+import dev.weir.state.table.Run;
+import dev.weir.state.table.Table;
+import dev.weir.state.table.TableLocation;
+import dev.weir.state.table.TableReader;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a snapshot from referencing a table that is known to be lost.
+ *
+ * @param namePrefix starts the name of each table that is uploaded again
+ */
+record TableRepair(TableReader reader, SnapshotObjects objects, String namePrefix) {
+  private static final Logger LOG = LoggerFactory.getLogger(TableRepair.class);
+
+  /**
+   * Verifies the tables in suspect objects, uploads the local copy of each one that is missing or
+   * damaged, and returns the replacement of each affected run. It may be repeated after a failure.
+   *
+   * @throws ObjectNotFoundException if a missing table has no intact local copy
+   * @throws CorruptObjectException if a damaged table has no intact local copy
+   */
+  Map<Run, Run> repairRuns(List<Run> runs, Predicate<String> isSuspect) throws IOException {
+    Map<Run, Run> replacements = new HashMap<>();
+    int tableIndex = 0;
+    for (Run run : runs) {
+      Map<TableLocation, TableLocation> newLocations = new HashMap<>();
+      for (Table table : run.getTables()) {
+        tableIndex++;
+        if (!isSuspect.test(table.getObjectName())) continue;
+        try {
+          reader.verifyRemoteTable(table);
+        } catch (ObjectNotFoundException | CorruptObjectException loss) {
+          byte[] copy = reader.readLocalTable(table);
+          if (copy == null) throw loss;
+          LOG.warn("{}; uploading its local copy under a new name", loss.getMessage());
+          newLocations.put(
+              table.getLocation(),
+              objects.storeTable(namePrefix + tableIndex, copy, copy.length, false));
+        }
+      }
+      if (!newLocations.isEmpty()) {
+        replacements.put(
+            run, run.mapLocations(location -> newLocations.getOrDefault(location, location)));
+      }
+    }
+    return replacements;
+  }
+}

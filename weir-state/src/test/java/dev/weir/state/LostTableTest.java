@@ -1,0 +1,87 @@
+package dev.weir.state;
+
+import static dev.weir.state.TestTask.createValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.state.storage.ObjectNotFoundException;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** No snapshot references a table that is known to be missing or damaged. */
+class LostTableTest {
+  private static final long MEMORY_BYTES = 1 << 20;
+
+  @Test
+  void failsSnapshotOfTheNextAttemptAfterALookupHasMissedATable() throws IOException {
+    try (TestStores stores = new TestStores(null, MEMORY_BYTES, 0)) {
+      TestTask task = stores.restoreTask();
+      task.writeHistory(10, 1);
+      String tableObject = stores.takeCheckpoint().rootObject();
+      task.store().registerTimer(5); // The next root is in another object than that table.
+      stores.takeCheckpoint();
+      task.store().reclaimMemory();
+      stores.objects.objects.remove(tableObject);
+      assertThatThrownBy(() -> task.history().getValue(1)).isInstanceOf(UncheckedIOException.class);
+
+      stores.restoreTask();
+      assertThatThrownBy(stores::takeCheckpoint)
+          .isInstanceOf(ObjectNotFoundException.class)
+          .hasMessageContaining(tableObject);
+    }
+  }
+
+  @Test
+  void replacesDamagedObjectsByLocalCopies(@TempDir Path directory) throws IOException {
+    try (TestStores stores = new TestStores(directory, MEMORY_BYTES, 8 * MEMORY_BYTES)) {
+      TestTask task = stores.restoreTask();
+      for (int time = 1; time <= 8; time++) {
+        task.writeValues(2000, time);
+        task.writeHistory(2000, time);
+        stores.takeCheckpoint();
+      }
+      StateHandle intact = stores.takeCheckpoint();
+      List<StateSummary> expected = Snapshots.verifySnapshot(stores.objects, intact);
+      stores.objects.objects.values().forEach(bytes -> bytes[bytes.length / 2] ^= 1);
+      stores.backend.reportSuspectObjects(List.copyOf(stores.objects.objects.keySet()));
+
+      assertThat(Snapshots.verifySnapshot(stores.objects, stores.takeCheckpoint()))
+          .extracting(StateSummary::entryCount)
+          .isEqualTo(expected.stream().map(StateSummary::entryCount).toList());
+      TestTask restored = stores.restoreTask();
+      restored.selectKey(3);
+      assertThat(restored.history().getValue(2)).isEqualTo(createValue(6));
+    }
+  }
+
+  @Test
+  void repeatsReadOfATableAfterOneDamagedResponse() throws IOException {
+    try (TestStores stores = new TestStores(null, MEMORY_BYTES, 0)) {
+      stores.restoreTask().writeHistory(10, 1);
+      StateHandle handle = stores.takeCheckpoint();
+      Set<Object> readOffsets = new HashSet<>(Set.of((long) handle.rootOffset()));
+      ObjectStore unreliable =
+          (ObjectStore)
+              Proxy.newProxyInstance(
+                  ObjectStore.class.getClassLoader(),
+                  new Class<?>[] {ObjectStore.class},
+                  (_, method, arguments) -> {
+                    byte[] bytes = (byte[]) method.invoke(stores.objects, arguments);
+                    if (readOffsets.add(arguments[1])) bytes[0] ^= 1;
+                    return bytes;
+                  });
+
+      assertThat(Snapshots.verifySnapshot(unreliable, handle))
+          .isEqualTo(Snapshots.verifySnapshot(stores.objects, handle));
+      assertThat(readOffsets).hasSizeGreaterThan(1);
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package dev.weir.testkit.verification;
+
+import static dev.weir.testkit.verification.CountingCluster.JOB_NAME;
+import static dev.weir.testkit.verification.CountingCluster.KEY_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.state.snapshot.RunSet;
+import dev.weir.state.snapshot.SnapshotRoot;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.table.Table;
+import dev.weir.testkit.simulation.SimulatedCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A savepoint never changes, and is confirmed only if the snapshot store has all its objects. */
+final class SavedStateTest {
+  private static final long DISK_BYTES = 16 << 20;
+
+  private CountingCluster run;
+
+  @Test
+  void keepsSavepointWhenAnotherVersionStopsBeforeItsFirstCheckpoint() {
+    runScript(
+        0,
+        _ -> {
+          long savepoint = run.stopJob();
+          List<CheckpointRef> savepoints = run.readRecord().checkpoints().savepoints();
+          run.submitJob(JOB_NAME, Map.of(), null, /* minWorkerCount= */ 2);
+          run.cancelJob();
+
+          assertThat(run.stopJob()).isEqualTo(savepoint);
+          assertThat(run.createSavepoint()).isEqualTo(savepoint);
+          assertThat(run.readRecord().checkpoints().savepoints()).isEqualTo(savepoints);
+        });
+  }
+
+  @Test
+  void copyOfMetadataDeletesNothingAfterTheOriginalHasContinued() {
+    runScript(
+        0,
+        objects -> {
+          long savepoint = run.stopJob();
+          SimulatedCluster copy = run.createCopy();
+          run.resumeJob();
+          run.waitForStatus(status -> status.publishedCheckpoint() > savepoint + 10);
+          run.stopJob();
+          run.sleepFor(Duration.ofSeconds(10));
+          List<ObjectInfo> originalObjects = listObjects(objects);
+          run.switchCluster(copy);
+
+          assertThatThrownBy(run::resumeJob).hasMessageContaining("snapshot store is ahead");
+          run.sendRequest(
+              control -> control.deleteSavepoint(JOB_NAME, savepoint).thenApply(_ -> true));
+          run.sleepFor(Duration.ofMinutes(1));
+          assertThat(listObjects(objects)).isEqualTo(originalObjects);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uploadsLostObjectsAgainFromLocalCopies(boolean takesSavepoint) {
+    runScript(
+        DISK_BYTES,
+        objects -> {
+          deleteObjects(objects, listObjects(objects).stream().map(ObjectInfo::name).toList());
+          if (takesSavepoint) {
+            run.stopJob();
+          } else {
+            run.sleepFor(Duration.ofMinutes(1));
+            run.cancelJob();
+          }
+
+          run.switchCluster(run.createCopy());
+          run.addNumbers(KEY_COUNT, 2 * KEY_COUNT, Duration.ofMillis(1));
+          run.resumeJob();
+          run.waitForRows(run.getSink(), 2 * KEY_COUNT);
+        });
+  }
+
+  @Test
+  void refusesSavepointAndHaltsIfLostTableHasNoLocalCopy() {
+    runScript(
+        0,
+        objects -> {
+          String name = findLargestTable(objects).getObjectName();
+          deleteObjects(objects, List.of(name));
+
+          assertThatThrownBy(run::createSavepoint).hasMessageContaining(name);
+          assertThat(waitForHalt().message()).contains(name);
+          assertThatThrownBy(run::stopJob).isInstanceOf(RuntimeException.class);
+          assertThat(run.readRecord().checkpoints().savepoints()).isEmpty();
+        });
+  }
+
+  @Test
+  void refusesSavepointOfCancelledJobThatHasLostATable() {
+    runScript(
+        0,
+        objects -> {
+          run.waitForStatus(status -> status.publishedCheckpoint() == status.latestCheckpoint());
+          run.cancelJob();
+          String name = findLargestTable(objects).getObjectName();
+          deleteObjects(objects, List.of(name));
+
+          assertThatThrownBy(run::stopJob).hasMessageContaining(name);
+          assertThat(run.readRecord().checkpoints().savepoints()).isEmpty();
+        });
+  }
+
+  @Test
+  void haltsWhenACompactionFindsADamagedTable() {
+    runScript(
+        0,
+        objects -> {
+          run.addNumbers(KEY_COUNT, 2 * KEY_COUNT, Duration.ofMinutes(3));
+          run.waitForStatus(status -> status.consumedOffsetCount() > KEY_COUNT + 50);
+          run.sleepFor(Duration.ofMillis(500));
+          List<String> names =
+              listObjects(objects).stream()
+                  .map(ObjectInfo::name)
+                  .filter(name -> name.contains("-bundle-"))
+                  .toList();
+          names.forEach(
+              name -> run.cluster.getStoredObjects().invertContent(getJobPrefix() + name));
+
+          assertThat(waitForHalt().message())
+              .contains("is damaged")
+              .containsAnyOf(names.toArray(String[]::new));
+        });
+  }
+
+  @Test
+  void collectsLaterObjectsAndReportsADamagedSavepoint() {
+    runScript(
+        0,
+        objects -> {
+          long savepoint = run.createSavepoint();
+          String name = run.readRecord().checkpoints().savepoints().getFirst().manifestObject();
+          String tableName = findLargestTable(objects).getObjectName();
+          run.waitForStatus(status -> status.publishedCheckpoint() > savepoint + 2);
+          run.cluster.getStoredObjects().invertContent(getJobPrefix() + name);
+          run.cluster.crashNode("coordinator0", Duration.ofSeconds(1).toNanos());
+
+          JobStatus status =
+              run.waitForStatus(current -> current.publishedCheckpoint() > savepoint + 100);
+          assertThat(status.garbageCollectionFailure()).contains(name);
+          assertThat(listObjects(objects))
+              .extracting(ObjectInfo::name)
+              .contains(name, tableName)
+              .hasSizeLessThan(10);
+        });
+  }
+
+  private void runScript(long diskBudgetBytes, Consumer<ObjectStore> script) {
+    try (CountingCluster opened = new CountingCluster(diskBudgetBytes)) {
+      run = opened;
+      run.runScript(
+          () -> {
+            run.sleepFor(Duration.ofSeconds(5));
+            script.accept(run.cluster.getStoredObjects().withPrefix(getJobPrefix()));
+          });
+    }
+  }
+
+  private String getJobPrefix() {
+    return JobRecord.getPrefix(run.readRecord().id());
+  }
+
+  private JobStatus waitForHalt() {
+    return run.waitForStatus(status -> status.state() == JobState.HALTED);
+  }
+
+  private Table findLargestTable(ObjectStore objects) {
+    try {
+      CheckpointManifest manifest =
+          CheckpointManifest.FORMAT.readDocument(
+              objects, run.readRecord().checkpoints().saved().manifestObject());
+      SnapshotRoot root =
+          SnapshotRoot.loadRoot(objects, manifest.streamHandles().findFirst().orElseThrow());
+      return RunSet.listTables(root.runs()).stream()
+          .max(Comparator.comparingInt(Table::getByteCount))
+          .orElseThrow();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static List<ObjectInfo> listObjects(ObjectStore objects) {
+    try {
+      return objects.listObjects("data/");
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static void deleteObjects(ObjectStore objects, List<String> names) {
+    try {
+      objects.deleteObjects(names);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}
