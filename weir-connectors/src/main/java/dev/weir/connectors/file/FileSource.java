@@ -63,8 +63,21 @@ public final class FileSource<T> implements Source<T> {
     List<FilePosition> savedFiles =
         savedPositions.stream().map(FilePosition::parseDetails).toList();
     checkFileNames(listFiles(directory -> isAddedOutput(directory, savedFiles)), savedFiles);
-    for (FilePosition savedFile : savedFiles) verifyFile(savedFile);
+    for (int index = 0; index < savedFiles.size(); index++) {
+      InputFile file = verifyFile(savedFiles.get(index));
+      // An upgrade may read other fields.
+      if (!savedPositions.get(index).isFinished()) checkHeader(file, savedFiles.get(index));
+    }
     return savedPositions;
+  }
+
+  private void checkHeader(InputFile file, FilePosition savedFile) throws IOException {
+    ByteSource bytes = file.openBytes();
+    try {
+      var _ = file.restoreText(bytes, format, savedFile);
+    } finally {
+      bytes.releaseResources();
+    }
   }
 
   @Override
@@ -74,12 +87,7 @@ public final class FileSource<T> implements Source<T> {
       InputFile file = verifyFile(savedFile);
       if (savedFile.headerPosition() != FilePosition.UNKNOWN_HEADER
           || checkedFileNames.contains(savedFile.fileName())) continue;
-      ByteSource bytes = file.openBytes();
-      try {
-        var _ = file.restoreText(bytes, format, savedFile);
-      } finally {
-        bytes.releaseResources();
-      }
+      checkHeader(file, savedFile);
       checkedFileNames.add(savedFile.fileName());
     }
   }
@@ -175,7 +183,10 @@ public final class FileSource<T> implements Source<T> {
           "Input directory %s has no file with the extension %s."
               .formatted(inputPath, InputFile.KNOWN_EXTENSIONS));
     }
-    for (Path path : paths) checkFileType(path);
+    for (Path path : paths) {
+      checkFileName(path);
+      checkFileType(path);
+    }
     List<PartitionPosition> positions;
     try {
       positions =
@@ -203,6 +214,14 @@ public final class FileSource<T> implements Source<T> {
       IOException failure = InputFile.convertReadFailure(path, exception);
       throw new UncheckedIOException(failure.getMessage(), failure);
     }
+  }
+
+  /** A position saves the name as text, in which the JVM has replaced each undecodable byte. */
+  private void checkFileName(Path path) {
+    if (!getFileName(path).contains("\uFFFD")) return;
+    throw new JobHaltedException(
+        "The name of the input file %s is not valid %s, the encoding of the worker's locale. Rename the file."
+            .formatted(path, System.getProperty("native.encoding")));
   }
 
   /** Another kind of entry is refused, because skipping it could skip input. */

@@ -43,6 +43,27 @@ class FileSourceTest {
   @TempDir Path directory;
 
   @Test
+  void refusesSavedPositionsIfTheHeaderLacksAFieldOfAnUpgrade() throws IOException {
+    Path file = Files.writeString(directory.resolve("input.csv"), "id,note\n1,a\n");
+    List<PartitionPosition> positions =
+        new FileSource<>(file, TestFormats.ID_AND_NOTE).discoverPartitions(List.of());
+
+    SourceDriver.assertRefused(file, positions, "amount");
+  }
+
+  /** Only a shell can create a name that is not valid in this JVM's encoding. */
+  @Test
+  void refusesFileNameThatCannotBeDecoded() throws Exception {
+    Process process =
+        new ProcessBuilder("bash", "-c", "echo id,amount > $'m\\374nchen.csv'")
+            .directory(directory.toFile())
+            .start();
+    assertThat(process.waitFor()).isZero();
+
+    SourceDriver.assertRefused(directory, List.of(), "the encoding of the worker's locale");
+  }
+
+  @Test
   void numbersPartitionsInFileNameOrder() throws IOException {
     Files.writeString(directory.resolve("b c.CSV"), "Title\namount;id\n\n5;2\n;\n6;3");
     Files.writeString(directory.resolve("a.jsonl"), "\ufeff\n{\"id\":1}\r\n \t\r\n{?\r\n");
