@@ -20,13 +20,14 @@ import org.junit.jupiter.api.Test;
 
 /** Checks the classes and the flags that a job gets from the processes that run it. */
 class JobEnvironmentTest extends ProcessTest {
+  private static final String START_CLUSTER =
+      "cluster start --directory cluster --workers 1 --coordinators 1 --worker-cores 2 --worker-memory 1g";
   private static final String RUN_COUNTING = "run " + COUNTING_JOB + " --directory state";
 
   @Test
   void givesEachJobItsOwnClassesAndFlags() throws Exception {
     CountingJobFiles.writeJar(directory, CountingRateJob.class, "rate.jar", "Counting");
-    weir.runCommand(
-        "cluster start --directory cluster --workers 1 --coordinators 1 --worker-cores 2 --worker-memory 1g");
+    weir.runCommand(START_CLUSTER);
     String submit = "submit rate --cluster cluster --jar rate.jar --checkpoint-interval 200ms ";
     weir.runCommand(submit + "--name first --output output --rate 10");
     waitForProgress(output);
@@ -42,6 +43,17 @@ class JobEnvironmentTest extends ProcessTest {
     assertThat(readDistinctRows(directory.resolve("second"))).containsExactly(row.formatted(99));
     weir.tryCommand("upgrade first --cluster cluster --output second --wait")
         .assertFailure(2, "--wait is a flag of weir upgrade");
+  }
+
+  @Test
+  void refusesJarThatTheCoordinatorsHeapCannotHold() throws Exception {
+    weir.addEnvironment(Map.of("WEIR_JAVA_OPTIONS", "-Xms64m -Xmx128m -XX:ActiveProcessorCount=2"));
+    weir.runCommand(START_CLUSTER);
+    weir.addEnvironment(Map.of("WEIR_JAVA_OPTIONS", "-Xmx1g -XX:ActiveProcessorCount=2"));
+    CountingJobFiles.addLibrary(directory.resolve("counting.jar"), 70 << 20);
+
+    weir.tryCommand("submit " + COUNTING_JOB + " --cluster cluster")
+        .assertFailure(2, "the coordinator's heap");
   }
 
   private static Set<String> readDistinctRows(Path outputDirectory) throws IOException {

@@ -29,6 +29,7 @@ import io.javalin.http.Handler;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** The routes of docs/http-api.md. Until a coordinator is attached, they answer 503. */
 public final class ApiRoutes {
   static final String PREFIX = "/api/v1";
+  private static final int HEAP_BYTES_PER_JAR_BYTE = 5;
   static final int MAX_JSON_BYTES = 32 << 20;
 
   /** Starts an operation, whose result is the response. */
@@ -196,9 +198,10 @@ public final class ApiRoutes {
     return submission;
   }
 
-  private void storeJar(Context context) throws IOException {
+  /** One jar at a time is on the heap, in up to three copies. */
+  private synchronized void storeJar(Context context) throws IOException {
     String objectName = getJarObjectName(context);
-    JobJar jar = new JobJar(readBody(context, JobJar.MAX_BYTES));
+    JobJar jar = new JobJar(readJar(context));
     if (!jar.getObjectName().equals(objectName)) {
       throw new ConfigurationException(
           "The body's SHA-256 gives the name %s, not %s"
@@ -206,6 +209,20 @@ public final class ApiRoutes {
     }
     jar.storeJar(objects);
     sendJson(context, null);
+  }
+
+  private static byte[] readJar(Context context) throws IOException {
+    long byteCount = context.req().getContentLengthLong();
+    int maxByteCount =
+        (int)
+            Math.min(JobJar.MAX_BYTES, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_JAR_BYTE);
+    if (byteCount <= maxByteCount || byteCount > JobJar.MAX_BYTES)
+      return readBody(context, maxByteCount);
+    // A client reads the response only after it has sent the body.
+    context.bodyInputStream().transferTo(OutputStream.nullOutputStream());
+    throw new ConfigurationException(
+        "The jar has %d MiB, and the coordinator's heap suffices for %d MiB. Start the coordinators with WEIR_JAVA_OPTIONS=-Xmx2g."
+            .formatted(Math.ceilDiv(byteCount, 1 << 20), maxByteCount >> 20));
   }
 
   private void sendJar(Context context) throws IOException {

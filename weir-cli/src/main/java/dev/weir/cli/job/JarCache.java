@@ -1,14 +1,17 @@
 package dev.weir.cli.job;
 
-import dev.weir.cli.job.JarJobLoader.JarFetcher;
 import dev.weir.runtime.storage.DurableFiles;
+import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.CorruptObjectException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ref.Cleaner;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,18 +27,28 @@ final class JarCache {
   private static final Logger LOG = LoggerFactory.getLogger(JarCache.class);
   private static final Cleaner CLEANER = Cleaner.create();
 
-  private final JarFetcher fetcher;
+  /** Where a jar goes if the cache disk is full: Linux's directory in memory, or any other. */
+  private static final List<Path> FALLBACK_DIRECTORIES =
+      List.of(Path.of("/dev/shm"), Path.of(System.getProperty("java.io.tmpdir")));
+
+  /** Reads a jar in the snapshot store. */
+  @FunctionalInterface
+  interface JarSource {
+    void streamJar(String objectName, ContentObjects.PartWriter writer) throws IOException;
+  }
+
+  private final JarSource source;
   private final Path directory;
   private final Map<Path, Integer> loaderCountsByFile = new HashMap<>();
 
-  JarCache(JarFetcher fetcher, Path directory) {
-    this.fetcher = fetcher;
+  JarCache(JarSource source, Path directory) {
+    this.source = source;
     this.directory = directory;
   }
 
   /** Returns a new loader of the jar {@code objectName}. Blocks. */
   synchronized JarClassLoader createClassLoader(String objectName) throws IOException {
-    Path file = cacheJar(JobJar.checkObjectName(objectName));
+    Path file = findOrFetchJar(JobJar.checkObjectName(objectName));
     JarClassLoader loader = new JarClassLoader(file);
     loaderCountsByFile.merge(file, 1, Integer::sum);
     CLEANER.register(loader, () -> releaseFile(file));
@@ -45,6 +58,66 @@ final class JarCache {
   private synchronized void releaseFile(Path file) {
     if (loaderCountsByFile.merge(file, -1, Integer::sum) > 0) return;
     loaderCountsByFile.remove(file);
+    deleteFile(file);
+  }
+
+  private Path findOrFetchJar(String objectName) throws IOException {
+    Path file = directory.resolve(objectName);
+    if (Files.exists(file) && matchesName(file, objectName)) return file;
+    try {
+      Path fetchedFile = fetchJar(objectName, DurableFiles.getParent(file));
+      return Files.move(fetchedFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (UncheckedIOException cacheFailure) {
+      for (Path fallbackDirectory : FALLBACK_DIRECTORIES) {
+        if (!Files.isDirectory(fallbackDirectory)) continue;
+        try {
+          Path fetchedFile = fetchJar(objectName, fallbackDirectory);
+          fetchedFile.toFile().deleteOnExit();
+          return fetchedFile;
+        } catch (UncheckedIOException failure) {
+          LOG.debug("Cannot write a jar to {}", fallbackDirectory, failure);
+        }
+      }
+      throw new IOException(
+          "Cannot write the job's jar to %s: %s".formatted(file, cacheFailure.getMessage()),
+          cacheFailure);
+    }
+  }
+
+  /** Returns a new, private file. Throws {@link UncheckedIOException} if it cannot be written. */
+  private Path fetchJar(String objectName, Path parent) throws IOException {
+    Path file = createFile(parent);
+    try {
+      source.streamJar(objectName, (offset, bytes) -> writePart(file, offset, bytes));
+      if (matchesName(file, objectName)) return file;
+      throw new CorruptObjectException(objectName, "its SHA-256 differs from its name");
+    } catch (IOException | RuntimeException failure) {
+      deleteFile(file);
+      throw failure;
+    }
+  }
+
+  private static Path createFile(Path parent) {
+    try {
+      if (!Files.isDirectory(parent)) DurableFiles.createPrivateDirectory(parent);
+      return Files.createTempFile(parent, "weir-", ".jar");
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static void writePart(Path file, long offset, byte[] bytes) {
+    try {
+      Files.write(
+          file,
+          bytes,
+          offset == 0 ? StandardOpenOption.TRUNCATE_EXISTING : StandardOpenOption.APPEND);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static void deleteFile(Path file) {
     try {
       Files.deleteIfExists(file);
     } catch (IOException exception) {
@@ -52,19 +125,7 @@ final class JarCache {
     }
   }
 
-  private Path cacheJar(String objectName) throws IOException {
-    Path file = directory.resolve(objectName);
-    if (Files.exists(file) && matchesName(Files.readAllBytes(file), objectName)) return file;
-    byte[] content = fetcher.fetchJar(objectName);
-    if (!matchesName(content, objectName)) {
-      throw new CorruptObjectException(objectName, "its SHA-256 differs from its name");
-    }
-    DurableFiles.createPrivateDirectory(DurableFiles.getParent(file));
-    Path temporaryFile = Files.write(directory.resolve(objectName + ".tmp"), content);
-    return Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  private static boolean matchesName(byte[] content, String objectName) {
-    return new JobJar(content).getObjectName().equals(objectName);
+  private static boolean matchesName(Path file, String objectName) throws IOException {
+    return objectName.contains(ContentObjects.computeDigest(file));
   }
 }

@@ -7,6 +7,8 @@ import dev.weir.api.Pipeline;
 import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobLoader;
+import dev.weir.state.storage.ContentObjects;
+import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -35,7 +37,16 @@ public final class JarJobLoader implements JobLoader {
   private final Map<String, JarClassLoader> loadersByObjectName = new ConcurrentHashMap<>();
 
   public JarJobLoader(JarFetcher fetcher, Path cacheDirectory) {
-    this(new JarCache(fetcher, cacheDirectory));
+    this(
+        new JarCache(
+            (name, writer) -> writer.writePart(0, fetcher.fetchJar(name)), cacheDirectory));
+  }
+
+  /** Returns a loader that never holds a whole jar of {@code objects} on the heap. */
+  public static JarJobLoader createForStore(ObjectStore objects, Path cacheDirectory) {
+    return new JarJobLoader(
+        new JarCache(
+            (name, writer) -> ContentObjects.streamContent(objects, name, writer), cacheDirectory));
   }
 
   private JarJobLoader(JarCache cache) {

@@ -13,7 +13,6 @@ import dev.weir.runtime.worker.WorkerSettings;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StateSettings;
 import dev.weir.state.TieredStateBackend;
-import dev.weir.state.storage.ContentObjects;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;
@@ -82,8 +81,7 @@ public final class WorkerOptions {
             platform,
             settings,
             backend,
-            new JarJobLoader(
-                jar -> ContentObjects.readContent(platform.objects(), jar), localDirectory),
+            JarJobLoader.createForStore(platform.objects(), localDirectory),
             new LocalMachineProbe(localDirectory));
     worker.start();
     return worker;

@@ -7,11 +7,15 @@ import dev.weir.api.Job;
 import dev.weir.cli.testing.CountingJob;
 import dev.weir.cli.testing.CountingJobFiles;
 import dev.weir.cli.testing.Weir;
+import dev.weir.runtime.storage.DirectoryObjectStore;
+import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.CorruptObjectException;
+import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -102,6 +106,36 @@ class JarJobLoaderTest {
     assertThat(file).exists();
     scopes.clear();
     collectGarbageUntil(() -> !Files.exists(file));
+  }
+
+  @Test
+  void loadsJarThatTheCacheDirectoryCannotHold() throws IOException {
+    Files.writeString(directory.resolve("jars"), "not a directory");
+    assertThat(loadClass(createLoader(jar.getContent())).getName())
+        .isEqualTo(CountingJob.class.getName());
+  }
+
+  @Test
+  void fetchesLargeJarInPartsFromItsIntactCopy() throws IOException {
+    Path jarFile = CountingJobFiles.writeJar(directory);
+    CountingJobFiles.addLibrary(jarFile, 20 << 20);
+    jar = JobJar.readJar(jarFile);
+    ObjectStore objects = new DirectoryObjectStore(directory.resolve("snapshots"));
+    objects.putObject(ContentObjects.getCopyPrefix(jar.getObjectName()) + "0", new byte[21 << 20]);
+    jar.storeJar(objects);
+    ObjectStore boundedObjects =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (_, method, arguments) -> {
+                  Object result = method.invoke(objects, arguments);
+                  if (result instanceof byte[] bytes) assertThat(bytes.length).isLessThan(8 << 20);
+                  return result;
+                });
+
+    assertThat(loadClass(JarJobLoader.createForStore(boundedObjects, directory)).getName())
+        .isEqualTo(CountingJob.class.getName());
   }
 
   private static void collectGarbageUntil(BooleanSupplier condition) throws Exception {

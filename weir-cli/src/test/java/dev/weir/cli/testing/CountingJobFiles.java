@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.LongStream;
@@ -42,6 +46,15 @@ public final class CountingJobFiles {
       }
     }
     return jarFile;
+  }
+
+  /** Adds {@code byteCount} incompressible bytes to a jar. */
+  public static void addLibrary(Path jarFile, int byteCount) throws IOException {
+    byte[] library = new byte[byteCount];
+    new Random(1).nextBytes(library);
+    try (FileSystem jar = FileSystems.newFileSystem(jarFile, Map.of("noCompression", true))) {
+      Files.write(jar.getPath("library.bin"), library);
+    }
   }
 
   /** Returns the published checkpoints' directories in order. */

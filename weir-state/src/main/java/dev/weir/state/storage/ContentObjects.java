@@ -1,10 +1,15 @@
 package dev.weir.state.storage;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -15,12 +20,38 @@ import java.util.function.Supplier;
 public final class ContentObjects {
   private static final String COPY_SUFFIX = "-copies/";
 
+  private static final int PART_BYTES = 4 << 20;
+
+  /** Receives content in order. An {@code offset} of 0 begins it anew. */
+  @FunctionalInterface
+  public interface PartWriter {
+    void writePart(long offset, byte[] bytes);
+  }
+
+  @FunctionalInterface
+  private interface CopyReader<T> {
+    T readCopy(ObjectInfo copy) throws IOException;
+  }
+
   private ContentObjects() {}
 
   /** Returns the SHA-256 of {@code content} in hex. */
   public static String computeDigest(byte[] content) {
+    return HexFormat.of().formatHex(createDigest().digest(content));
+  }
+
+  /** Returns the SHA-256 of a file in hex. */
+  public static String computeDigest(Path file) throws IOException {
+    MessageDigest digest = createDigest();
+    try (OutputStream output = new DigestOutputStream(OutputStream.nullOutputStream(), digest)) {
+      Files.copy(file, output);
+    }
+    return HexFormat.of().formatHex(digest.digest());
+  }
+
+  private static MessageDigest createDigest() {
     try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException("Every JDK provides SHA-256", exception);
     }
@@ -51,24 +82,59 @@ public final class ContentObjects {
 
   /** Returns content that matches {@code name}. */
   public static byte[] readContent(ObjectStore objects, String name) throws IOException {
+    Optional<byte[]> content =
+        readAnyCopy(objects, name, copy -> readVerified(objects, copy.name(), name));
+    // Earlier revisions stored it under its logical name.
+    return content.isPresent() ? content.get() : readVerified(objects, name, name);
+  }
+
+  /** Passes content that matches {@code name} to {@code writer}, without holding all of it. */
+  public static void streamContent(ObjectStore objects, String name, PartWriter writer)
+      throws IOException {
+    CopyReader<ObjectInfo> reader = copy -> streamVerified(objects, copy, name, writer);
+    if (readAnyCopy(objects, name, reader).isEmpty())
+      writer.writePart(0, readVerified(objects, name, name));
+  }
+
+  /** Returns the result for the first intact copy. It is empty if {@code name} has no copy. */
+  private static <T> Optional<T> readAnyCopy(ObjectStore objects, String name, CopyReader<T> reader)
+      throws IOException {
     IOException copyFailure = null;
     for (ObjectInfo copy : objects.listObjects(getCopyPrefix(name))) {
       try {
-        return readVerified(objects, copy.name(), name);
+        return Optional.of(reader.readCopy(copy));
       } catch (ObjectNotFoundException | CorruptObjectException exception) {
         if (!(copyFailure instanceof ObjectNotFoundException)) copyFailure = exception;
       }
     }
     if (copyFailure != null) throw copyFailure;
-    return readVerified(objects, name, name); // Earlier revisions stored it under its logical name.
+    return Optional.empty();
+  }
+
+  private static ObjectInfo streamVerified(
+      ObjectStore objects, ObjectInfo copy, String name, PartWriter writer) throws IOException {
+    MessageDigest digest = createDigest();
+    for (long offset = 0; offset < copy.byteCount(); offset += PART_BYTES) {
+      byte[] part =
+          objects.getRange(
+              copy.name(), offset, (int) Math.min(PART_BYTES, copy.byteCount() - offset));
+      digest.update(part);
+      writer.writePart(offset, part);
+    }
+    checkDigest(HexFormat.of().formatHex(digest.digest()), copy.name(), name);
+    return copy;
   }
 
   private static byte[] readVerified(ObjectStore objects, String storedName, String name)
       throws IOException {
     byte[] content = objects.getObject(storedName);
-    if (!name.contains(computeDigest(content))) {
-      throw new CorruptObjectException(storedName, "its SHA-256 differs from its name");
-    }
+    checkDigest(computeDigest(content), storedName, name);
     return content;
+  }
+
+  private static void checkDigest(String digest, String storedName, String name)
+      throws CorruptObjectException {
+    if (!name.contains(digest))
+      throw new CorruptObjectException(storedName, "its SHA-256 differs from its name");
   }
 }
