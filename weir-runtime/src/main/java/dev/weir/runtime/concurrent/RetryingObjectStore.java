@@ -36,6 +36,16 @@ public record RetryingObjectStore(ObjectStore store, Scheduler scheduler) implem
    * damaged object, are answers and are thrown at once.
    */
   public static <T> T callThroughOutage(Scheduler scheduler, IoCall<T> call) throws IOException {
+    return repeatCall(scheduler, call, /* hasTimeout= */ true);
+  }
+
+  /** Is like {@link #callThroughOutage}, but only logs the failure after each {@link #TIMEOUT}. */
+  public static <T> T callUntilAnswered(Scheduler scheduler, IoCall<T> call) throws IOException {
+    return repeatCall(scheduler, call, /* hasTimeout= */ false);
+  }
+
+  private static <T> T repeatCall(Scheduler scheduler, IoCall<T> call, boolean hasTimeout)
+      throws IOException {
     long deadlineNanos = 0;
     for (int failureCount = 1; ; failureCount++) {
       try {
@@ -50,7 +60,11 @@ public record RetryingObjectStore(ObjectStore store, Scheduler scheduler) implem
           deadlineNanos = scheduler.getNanos() + TIMEOUT.toNanos();
           LOG.warn("{}; retrying for {} s", failure.getMessage(), TIMEOUT.toSeconds());
         }
-        if (scheduler.getNanos() - deadlineNanos >= 0) throw failure;
+        if (scheduler.getNanos() - deadlineNanos >= 0) {
+          if (hasTimeout) throw failure;
+          deadlineNanos = scheduler.getNanos() + TIMEOUT.toNanos();
+          LOG.error("{}; still retrying", failure.getMessage());
+        }
       }
       scheduler.sleepFor(Backoff.computeDelay(failureCount, MAX_DELAY));
     }

@@ -12,6 +12,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares the parameters and the graph that this process has built with the saved ones. */
 final class DefinitionCheck {
@@ -26,20 +27,18 @@ final class DefinitionCheck {
   /**
    * Describes the first parameter of {@code job} that differs from {@code shape}.
    *
-   * @param isSameDefinition whether the jar and the flags are those with which {@code shape} was
-   *     saved. Before manifest version 5, only that shows that a parameter's text is unchanged.
+   * @param savedTexts what the parameters of {@code shape} were parsed from, or null if unknown
    */
   static Optional<String> findChangedParameter(
-      JobShape shape, JobCatalog.LoadedJob job, boolean isSameDefinition) {
+      JobShape shape, @Nullable Map<String, String> savedTexts, JobCatalog.LoadedJob job) {
     SortedSet<String> names = new TreeSet<>(shape.parameters().keySet());
     names.addAll(job.parameters().keySet());
-    Map<String, String> savedTexts = shape.parameterTexts();
     for (String name : names) {
       String savedValue = shape.parameters().getOrDefault(name, ABSENT);
       String value = job.parameters().getOrDefault(name, ABSENT);
       String text = job.parameterTexts().getOrDefault(name, ABSENT);
       String savedText = savedTexts == null ? savedValue : savedTexts.getOrDefault(name, ABSENT);
-      boolean isSameText = savedTexts == null ? isSameDefinition : text.equals(savedText);
+      boolean isSameText = savedTexts != null && text.equals(savedText);
       boolean hasIdentity =
           IDENTITY_PATTERN.matcher(value).results().anyMatch(hash -> !text.contains(hash.group()));
       boolean isUnchanged =
@@ -70,7 +69,7 @@ final class DefinitionCheck {
     List<String> preparedGraph = shape.graph();
     if (preparedGraph == null) return;
     Optional<String> difference =
-        findChangedParameter(shape, job, true)
+        findChangedParameter(shape, shape.parameterTexts(), job)
             .or(() -> findChangedNode(preparedGraph, job.plan().describeNodes()));
     if (difference.isEmpty()) return;
     throw new ConfigurationException(

@@ -240,9 +240,13 @@ final class JobPreparer {
    * address in a first submission may be wrong, and a running job repeats its own preparation.
    */
   private <T> T callServer(Retrier.IoCall<T> call) throws IOException {
-    return command.isSubmission() && command.job().configuration() != null
-        ? RetryingObjectStore.callThroughOutage(platform.scheduler(), call)
-        : call.call();
+    if (!command.isSubmission() || command.job().configuration() == null) return call.call();
+    // weir run recovers from a crash by a submission, and a recovery has no time limit.
+    boolean isRecovery =
+        !command.allowsNewParameters() && command.job().needsAttempt() && isSameDefinition();
+    return isRecovery
+        ? RetryingObjectStore.callUntilAnswered(platform.scheduler(), call)
+        : RetryingObjectStore.callThroughOutage(platform.scheduler(), call);
   }
 
   private void checkCompatibility(
@@ -285,27 +289,29 @@ final class JobPreparer {
     Map<String, JobShape.StreamKey> savedKeys = saved.shape().streamKeys();
     if (savedKeys == null) {
       boolean needsKeys = hasStagedOutput || graph.sink().isOrderedPerShard();
-      savedKeys = StreamUpgrade.describeKeys(needsKeys ? loadPreviousGraph() : graph);
+      savedKeys =
+          StreamUpgrade.describeKeys(
+              (needsKeys ? loadPreviousJob().orElse(job) : job).plan().getGraph());
     }
     if (hasStagedOutput) StreamUpgrade.checkStagedOutput(saved.shape(), savedKeys, graph);
     return StreamUpgrade.continueKeys(savedKeys, graph);
   }
 
   /**
-   * Before manifest version 5, only the job's code has the keys of its streams. If that code cannot
-   * be loaded, the new version is the only one that can continue the job.
+   * Before manifest version 5, only the job's code has its stream keys and parameter texts. The
+   * result is empty if that code cannot be loaded, so that only a new version can continue the job.
    */
-  private JobGraph loadPreviousGraph() throws IOException {
-    if (isSameDefinition()) return job.plan().getGraph();
+  private Optional<JobCatalog.LoadedJob> loadPreviousJob() throws IOException {
+    if (isSameDefinition()) return Optional.of(job);
     try {
-      return loadJob(Objects.requireNonNull(command.job().configuration())).plan().getGraph();
+      return Optional.of(loadJob(Objects.requireNonNull(command.job().configuration())));
     } catch (RuntimeException failure) {
-      LOG.warn("Cannot compare the stream keys of job {}", command.job().name(), failure);
-      return job.plan().getGraph();
+      LOG.warn("Cannot load the previous version of job {}", command.job().name(), failure);
+      return Optional.empty();
     }
   }
 
-  private void checkDefinition(JobShape shape) {
+  private void checkDefinition(JobShape shape) throws IOException {
     if (!command.isSubmission()) DefinitionCheck.checkSameJob(shape, job, workerName);
     if (command.allowsNewParameters()) return;
     if (!shape.jobType().equals(job.jobType())) {
@@ -313,11 +319,15 @@ final class JobPreparer {
           "The saved state belongs to the job %s, not %s"
               .formatted(shape.jobType(), job.jobType()));
     }
-    Optional<String> change = DefinitionCheck.findChangedParameter(shape, job, isSameDefinition());
+    Map<String, String> savedTexts = shape.parameterTexts();
+    if (savedTexts == null)
+      savedTexts = loadPreviousJob().map(JobCatalog.LoadedJob::parameterTexts).orElse(null);
+    Optional<String> change = DefinitionCheck.findChangedParameter(shape, savedTexts, job);
     if (change.isEmpty()) return;
     // The parameters may return to those of the last checkpoint.
-    if (saved != null && DefinitionCheck.findChangedParameter(saved.shape(), job, false).isEmpty())
-      return;
+    if (saved != null
+        && DefinitionCheck.findChangedParameter(saved.shape(), saved.shape().parameterTexts(), job)
+            .isEmpty()) return;
     throw new ConfigurationException(
         change.get()
             + " Parameters change only through a savepoint: weir stop, then weir resume. Under weir run, add --upgrade after SIGTERM or a halt.");

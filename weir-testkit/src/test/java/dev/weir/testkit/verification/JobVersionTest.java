@@ -32,6 +32,7 @@ import dev.weir.testkit.simulation.SimulatedSink;
 import dev.weir.testkit.simulation.SimulatedSource;
 import java.io.IOError;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -41,6 +42,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -82,6 +84,7 @@ final class JobVersionTest {
 
   private final EventLoop loop = new EventLoop(1, false);
   private final List<BiConsumer<Pipeline, JobArguments>> versions = new ArrayList<>();
+  private final List<WeakReference<JobDefinition>> loadedDefinitions = new ArrayList<>();
   private ClusterClient client;
   private SimulatedSource<Long> source;
   private SimulatedSource<Long> otherSource;
@@ -358,6 +361,31 @@ final class JobVersionTest {
         });
   }
 
+  @Test
+  void releasesTheCodeOfReplacedVersionsAndEndedJobsOnAllWorkers() {
+    runScript(
+        () -> {
+          submitJob(addSumVersion("total", Codecs.LONG));
+          upgradeJob(addSumVersion("total", Codecs.LONG));
+          addPartition(source);
+          assertThat(countReachableDefinitions()).isEqualTo(WORKER_COUNT);
+
+          stopJob();
+          loop.sleepFor(TIMEOUT.toNanos());
+          assertThat(countReachableDefinitions()).isZero();
+        });
+  }
+
+  private long countReachableDefinitions() {
+    System.gc();
+    return loadedDefinitions.stream()
+        .map(WeakReference::get)
+        .filter(Objects::nonNull)
+        .mapToInt(System::identityHashCode)
+        .distinct()
+        .count();
+  }
+
   private <T> List<T> rotateByBuild(List<T> elements) {
     List<T> rotated = new ArrayList<>(elements);
     Collections.rotate(rotated, buildCount);
@@ -440,7 +468,8 @@ final class JobVersionTest {
       sink = cluster.addSink(new SimulatedSink.Settings(2, false, 1));
       otherSink = cluster.addSink(new SimulatedSink.Settings(2, false, 1));
       cluster.startNodes(
-          (_, arguments) -> {
+          (definition, arguments) -> {
+            loadedDefinitions.add(new WeakReference<>(definition));
             buildCount++;
             Pipeline pipeline = new Pipeline(createOrderedSink(sink));
             versions

@@ -1,0 +1,216 @@
+package dev.weir.runtime.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.weir.api.JobArguments;
+import dev.weir.api.KeyedFunction;
+import dev.weir.api.Pipeline;
+import dev.weir.api.codec.Codecs;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.RowFormat;
+import dev.weir.api.sink.Sink;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.Source;
+import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.RecordJson;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.platform.Scheduler;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.storage.DirectoryObjectStore;
+import dev.weir.state.KeyGroups;
+import dev.weir.state.StateHandle;
+import dev.weir.state.storage.ContentObjects;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Prepares a job whose manifest is of version 2, and whose checkpoint 1 is unpublished. */
+final class JobPreparerTest {
+  private static final String JOB_ID = "id";
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  @TempDir Path directory;
+  private Platform platform;
+  private ObjectStore jobObjects;
+  private JobRecord record;
+  private ObjectNode manifestJson;
+  private long nowNanos;
+  private long outageEndNanos;
+
+  @BeforeEach
+  void saveOldCheckpoint() throws IOException {
+    Scheduler scheduler =
+        createStub(
+            Scheduler.class,
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "sleepFor" -> nowNanos += ((Duration) arguments[0]).toNanos();
+                  case "getNanos", "getEpochMillis" -> nowNanos;
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
+    platform = new Platform(scheduler, null, null, new DirectoryObjectStore(directory), null);
+    jobObjects = platform.objects().withPrefix(JobRecord.getPrefix(JOB_ID));
+    record = JobRecord.createEmpty("job", JOB_ID, 1);
+    CheckpointRef restorePoint = prepareJob(Map.of(), null);
+    manifestJson =
+        (ObjectNode)
+            JSON.readTree(
+                RecordJson.encodeRecord(
+                    CheckpointManifest.FORMAT.readDocument(
+                        jobObjects, restorePoint.manifestObject())));
+    manifestJson.put("checkpoint", 1);
+    for (String name :
+        List.of("parameterTexts", "graph", "streamKeys", "earlierValueSchemas", "expiry")) {
+      for (JsonNode parent : manifestJson.findParents(name)) ((ObjectNode) parent).remove(name);
+    }
+    jobObjects.putObject(
+        "data/old-manifest", CheckpointManifest.FORMAT.encodeDocument(decodeManifest()));
+    record =
+        record
+            .withConfiguration(storeConfiguration(Map.of()))
+            .withCheckpoints(
+                CheckpointLog.EMPTY.withSaved(decodeManifest().createRef("data/old-manifest", 0)));
+  }
+
+  @Test
+  void readsNoStateRootInATrial() throws IOException {
+    StateHandle collectedHandle =
+        new StateHandle(KeyGroups.getRange(0, 1), "data/collected", 0, 0, 1, 1, 1);
+    ((ObjectNode) manifestJson.at("/operators/0"))
+        .putArray("handles")
+        .add(JSON.readTree(RecordJson.encodeRecord(collectedHandle)));
+
+    assertThat(prepareJob(Map.of("note", "new"), decodeManifest()))
+        .isEqualTo(record.checkpoints().saved());
+  }
+
+  @Test
+  void takesTheSavedStreamKeysFromThePreviousCode() {
+    assertThatThrownBy(() -> prepareJob(Map.of("stream-kind", "appends"), null))
+        .hasMessageContaining("unpublished output");
+    assertThatThrownBy(() -> prepareJob(Map.of("key-type", "text"), decodeManifest()))
+        .hasMessageContaining("other partitions");
+  }
+
+  @Test
+  void takesTheSavedParameterTextsFromThePreviousCode() throws IOException {
+    assertThat(prepareJob(Map.of(), null).checkpoint()).isEqualTo(1);
+    assertThat(prepareJob(Map.of("note", "new"), null).checkpoint()).isEqualTo(1);
+    assertThatThrownBy(() -> prepareJob(Map.of("factors", "3,2"), null))
+        .hasMessageContaining("--factors=3,2 differs");
+  }
+
+  @Test
+  void waitsForTheInputWithoutLimitOnlyIfTheJobWasInterrupted() throws IOException {
+    outageEndNanos = Duration.ofMinutes(3).toNanos();
+    record = record.withGoal(new JobRecord.Goal(JobState.CANCELLED, "", false));
+    assertThatThrownBy(() -> prepareJob(Map.of(), null)).hasMessageContaining("The broker is down");
+
+    record = record.withGoal(JobRecord.Goal.RUN);
+    assertThat(prepareJob(Map.of(), null).checkpoint()).isEqualTo(1);
+  }
+
+  private CheckpointManifest decodeManifest() throws IOException {
+    return RecordJson.decodeRecord(
+        ("\n" + manifestJson).getBytes(UTF_8), "", CheckpointManifest.class);
+  }
+
+  private CheckpointRef prepareJob(Map<String, String> flags, CheckpointManifest trialManifest)
+      throws IOException {
+    Command.Prepare command =
+        new Command.Prepare(
+            UUID.randomUUID().toString(),
+            record,
+            storeConfiguration(flags),
+            true,
+            trialManifest != null,
+            null,
+            trialManifest);
+    JobCatalog catalog =
+        new JobCatalog(platform.objects(), (_, arguments) -> buildPipeline(arguments));
+    return new JobPreparer(platform, catalog, command, "worker").prepareJob();
+  }
+
+  private JobRecord.Configuration storeConfiguration(Map<String, String> flags) throws IOException {
+    byte[] definition =
+        JobRecord.DEFINITION_FORMAT.encodeDocument(
+            new JobDefinition("job", null, flags, "/", Map.of()));
+    String name = JobRecord.DEFINITION_PREFIX + ContentObjects.computeDigest(definition);
+    ContentObjects.storeContent(jobObjects, name, definition, () -> "copy");
+    return new JobRecord.Configuration(name, new JobSettings(1, 1000, 1, Map.of()));
+  }
+
+  private Pipeline buildPipeline(JobArguments arguments) {
+    var _ = arguments.findSetting("note");
+    var _ = arguments.getParameter("factors", "2,3", text -> text.split(","));
+    Pipeline pipeline = new Pipeline(createSink());
+    var keys =
+        pipeline
+            .readSource("input", createSource())
+            .partitionByKey(key -> key, Long.class, Long.class)
+            .applyFunction(
+                "history",
+                registry -> {
+                  var _ = registry.declareTimeMapState("times", Codecs.LONG, Duration.ofDays(1));
+                  return (KeyedFunction<Long, Long, Long>)
+                      (key, context) -> context.emitRecord(key);
+                });
+    RowFormat<Long> format =
+        arguments.findSetting("key-type").isPresent()
+            ? new RowFormat<Long>().withString("key", String::valueOf)
+            : new RowFormat<Long>().withLong("key", key -> key);
+    if (arguments.findSetting("stream-kind").isPresent()) keys.writeAppends("keys", format);
+    else keys.writeUpserts("keys", format, "key");
+    return pipeline;
+  }
+
+  @SuppressWarnings("unchecked")
+  private Source<Long> createSource() {
+    return createStub(
+        Source.class,
+        (proxy, method, arguments) -> {
+          if (method.isDefault()) return InvocationHandler.invokeDefault(proxy, method, arguments);
+          if (method.getName().equals("isBounded")) return false;
+          if (nowNanos < outageEndNanos) throw new IOException("The broker is down");
+          return List.of(new PartitionPosition(0, 0, false, ""));
+        });
+  }
+
+  private static Sink createSink() {
+    return createStub(
+        Sink.class,
+        (proxy, method, arguments) ->
+            switch (method.getName()) {
+              case "describeLocation" -> "output";
+              case "isOrderedPerShard" -> true;
+              case "readLastCommit" -> Optional.<CommitRecord>empty();
+              case "prepareStreams" -> Map.of("keys", 2);
+              default -> InvocationHandler.invokeDefault(proxy, method, arguments);
+            });
+  }
+
+  private static <T> T createStub(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+}
