@@ -141,6 +141,59 @@ final class TimerTest {
         .hasMessageContaining("a timer of the function timers has registered 1000000 successors");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"final timer", "timeout", "same timestamp"})
+  void haltsEndlessChainBesideOtherTimers(String variant) {
+    KeyedFunction<Long, Long, Firing> function =
+        new KeyedFunction<>() {
+          @Override
+          public void processRecord(Long time, KeyedContext<Long, Firing> context) {
+            if (time == 0) context.registerTimer(1_000_000);
+            if (variant.equals("final timer")) context.registerTimer(Long.MAX_VALUE);
+          }
+
+          @Override
+          public void processTimer(long timestamp, KeyedContext<Long, Firing> context) {
+            // The chain is finite, so that a missed halt fails the test instead of blocking it.
+            if (timestamp % 2 != 0 || ++firingCount > 3_000_000) return;
+            if (variant.equals("timeout")) context.registerTimer(timestamp + 1);
+            context.registerTimer(variant.equals("same timestamp") ? timestamp : timestamp + 2);
+          }
+
+          private int firingCount;
+        };
+
+    assertThatThrownBy(() -> createHarness(function).runJob())
+        .hasMessageContaining("a timer of the function timers has registered 1000000 successors");
+  }
+
+  @Test
+  void chainUpToTimerOfRecordBeforeRecoveryDoesNotCountTowardTheLimit() {
+    long endTimestamp = 2_500_000;
+    KeyedFunction<Long, Long, Firing> periodic = createPeriodicFunction(endTimestamp);
+    KeyedFunction<Long, Long, Firing> function =
+        new KeyedFunction<>() {
+          @Override
+          public void processRecord(Long time, KeyedContext<Long, Firing> context) {
+            if (time != 0) return;
+            context.registerTimer(1_000_000);
+            context.registerTimer(endTimestamp);
+          }
+
+          @Override
+          public void processTimer(long timestamp, KeyedContext<Long, Firing> context) {
+            periodic.processTimer(timestamp, context);
+          }
+        };
+
+    JobResult result = createHarness(function).withFailures(1).runJob();
+
+    assertThat(result.getRecoveryCount()).isPositive();
+    assertThat(result.getRows("firings"))
+        .map(row -> row.get("timestamp"))
+        .containsExactly(endTimestamp);
+  }
+
   @Test
   void successorsUpToTheLatestInputTimeDoNotCountTowardTheLimit() {
     assertThat(createHarness(createPeriodicFunction(1_150_000)).runJob().getRows("firings"))

@@ -3,9 +3,29 @@ package dev.weir.runtime.checkpoint;
 import dev.weir.state.KeyGroupRange;
 import dev.weir.state.StateHandle;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The state of all or some tasks of one keyed function, in key group order. */
-public record OperatorSnapshot(String name, long watermark, List<StateHandle> handles) {
+/**
+ * The state of all or some tasks of one keyed function, in key group order.
+ *
+ * @param latestInputTime the latest watermark or timer that the function's records have had, up to
+ *     which its timers may register successors after the end of the input; null before manifest
+ *     version 5
+ */
+public record OperatorSnapshot(
+    String name, long watermark, List<StateHandle> handles, @Nullable Long latestInputTime) {
+  public OperatorSnapshot(String name, long watermark, List<StateHandle> handles) {
+    this(name, watermark, handles, null);
+  }
+
+  public long getLatestInputTime() {
+    return latestInputTime == null ? watermark : latestInputTime;
+  }
+
+  public OperatorSnapshot withHandles(List<StateHandle> newHandles) {
+    return new OperatorSnapshot(name, watermark, newHandles, latestInputTime);
+  }
+
   public List<StateHandle> findHandles(KeyGroupRange keyGroups) {
     return handles.stream().filter(handle -> handle.keyGroups().overlapsRange(keyGroups)).toList();
   }

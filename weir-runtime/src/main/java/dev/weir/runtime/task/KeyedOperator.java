@@ -6,6 +6,8 @@ import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.internal.ClassCopies;
+import dev.weir.api.internal.SessionWindowOperator;
+import dev.weir.api.internal.SlidingWindowOperator;
 import dev.weir.api.internal.table.TableRuntime;
 import dev.weir.runtime.exchange.BatchReader;
 import dev.weir.runtime.exchange.RecordPosition;
@@ -32,7 +34,11 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   private final Codec<K> keyCodec;
   final Codec<T> recordCodec;
   final DeferredRecords<T> deferred;
-  private final TimerChainGuard chainGuard;
+  final TimerChainGuard chainGuard;
+
+  /** The timers of a built-in window always end, however many follow each other. */
+  private final boolean isWindow;
+
   private final boolean hasReadOnlyCallback;
   private boolean isInCheckpointCallback;
   private boolean isInTimer;
@@ -54,6 +60,8 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     this.deferred = deferred;
     function = node.factory().apply(new LatchedStateRegistry(store, latch));
     hasReadOnlyCallback = function.isCheckpointCallbackReadOnly();
+    isWindow =
+        function instanceof SlidingWindowOperator || function instanceof SessionWindowOperator;
     keyCodec = node.partitioning().keyCodec();
     recordCodec = node.partitioning().recordCodec();
     chainGuard = new TimerChainGuard(node.name(), this::encodeKey);
@@ -135,7 +143,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
       timerWatermark = timestamp == Long.MIN_VALUE ? timestamp : timestamp - 1;
       position.moveTo(
           RecordPosition.NONE, RecordPosition.NONE, Math.max(timerWatermark, jobWatermark));
-      if (watermark == Long.MAX_VALUE) chainGuard.beginTimer(timestamp);
+      if (watermark == Long.MAX_VALUE && !isWindow) chainGuard.beginTimer(timestamp);
       store.migrateSelectedKey();
       isInTimer = true;
       function.processTimer(timestamp, this);
@@ -245,7 +253,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     if (isInTimer) {
       chainGuard.recordSuccessor(timestamp);
     } else {
-      chainGuard.recordInputTime(timestamp);
+      chainGuard.recordInputTimer(timestamp);
     }
   }
 

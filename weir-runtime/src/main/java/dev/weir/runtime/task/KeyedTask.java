@@ -2,6 +2,7 @@ package dev.weir.runtime.task;
 
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.internal.table.TableRuntime;
+import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.exchange.BatchReader;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.ExchangeMessage.Batch;
@@ -60,13 +61,14 @@ public final class KeyedTask<K, T, R> extends Task {
       int task,
       KeyedNode<K, T, R> node,
       KeyedStore store,
-      long restoredWatermark) {
+      OperatorSnapshot restored) {
     super(environment, stage, task);
     this.store = store;
     operator =
         KeyedOperator.createOperator(
             chain, environment.plan().getNodeIndex(stage), node, store, deferred);
-    operator.setJobWatermark(restoredWatermark);
+    operator.setJobWatermark(restored.watermark());
+    operator.chainGuard.recordInputTime(restored.getLatestInputTime());
     spiller = new StateSpiller(environment, stage, store, this::wakeUp);
     tables =
         new TaskTables(
@@ -190,7 +192,8 @@ public final class KeyedTask<K, T, R> extends Task {
     frozen = null;
     completeCheckpoint(
         current.checkpoint(),
-        new TaskSnapshot.KeyedState(current.watermark(), snapshot),
+        new TaskSnapshot.KeyedState(
+            current.watermark(), operator.chainGuard.getLatestInputTime(), snapshot),
         new CheckpointTimings(
             0,
             current.alignmentMillis(),

@@ -28,5 +28,6 @@ public record TaskSnapshot(
       implements State {}
 
   /** The frozen store of a keyed task. */
-  public record KeyedState(long watermark, PendingSnapshot snapshot) implements State {}
+  public record KeyedState(long watermark, long latestInputTime, PendingSnapshot snapshot)
+      implements State {}
 }

@@ -1,27 +1,41 @@
 package dev.weir.runtime.task;
 
 import dev.weir.api.JobHaltedException;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
  * Halts a job whose timers keep registering successors after the end of its input, where every
- * timer is due. It follows one chain of one key at a time, and another when that chain ends.
+ * timer is due.
+ *
+ * <p>It follows the keys of the 1st, 2nd, 4th, 8th and so on of the timers that register one. If
+ * those timers never end, it therefore comes to follow a key whose own timers never end.
  */
 final class TimerChainGuard {
   private static final int MAX_CHAIN_LENGTH = 1_000_000;
 
+  /** A later timer, such as that at {@code Long.MAX_VALUE}, stands for the end of the input. */
+  private static final long MAX_INPUT_TIMER = Instant.parse("3000-01-01T00:00:00Z").toEpochMilli();
+
+  /** One key's timers that have registered a successor, since the last that followed the input. */
+  private static final class Chain {
+    long latestTimestamp = Long.MIN_VALUE;
+    int length;
+  }
+
   private final String functionName;
   private final Supplier<byte[]> selectedKey;
+  private final Map<ByteBuffer, Chain> chainsByKey = new HashMap<>();
 
-  /** Timers up to this time may still follow the input, so they do not lengthen a chain. */
+  /** Timers up to this time may still follow the input. It is saved with each checkpoint. */
   private long latestInputTime = Long.MIN_VALUE;
 
-  private byte[] chainKey = {};
-  private long nextTimestamp;
-  private int chainLength;
-  private boolean hasPendingTimer;
-  private boolean isInChainTimer;
+  private long firingTimestamp;
+  private boolean isFiringUncounted;
+  private long firingCount;
   private int callbackRoundCount;
 
   /** Creates a guard that reads the current encoded key from {@code selectedKey}. */
@@ -30,9 +44,18 @@ final class TimerChainGuard {
     this.selectedKey = selectedKey;
   }
 
-  /** Records the watermark of a record, or a timestamp that a record registered. */
+  long getLatestInputTime() {
+    return latestInputTime;
+  }
+
+  /** Records the watermark of a record, or a restored {@link #getLatestInputTime}. */
   void recordInputTime(long time) {
-    latestInputTime = Math.max(latestInputTime, time);
+    if (time != Long.MAX_VALUE) latestInputTime = Math.max(latestInputTime, time);
+  }
+
+  /** Records a timestamp that a record or a callback has registered. */
+  void recordInputTimer(long timestamp) {
+    if (timestamp <= MAX_INPUT_TIMER) recordInputTime(timestamp);
   }
 
   /** Records that checkpoint callbacks have registered timers after the end of the input. */
@@ -48,23 +71,23 @@ final class TimerChainGuard {
 
   /** Precedes each timer that fires after the end of the input. */
   void beginTimer(long timestamp) {
-    if (!hasPendingTimer || timestamp > nextTimestamp) {
-      chainLength = 0;
-      isInChainTimer = true;
-    } else {
-      isInChainTimer = timestamp == nextTimestamp && Arrays.equals(selectedKey.get(), chainKey);
-    }
-    if (isInChainTimer) hasPendingTimer = false;
+    firingTimestamp = timestamp;
+    isFiringUncounted = true;
   }
 
   /** Records that the current timer registered {@code timestamp}. */
   void recordSuccessor(long timestamp) {
-    if (!isInChainTimer) return;
-    isInChainTimer = false;
-    hasPendingTimer = true;
-    chainKey = selectedKey.get();
-    nextTimestamp = timestamp;
-    if (timestamp <= latestInputTime || ++chainLength <= MAX_CHAIN_LENGTH) return;
+    if (!isFiringUncounted) return;
+    isFiringUncounted = false;
+    ByteBuffer key = ByteBuffer.wrap(selectedKey.get());
+    if (Long.bitCount(++firingCount) == 1) chainsByKey.putIfAbsent(key, new Chain());
+    Chain chain = chainsByKey.get(key);
+    if (chain == null) return;
+    boolean followsInput =
+        firingTimestamp > chain.latestTimestamp && firingTimestamp <= latestInputTime;
+    chain.latestTimestamp = Math.max(chain.latestTimestamp, firingTimestamp);
+    chain.length = followsInput ? 0 : chain.length + 1;
+    if (chain.length <= MAX_CHAIN_LENGTH) return;
     throw new JobHaltedException(
         ("The input has ended, but a timer of the function %s has registered %d successors in a row,"
                 + " the last for timestamp=%d. All timers fire at the end of the input, so the job"

@@ -200,7 +200,11 @@ final class CheckpointUploader {
   private void recordHandle(TaskPart part, StateHandle handle) {
     operatorsByTask.put(
         part.taskKey(),
-        new OperatorSnapshot(part.stageName(), part.state().watermark(), List.of(handle)));
+        new OperatorSnapshot(
+            part.stageName(),
+            part.state().watermark(),
+            List.of(handle),
+            part.state().latestInputTime()));
     referencedNames.addAll(part.state().snapshot().listReferencedObjects());
   }
 

@@ -121,7 +121,9 @@ final class SavedClocks {
             .findFirst()
             .orElse(null);
     if (!hasOnlyFirstRecords || plan.listUpstreamSources(name).isEmpty()) return saved;
-    return new OperatorSnapshot(name, Long.MIN_VALUE, saved == null ? List.of() : saved.handles());
+    return saved == null
+        ? new OperatorSnapshot(name, Long.MIN_VALUE, List.of())
+        : new OperatorSnapshot(name, Long.MIN_VALUE, saved.handles(), saved.latestInputTime());
   }
 
   /** Returns the state of a partition of {@code node} that the checkpoint does not continue. */

@@ -90,7 +90,7 @@ record TaskRestorer(
             "restore the state of " + node.name(), () -> stateBackend.openStore(spec));
     meter.recordStateLoaded();
     try {
-      return new KeyedTask<>(environment, stage, task, node, store, saved.watermark());
+      return new KeyedTask<>(environment, stage, task, node, store, saved);
     } catch (RuntimeException exception) {
       store.close();
       throw exception;

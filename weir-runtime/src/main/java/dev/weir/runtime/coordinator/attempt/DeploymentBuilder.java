@@ -30,9 +30,7 @@ public final class DeploymentBuilder {
         manifest.operators().stream()
             .map(
                 operator ->
-                    new OperatorSnapshot(
-                        operator.name(),
-                        operator.watermark(),
+                    operator.withHandles(
                         ranges.stream()
                             .flatMap(range -> operator.findHandles(range).stream())
                             .distinct()

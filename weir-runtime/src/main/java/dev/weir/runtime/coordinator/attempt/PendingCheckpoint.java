@@ -157,7 +157,9 @@ final class PendingCheckpoint {
             .sorted(Comparator.comparingInt(handle -> handle.keyGroups().start()))
             .toList();
     checkCount("snapshots of " + name, handles.size(), parallelism);
-    return new OperatorSnapshot(name, parts.getFirst().watermark(), handles);
+    long latestInputTime =
+        parts.stream().mapToLong(OperatorSnapshot::getLatestInputTime).max().orElseThrow();
+    return new OperatorSnapshot(name, parts.getFirst().watermark(), handles, latestInputTime);
   }
 
   private void checkCount(String subject, int count, int expectedCount) {
