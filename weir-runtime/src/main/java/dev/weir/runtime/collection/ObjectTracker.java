@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** A job's objects as one process uses them. It records the writes and counts the requests. */
@@ -19,6 +20,7 @@ public final class ObjectTracker implements ObjectStore {
   private final ObjectStore store;
   private final List<String> writtenNames = new ArrayList<>();
   private final Map<String, Long> requestCounts = new TreeMap<>();
+  private final AtomicLong storedObjectCount = new AtomicLong();
   private Set<String> previousReferences = Set.of();
 
   public ObjectTracker(ObjectStore store) {
@@ -47,6 +49,11 @@ public final class ObjectTracker implements ObjectStore {
     return counts;
   }
 
+  /** Returns the number of all writes that have succeeded. */
+  public long getStoredObjectCount() {
+    return storedObjectCount.get();
+  }
+
   private static List<String> subtractNames(Set<String> names, Set<String> excludedNames) {
     return names.stream().filter(name -> !excludedNames.contains(name)).sorted().toList();
   }
@@ -55,6 +62,7 @@ public final class ObjectTracker implements ObjectStore {
   public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
     try {
       store.putObject(name, bytes, offset, length);
+      storedObjectCount.incrementAndGet();
     } finally {
       recordWrites(List.of(name));
     }
@@ -65,13 +73,16 @@ public final class ObjectTracker implements ObjectStore {
   public String uploadObject(Supplier<String> names, byte[] bytes, int length) throws IOException {
     List<String> triedNames = new ArrayList<>();
     try {
-      return store.uploadObject(
-          () -> {
-            triedNames.add(names.get());
-            return triedNames.getLast();
-          },
-          bytes,
-          length);
+      String name =
+          store.uploadObject(
+              () -> {
+                triedNames.add(names.get());
+                return triedNames.getLast();
+              },
+              bytes,
+              length);
+      storedObjectCount.incrementAndGet();
+      return name;
     } finally {
       recordWrites(triedNames);
     }

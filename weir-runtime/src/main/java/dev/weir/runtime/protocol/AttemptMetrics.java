@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param warning a failure for which the worker does not wait, or null
  * @param blockedChannel the channel that was last out of credit in the most back-pressured task, or
  *     empty
+ * @param checkpointProgress a number that changes while the worker advances toward its
+ *     acknowledgement of the triggered checkpoint
  * @param input null until the worker has created its tasks
  */
 public record AttemptMetrics(
@@ -22,6 +24,7 @@ public record AttemptMetrics(
     @Nullable String warning,
     String blockedChannel,
     boolean awaitsCheckpoint,
+    long checkpointProgress,
     @Nullable InputSample input) {
   /**
    * The end offsets that a worker's readers know.

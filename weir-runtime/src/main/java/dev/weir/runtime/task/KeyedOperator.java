@@ -87,6 +87,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   int processGroup(BatchReader reader) {
     int count = reader.readGroup(store);
     processRecords(reader, count);
+    meter.countCall();
     chainGuard.recordInputTime(position.watermark);
     position.partition = RecordPosition.NONE;
     return count;
@@ -119,6 +120,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
       store.migrateSelectedKey();
       function.processRecord(deferred.removeRecord(key).record(), this);
       latch.checkNoFailure();
+      meter.countCall();
       isLoaded = false;
     }
     position.partition = RecordPosition.NONE;
@@ -148,6 +150,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
       isInTimer = true;
       function.processTimer(timestamp, this);
       latch.checkNoFailure();
+      meter.countCall();
       isInTimer = false;
     }
     return false;
@@ -208,6 +211,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     setInCallback(true);
     function.processCheckpoint(this);
     latch.checkNoFailure();
+    meter.countCall();
     setInCallback(false);
     position.moveTo(partition, offset, watermark);
   }

@@ -14,7 +14,7 @@ import java.util.Objects;
 public class OperatorOutputs<R> implements RecordContext<R> {
   final RecordPosition position;
   final FailureLatch latch;
-  private final TaskMeter meter;
+  final TaskMeter meter;
   final Operator<Object> mainConsumer;
   private final OutputTag<?>[] tags;
   private final List<Operator<Object>> tagConsumers = new ArrayList<>();

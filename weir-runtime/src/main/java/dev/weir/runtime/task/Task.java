@@ -43,6 +43,7 @@ public abstract class Task {
   private volatile boolean isStarted;
   private volatile boolean isFlushDue;
   private volatile boolean isCancelled;
+  private volatile long completedCheckpoint;
   private boolean isStopped;
 
   protected Task(TaskEnvironment environment, int stage, int task) {
@@ -53,6 +54,7 @@ public abstract class Task {
     position = chain.getPosition();
     meter = chain.getMeter();
     checkpoint = environment.layout().firstCheckpoint();
+    completedCheckpoint = checkpoint - 1;
     runner = new SerialRunner(environment.platform().scheduler().getTaskExecutor(), this::runSlice);
   }
 
@@ -72,6 +74,14 @@ public abstract class Task {
 
   public final TaskMeter getMeter() {
     return meter;
+  }
+
+  /**
+   * Returns a number that changes while the task works toward the triggered checkpoint. It is 0
+   * once the task has done its part, so that later input cannot hide another task that hangs.
+   */
+  public final long getCheckpointProgress() {
+    return environment.gate().isTriggered(completedCheckpoint + 1) ? meter.getCallCount() : 0;
   }
 
   public final void start() {
@@ -110,6 +120,7 @@ public abstract class Task {
   /** Hands the task's state and output to the worker, after the barrier was sent. */
   protected final void completeCheckpoint(
       long completed, TaskSnapshot.State state, CheckpointTimings timings) {
+    completedCheckpoint = completed;
     environment
         .listener()
         .handleSnapshot(

@@ -21,6 +21,7 @@ public final class TaskMeter {
   private static final int MAX_EVENT_NAME_COUNT = 64;
 
   private final Map<String, AtomicLong> eventCounts = new ConcurrentHashMap<>();
+  private final AtomicLong callCount = new AtomicLong();
   private long recordCount;
   private long busyNanos;
   private long blockedNanos;
@@ -42,6 +43,15 @@ public final class TaskMeter {
       eventCounts.put(name, count);
     }
     count.setRelease(count.getPlain() + 1);
+  }
+
+  /** Counts a timer, a checkpoint callback or a group of records of a keyed function. */
+  void countCall() {
+    callCount.setRelease(callCount.getPlain() + 1);
+  }
+
+  long getCallCount() {
+    return callCount.get();
   }
 
   /** Returns the count of each event that has occurred, by name. */

@@ -456,11 +456,7 @@ final class JobPreparer {
         origin.isShared() ? copier.shareSnapshots(handles) : copier.copySnapshots(handles);
     return operators.stream()
         .map(
-            operator ->
-                new OperatorSnapshot(
-                    operator.name(),
-                    operator.watermark(),
-                    operator.handles().stream().map(copies::get).toList()))
+            operator -> operator.withHandles(operator.handles().stream().map(copies::get).toList()))
         .toList();
   }
 }

@@ -77,7 +77,8 @@ final class TaskTable {
       long nowNanos,
       @Nullable String outage,
       @Nullable String warning,
-      boolean awaitsCheckpoint) {
+      boolean awaitsCheckpoint,
+      long storedObjectCount) {
     List<JobStatus.StageStatus> stages = new ArrayList<>();
     String blockedChannel = "";
     for (int stage = 0; stage < plan.getStageCount() && isComplete(); stage++) {
@@ -112,8 +113,17 @@ final class TaskTable {
       }
       stages.add(merged);
     }
+    long checkpointProgress =
+        storedObjectCount + restoredTasks.stream().mapToLong(Task::getCheckpointProgress).sum();
     return new AttemptMetrics(
-        attempt, stages, outage, warning, blockedChannel, awaitsCheckpoint, sampleInput(nowNanos));
+        attempt,
+        stages,
+        outage,
+        warning,
+        blockedChannel,
+        awaitsCheckpoint,
+        checkpointProgress,
+        sampleInput(nowNanos));
   }
 
   private AttemptMetrics.InputSample sampleInput(long nowNanos) {

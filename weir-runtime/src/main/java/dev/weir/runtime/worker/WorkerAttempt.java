@@ -380,7 +380,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             .or(() -> Optional.ofNullable(inputCheckOutage))
             .or(context.platform().objects()::findOutage);
     if (current == null)
-      return new AttemptMetrics(getId(), List.of(), outage.orElse(null), null, "", false, null);
+      return new AttemptMetrics(getId(), List.of(), outage.orElse(null), null, "", false, 0, null);
     outage =
         outage.or(
             () ->
@@ -394,7 +394,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             context.platform().scheduler().getNanos(),
             outage.orElse(null),
             current.publisher().findWarning().orElse(null),
-            gate.awaitsCheckpoint());
+            gate.awaitsCheckpoint(),
+            objects.getStoredObjectCount());
   }
 
   void cancel() {

@@ -61,6 +61,7 @@ public final class AttemptController {
   private long nextCheckpoint;
   private int tickCount;
   private int pendingTickCount;
+  private List<Long> checkpointProgress = List.of();
 
   /**
    * Creates the attempt of the epoch that the record holds. {@code workers} are those of {@code
@@ -287,10 +288,13 @@ public final class AttemptController {
       workers
           .getFirst()
           .sendCommand(new Command.CheckInput(id, Objects.requireNonNull(savedManifest).sources()));
+    List<Long> progress = listMetrics().stream().map(AttemptMetrics::checkpointProgress).toList();
+    if (!progress.equals(checkpointProgress)) pendingTickCount = 0;
+    checkpointProgress = progress;
     if (pending != null && ++pendingTickCount > Timeouts.countTicks(CHECKPOINT_TIMEOUT)) {
       listener.handleFailure(
           new Failure(
-              "Checkpoint %d was not saved within %s"
+              "Checkpoint %d has made no progress for %s"
                   .formatted(nextCheckpoint - 1, Durations.formatDuration(CHECKPOINT_TIMEOUT)),
               0));
     }
