@@ -49,6 +49,18 @@ public record PartitionState(
         : new PartitionState(position, clock, watermark, run, minLimit, firstOffset);
   }
 
+  /** Returns this state with a position from which reading continues. */
+  public PartitionState clearFinished() {
+    PartitionPosition unfinished =
+        new PartitionPosition(
+            position.partition(),
+            position.offset(),
+            false,
+            position.details(),
+            position.startOffset());
+    return new PartitionState(unfinished, clock, watermark, run, expiryLimit, firstOffset);
+  }
+
   public PartitionState withFirstOffset(@Nullable Long newFirstOffset) {
     return new PartitionState(position, clock, watermark, run, expiryLimit, newFirstOffset);
   }

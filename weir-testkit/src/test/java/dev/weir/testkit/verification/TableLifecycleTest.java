@@ -50,6 +50,7 @@ final class TableLifecycleTest {
   }
 
   private final EventLoop loop = new EventLoop(1, false);
+  private SimulatedCluster simulatedCluster;
   private ClusterClient client;
   private SimulatedSource<Long> keys;
   private SimulatedSource<Long> otherKeys;
@@ -77,6 +78,28 @@ final class TableLifecycleTest {
           submitJob();
 
           assertThat(readRows("first")).containsExactlyInAnyOrder(10L, 10L, 20L);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void continuesTableThatIsNoLongerBounded(Kind tableKind) {
+    tableName = null;
+    runScript(
+        tableKind,
+        () -> {
+          stopJob();
+          tableName = "prices";
+          changes = simulatedCluster.addSource(true);
+          addPartition(changes, createChanges(1, 1));
+          submitJob();
+          stopJob();
+          changes = simulatedCluster.addSource(false);
+          addPartition(changes, List.of(new TableChange<>(1L, 10L), new TableChange<>(1L, 11L)));
+          addPartition(keys, List.of(1L));
+          submitJob();
+
+          assertThat(readRows("first")).containsExactly(NO_ROW, 11L);
         });
   }
 
@@ -290,6 +313,7 @@ final class TableLifecycleTest {
     kind = tableKind;
     try (SimulatedCluster cluster =
         new SimulatedCluster(loop, new ClusterSettings(1, 2, 1, 256 << 20, 0, 8 << 20))) {
+      simulatedCluster = cluster;
       client = new ClusterClient(cluster);
       keys = cluster.addSource(false);
       otherKeys = cluster.addSource(false);

@@ -121,6 +121,11 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     return true;
   }
 
+  @Override
+  public void setFailedOffset(long offset) {
+    position.moveTo(partition, offset, clock.getWatermark());
+  }
+
   private void movePosition(long offset) {
     position.moveTo(partition, offset, clock.getWatermark());
     position.expiryLimit = clock.getExpiryLimit();

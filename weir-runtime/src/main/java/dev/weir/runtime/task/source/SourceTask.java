@@ -75,7 +75,8 @@ public final class SourceTask<T> extends Task {
       int partition = state.position().partition();
       cursors.add(
           new PartitionCursor<>(
-              state,
+              // A table that a bounded job has read to its end may have grown since.
+              isTable && !source.isBounded() ? state.clearFinished() : state,
               PartitionState.formatName(sourceIndex, node.name(), partition),
               node.eventTime(),
               assignment.decisions(),
