@@ -3,6 +3,7 @@ package dev.weir.runtime.protocol;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobHaltedException;
 import dev.weir.state.storage.CorruptObjectException;
+import dev.weir.state.storage.ObjectNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
@@ -45,10 +46,11 @@ public record Failure(String message, int haltCount) {
 
   /**
    * Classifies a failure of an operator at {@code location}. An I/O failure is tolerated for
-   * longer, since a store may be down.
+   * longer, since a store may be down. A missing object recurs whichever record needs it.
    */
   public static Failure classifyOperatorFailure(String location, Throwable thrown) {
     return findFatalFailure(thrown)
+        .or(() -> findMissingObject(thrown))
         .orElseGet(
             () ->
                 new Failure(
@@ -68,9 +70,24 @@ public record Failure(String message, int haltCount) {
         .anyMatch(type -> message.contains(type.getName()));
   }
 
+  private static Optional<Failure> findMissingObject(Throwable thrown) {
+    return streamCauses(thrown)
+        .filter(ObjectNotFoundException.class::isInstance)
+        .findFirst()
+        .map(
+            cause ->
+                new Failure(
+                    "Cannot read state: %s. Restore the object from a backup, and resume the job if it has halted."
+                        .formatted(cause.getMessage()),
+                    RECORD_IO_HALT_COUNT));
+  }
+
+  private static Stream<Throwable> streamCauses(Throwable thrown) {
+    return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause).limit(10);
+  }
+
   private static Optional<Failure> findFatalFailure(Throwable thrown) {
-    return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
-        .limit(10)
+    return streamCauses(thrown)
         .filter(
             cause ->
                 cause instanceof JobHaltedException
