@@ -290,7 +290,7 @@ final class Leader {
       Command.Origin origin =
           new Command.Origin(
               job.controller().getContext().getRecord().id(),
-              job.findSavepoint(requested.checkpoint()),
+              List.of(job.findSavepoint(requested.checkpoint())),
               requested.isInputReplaced(),
               /* continuesOutput= */ false,
               /* isShared= */ true);

@@ -41,7 +41,7 @@ final class SavepointShares {
     JobOperations operations = new JobOperations(fork);
     // A job with state never starts from a savepoint: the submission is a repetition, or refused.
     if (getRecord(fork).configuration() != null) return operations.submitJob(submission, origin);
-    JobRecord.Share share = new JobRecord.Share(submission.name(), origin.savepoint());
+    JobRecord.Share share = new JobRecord.Share(submission.name(), origin.manifests().getFirst());
     CompletableFuture<Void> written = new CompletableFuture<>();
     submittedForkNames.add(share.jobName());
     parent

@@ -53,16 +53,22 @@ public sealed interface Command {
   /**
    * A resolved {@link dev.weir.runtime.control.SavepointOrigin}.
    *
-   * @param continuesOutput whether the other job's output must end exactly at {@code savepoint}
-   * @param isShared whether the other job keeps {@code savepoint} for the new one, which therefore
+   * @param manifests the savepoint; or, for a job id, all stored manifests of the checkpoint's
+   *     number, in the order of their names
+   * @param continuesOutput whether the other job's output must end exactly at the checkpoint
+   * @param isShared whether the other job keeps the savepoint for the new one, which therefore
    *     needs no copy
    */
   record Origin(
       String jobId,
-      CheckpointRef savepoint,
+      List<CheckpointRef> manifests,
       boolean isInputReplaced,
       boolean continuesOutput,
-      boolean isShared) {}
+      boolean isShared) {
+    public long getCheckpoint() {
+      return manifests.getFirst().checkpoint();
+    }
+  }
 
   /**
    * Restores the worker's tasks. {@code sources} and {@code operators} hold only what those tasks

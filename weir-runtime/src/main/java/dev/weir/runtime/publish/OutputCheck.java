@@ -4,7 +4,9 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.Sink;
 import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
@@ -66,6 +68,39 @@ public final class OutputCheck {
                   output, commit.checkpoint(), commit.checkpointId(), expected.checkpointId()));
     }
     return commit.checkpoint();
+  }
+
+  /**
+   * Completes the check of a commit record that has no {@code checkpoint_id}, as before manifest
+   * version 3. Only its offsets show whether a copy of the state has written it. Blocks.
+   *
+   * @param objects the store below the job's prefix
+   */
+  public static void checkOffsets(
+      Sink sink, Optional<CommitRecord> lastCommit, ObjectStore objects, CheckpointLog log)
+      throws IOException {
+    CommitRecord commit = lastCommit.filter(last -> last.checkpointId() == null).orElse(null);
+    CheckpointRef ref = commit == null ? null : log.findOutputEnd(commit.checkpoint()).orElse(null);
+    if (commit == null || ref == null) return;
+    CheckpointManifest manifest =
+        CheckpointManifest.FORMAT.readDocument(objects, ref.manifestObject());
+    if (hasSameOffsets(commit, manifest)) return;
+    throw new JobHaltedException(
+        "The output %s was written by a copy of this state: its checkpoint %d has the offsets %s, expected %s. Continue with that copy, or use a new output and state."
+            .formatted(
+                sink.describeLocation(),
+                commit.checkpoint(),
+                commit.offsets(),
+                manifest.createCommitRecord(commit.epoch()).offsets()));
+  }
+
+  /** A restore point may have more partitions than the commit record of its checkpoint. */
+  public static boolean hasSameOffsets(CommitRecord commit, CheckpointManifest manifest) {
+    return manifest
+        .createCommitRecord(commit.epoch())
+        .offsets()
+        .entrySet()
+        .containsAll(commit.offsets().entrySet());
   }
 
   private static JobHaltedException createBehindFailure(

@@ -32,6 +32,7 @@ import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,9 @@ final class JobPreparer {
   /** The checkpoint whose state continues, or null if the job has read nothing. */
   private final @Nullable CheckpointManifest saved;
 
+  /** The manifests that may have the start positions of added partitions, the latest first. */
+  private final List<CheckpointManifest> startManifests = new ArrayList<>();
+
   private final JobCatalog.LoadedJob job;
 
   JobPreparer(Platform platform, JobCatalog catalog, Command.Prepare command, String workerName)
@@ -82,12 +86,18 @@ final class JobPreparer {
         origin == null
             ? objects
             : platform.objects().withPrefix(JobRecord.getPrefix(origin.jobId()));
-    savedRef = origin == null ? command.job().checkpoints().saved() : origin.savepoint();
+    List<CheckpointRef> originRefs =
+        origin == null ? List.of() : OriginSelection.selectManifests(catalog, savedObjects, origin);
+    savedRef = origin == null ? command.job().checkpoints().saved() : originRefs.getFirst();
     restorePoint =
         savedRef == null || isTrial()
             ? command.trialManifest()
             : CheckpointManifest.FORMAT.readDocument(savedObjects, savedRef.manifestObject());
     saved = readLastCheckpoint();
+    if (restorePoint != null) startManifests.add(restorePoint);
+    for (CheckpointRef ref : originRefs.stream().skip(1).toList())
+      startManifests.addFirst(
+          CheckpointManifest.FORMAT.readDocument(savedObjects, ref.manifestObject()));
     JobCatalog.LoadedJob loadedJob = loadJob(command.configuration());
     // Unchanged code may declare its sources in another order in this process.
     job =
@@ -181,6 +191,7 @@ final class JobPreparer {
         || lastCommit.filter(commit -> commit.jobId().equals(command.job().id())).isEmpty())
       OutputCheck.checkLastCommit(sink, lastCommit, command.job().id(), log);
     if (isTrial()) return Objects.requireNonNull(savedRef);
+    OutputCheck.checkOffsets(sink, lastCommit, objects, log);
 
     if (origin != null && origin.continuesOutput()) {
       new OldOutputCheck(catalog, savedObjects, Objects.requireNonNull(saved)).checkOutput();
@@ -350,7 +361,10 @@ final class JobPreparer {
         new ArrayList<>(partitions.stream().map(PartitionState::position).toList());
     // A start position may depend on the time of its discovery.
     if (!isInputReplaced && !node.isTable()) {
-      findSource(restorePoint, node).stream()
+      startManifests.stream()
+          .flatMap(manifest -> findSource(manifest, node).stream())
+          .max(Comparator.comparingInt(source -> source.partitions().size()))
+          .stream()
           .flatMap(source -> source.listPositions().stream())
           .skip(partitions.size())
           .forEach(knownPositions::add);
@@ -449,7 +463,7 @@ final class JobPreparer {
             platform.objects(),
             JobRecord.getPrefix(origin.jobId()),
             JobRecord.getPrefix(command.job().id()),
-            createName(origin.savepoint().checkpoint(), "copy") + "-");
+            createName(origin.getCheckpoint(), "copy") + "-");
     List<StateHandle> handles =
         operators.stream().flatMap(operator -> operator.handles().stream()).toList();
     Map<StateHandle, StateHandle> copies =

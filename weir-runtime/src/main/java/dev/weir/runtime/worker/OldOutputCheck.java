@@ -7,13 +7,19 @@ import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.concurrent.JobScheduler;
-import dev.weir.runtime.publish.OutputRepair;
+import dev.weir.runtime.publish.OutputCheck;
 import dev.weir.state.storage.ContentObjects;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -26,6 +32,16 @@ final class OldOutputCheck {
   private final JobCatalog catalog;
   private final ObjectStore oldObjects;
   private final CheckpointManifest manifest;
+  private final Set<String> checkedLocations = new HashSet<>();
+  private final Set<String> locationsWithCommits = new HashSet<>();
+  private final Set<String> laterEnds = new LinkedHashSet<>();
+  private final Set<String> otherEnds = new LinkedHashSet<>();
+
+  /** Why an output shows no end. The key is a definition's name if that cannot be loaded. */
+  private final Map<String, String> unknownsByLocation = new LinkedHashMap<>();
+
+  /** The epoch of the commit record that ends an output at the checkpoint, or -1. */
+  private long endEpoch = -1;
 
   /** {@code oldObjects} is the store below the prefix of {@code manifest}'s job. */
   OldOutputCheck(JobCatalog catalog, ObjectStore oldObjects, CheckpointManifest manifest) {
@@ -36,32 +52,63 @@ final class OldOutputCheck {
 
   /**
    * Only the lost job record says which definition ran last, so any of them may supply the output's
-   * location and credentials. Blocks.
+   * location and credentials. One of them must end at the checkpoint, and none after it. Blocks.
    */
   void checkOutput() throws IOException {
-    Set<String> problems = new LinkedHashSet<>();
+    OptionalLong laterEpoch = findLatestEpochOfLaterManifests();
     try {
       for (String definition : ContentObjects.listNames(oldObjects, JobRecord.DEFINITION_PREFIX)) {
-        try {
-          JobCatalog.LoadedJob job =
-              catalog.loadJob(manifest.jobId(), definition, manifest.shape().parameters().keySet());
-          JobGraph graph = job.plan().getGraph();
-          if (!hasSavedStreams(graph)) continue;
-          Optional<String> problem =
-              JobScheduler.callWithClassLoader(job.classLoader(), () -> findProblem(graph));
-          if (problem.isEmpty()) return;
-          problems.add(problem.get());
-        } catch (IOException | RuntimeException | LinkageError failure) {
-          problems.add(Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
-        }
+        checkDefinition(definition);
+        if (endEpoch >= 0 && laterEpoch.isEmpty()) break;
       }
     } finally {
       catalog.forgetJob(manifest.jobId());
     }
-    if (problems.isEmpty()) problems.add("The snapshot store has no definition of that job.");
+    unknownsByLocation.keySet().removeAll(locationsWithCommits);
+    Set<String> causes = new LinkedHashSet<>(laterEnds);
+    if (causes.isEmpty() && endEpoch < 0) {
+      causes.addAll(otherEnds);
+      causes.addAll(unknownsByLocation.values());
+      if (causes.isEmpty()) causes.add("The snapshot store has no definition of that job.");
+    } else if (causes.isEmpty() && laterEpoch.orElse(-1) > endEpoch) {
+      // The output can move only between epochs.
+      unknownsByLocation
+          .values()
+          .forEach(
+              unknown ->
+                  causes.add(
+                      "The job has later checkpoints, which another of its outputs may have: "
+                          + unknown));
+    }
+    if (causes.isEmpty()) return;
     throw new ConfigurationException(
         "Cannot confirm that the output of job %s ends exactly at checkpoint %d, so the two outputs together could lack or repeat rows. Add --ignore-old-output to start regardless. Cause: %s"
-            .formatted(manifest.jobId(), manifest.checkpoint(), String.join(" ", problems)));
+            .formatted(manifest.jobId(), manifest.checkpoint(), String.join(" ", causes)));
+  }
+
+  /** The store keeps the last published checkpoint, so without one no output ends later. */
+  private OptionalLong findLatestEpochOfLaterManifests() throws IOException {
+    return oldObjects.listObjects(ObjectNames.DATA_PREFIX).stream()
+        .map(ObjectInfo::name)
+        .filter(ObjectNames::isManifestName)
+        .filter(name -> ObjectNames.parseCheckpoint(name).orElseThrow() > manifest.checkpoint())
+        .mapToLong(name -> ObjectNames.parseEpoch(name).orElseThrow())
+        .max();
+  }
+
+  private void checkDefinition(String definition) {
+    String location = definition;
+    try {
+      JobCatalog.LoadedJob job =
+          catalog.loadJob(manifest.jobId(), definition, manifest.shape().parameters().keySet());
+      JobGraph graph = job.plan().getGraph();
+      location = graph.sink().describeLocation();
+      if (checkedLocations.contains(location)) return;
+      recordEnd(graph, JobScheduler.callWithClassLoader(job.classLoader(), () -> readEnd(graph)));
+    } catch (IOException | RuntimeException | LinkageError failure) {
+      unknownsByLocation.put(
+          location, Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+    }
   }
 
   private boolean hasSavedStreams(JobGraph graph) {
@@ -71,21 +118,35 @@ final class OldOutputCheck {
         .equals(manifest.shape().streamColumns().keySet());
   }
 
-  private Optional<String> findProblem(JobGraph graph) throws IOException {
+  /** A version with other streams cannot confirm the end, but may show a later one. */
+  private Optional<CommitRecord> readEnd(JobGraph graph) throws IOException {
+    return hasSavedStreams(graph)
+        ? graph.sink().readFinalCommit(manifest.jobId(), graph.getOutputSchemas())
+        : graph.sink().readLastCommit();
+  }
+
+  private void recordEnd(JobGraph graph, Optional<CommitRecord> last) {
     String output = graph.sink().describeLocation();
-    Optional<CommitRecord> last =
-        OutputRepair.completeOutput(graph.sink(), graph.getOutputSchemas(), manifest, oldObjects)
-            .filter(commit -> commit.jobId().equals(manifest.jobId()));
+    String noCommit = "The output %s has no commit record of that job.".formatted(output);
     if (last.isEmpty()) {
-      return Optional.of("The output %s has no commit record of that job.".formatted(output));
+      unknownsByLocation.put(output, noCommit);
+      return;
     }
-    if (last.get().checkpoint() != manifest.checkpoint()) {
-      return Optional.of(
-          "The output %s ends at checkpoint %d; start from that one."
-              .formatted(output, last.get().checkpoint()));
+    CommitRecord commit = last.get();
+    locationsWithCommits.add(output);
+    if (hasSavedStreams(graph)) checkedLocations.add(output);
+    if (!commit.jobId().equals(manifest.jobId())) {
+      otherEnds.add(noCommit);
+    } else if (commit.checkpoint() != manifest.checkpoint()) {
+      (commit.checkpoint() > manifest.checkpoint() ? laterEnds : otherEnds)
+          .add(
+              "The output %s ends at checkpoint %d; start from that one."
+                  .formatted(output, commit.checkpoint()));
+    } else if (!Objects.equals(commit.checkpointId(), manifest.checkpointId())
+        || !OutputCheck.hasSameOffsets(commit, manifest)) {
+      otherEnds.add("A copy of that job's state has written the output %s.".formatted(output));
+    } else if (hasSavedStreams(graph)) {
+      endEpoch = Math.max(endEpoch, commit.epoch());
     }
-    return Objects.equals(last.get().checkpointId(), manifest.checkpointId())
-        ? Optional.empty()
-        : Optional.of("A copy of that job's state has written the output %s.".formatted(output));
   }
 }

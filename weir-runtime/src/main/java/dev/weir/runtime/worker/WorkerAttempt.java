@@ -298,7 +298,12 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     loop.runBlocking(
         () ->
             retrier.callUntilSuccess(
-                action, () -> OutputCheck.checkNotAhead(sink, getId().jobId(), log)),
+                action,
+                () -> {
+                  OutputCheck.checkOffsets(
+                      sink, OutputCheck.checkNotAhead(sink, getId().jobId(), log), objects, log);
+                  return true;
+                }),
         _ -> sendReport(new Report.OutputChecked(getId())),
         thrown -> handleFailure(Failure.classifyFailure(action, thrown)));
   }

@@ -78,8 +78,7 @@ public final class Preparation {
   static JobRecord.@Nullable Origin describeOrigin(Command.@Nullable Origin origin) {
     return origin == null
         ? null
-        : new JobRecord.Origin(
-            origin.jobId(), origin.savepoint().checkpoint(), origin.isInputReplaced());
+        : new JobRecord.Origin(origin.jobId(), origin.getCheckpoint(), origin.isInputReplaced());
   }
 
   boolean hasOrigin(JobRecord.@Nullable Origin other) {
@@ -104,9 +103,7 @@ public final class Preparation {
   }
 
   public boolean copiesSavepoint(String jobId, long checkpoint) {
-    return origin != null
-        && origin.jobId().equals(jobId)
-        && origin.savepoint().checkpoint() == checkpoint;
+    return origin != null && origin.jobId().equals(jobId) && origin.getCheckpoint() == checkpoint;
   }
 
   /**

@@ -12,6 +12,8 @@ import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -23,8 +25,6 @@ import java.util.regex.Pattern;
  */
 public final class StoredCheckpoints {
   private static final Pattern JOB_ID_PATTERN = Pattern.compile("[\\w-]+");
-  private static final Pattern MANIFEST_PATTERN =
-      Pattern.compile(ObjectNames.DATA_PREFIX + "\\d+-e\\d+-manifest(-[\\w-]+)?");
 
   private StoredCheckpoints() {}
 
@@ -32,7 +32,7 @@ public final class StoredCheckpoints {
   public static Command.Origin findOrigin(
       ObjectStore store, SavepointOrigin requested, long epochMillis) throws IOException {
     String jobId = requested.jobName();
-    SortedMap<Long, CheckpointRef> refs =
+    SortedMap<Long, List<CheckpointRef>> refs =
         JOB_ID_PATTERN.matcher(jobId).matches()
             ? listCheckpoints(store, jobId, epochMillis)
             : new TreeMap<>();
@@ -42,8 +42,8 @@ public final class StoredCheckpoints {
           "There is no job %s, and the snapshot store has no checkpoint of a job with that id"
               .formatted(jobId));
     }
-    CheckpointRef ref = refs.get(requested.checkpoint());
-    if (ref == null) {
+    List<CheckpointRef> manifests = refs.get(requested.checkpoint());
+    if (manifests == null) {
       throw new RequestException(
           RequestException.Reason.NOT_FOUND,
           "The snapshot store has no intact checkpoint %d of the job with id %s; it has %s"
@@ -51,23 +51,24 @@ public final class StoredCheckpoints {
     }
     return new Command.Origin(
         jobId,
-        ref,
+        manifests,
         requested.isInputReplaced(),
         !requested.isInputReplaced() && !requested.isOldOutputIgnored(),
         /* isShared= */ false);
   }
 
   /** A resumed job stores a checkpoint again under a later number, so only the content tells. */
-  private static SortedMap<Long, CheckpointRef> listCheckpoints(
+  private static SortedMap<Long, List<CheckpointRef>> listCheckpoints(
       ObjectStore store, String jobId, long epochMillis) throws IOException {
     ObjectStore objects = store.withPrefix(JobRecord.getPrefix(jobId));
-    SortedMap<Long, CheckpointRef> refs = new TreeMap<>();
+    SortedMap<Long, List<CheckpointRef>> refs = new TreeMap<>();
     for (ObjectInfo object : objects.listObjects(ObjectNames.DATA_PREFIX)) {
-      if (!MANIFEST_PATTERN.matcher(object.name()).matches()) continue;
+      if (!ObjectNames.isManifestName(object.name())) continue;
       try {
         CheckpointManifest manifest =
             CheckpointManifest.FORMAT.readDocument(objects, object.name());
-        refs.putIfAbsent(manifest.checkpoint(), manifest.createRef(object.name(), epochMillis));
+        refs.computeIfAbsent(manifest.checkpoint(), _ -> new ArrayList<>())
+            .add(manifest.createRef(object.name(), epochMillis));
       } catch (CorruptObjectException | ObjectNotFoundException _) {
         // One damaged manifest must not make the other checkpoints unusable.
       }
