@@ -124,7 +124,7 @@ public final class JobArguments {
         .map(
             text -> {
               try {
-                byte[] content = fileLoader.loadFile(resolvePath(text));
+                byte[] content = fileLoader.loadFile(workingDirectory.resolve(text));
                 CRC32C checksum = new CRC32C();
                 checksum.update(content);
                 String value =
@@ -162,9 +162,18 @@ public final class JobArguments {
         .orElseThrow(() -> new ConfigurationException("Missing required flag --" + name));
   }
 
-  /** Resolves {@code text} against the directory in which the job was submitted. */
+  /**
+   * Resolves {@code text} against the directory in which the job was submitted. A {@code ..} after
+   * a symbolic link stays, because it denotes the parent of the link's target.
+   */
   public Path resolvePath(String text) {
-    return workingDirectory.resolve(text).normalize();
+    Path path = workingDirectory.resolve(text);
+    for (Path prefix = path; prefix != null; prefix = prefix.getParent()) {
+      Path parent = prefix.getParent();
+      if (prefix.endsWith("..") && parent != null && Files.isSymbolicLink(parent.normalize()))
+        return path;
+    }
+    return path.normalize();
   }
 
   /** Returns the parameters that were read, defaults included. */

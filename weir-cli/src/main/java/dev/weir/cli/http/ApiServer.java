@@ -15,6 +15,7 @@ import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -34,6 +35,12 @@ public final class ApiServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiServer.class);
   private static final int MAX_THREAD_COUNT = 64;
   private static final int MIN_THREAD_COUNT = 4;
+
+  /**
+   * Further connections wait in the kernel, so peers without a token cannot exhaust the process.
+   */
+  private static final int MAX_CONNECTION_COUNT = 1024;
+
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -122,6 +129,7 @@ public final class ApiServer implements AutoCloseable {
         new ServerConnector(server, 1, 1, AbstractConnectionFactory.getFactories(tls, protocol));
     connector.setHost(binding.bindHost());
     connector.setPort(binding.port());
+    connector.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, connector));
     return connector;
   }
 

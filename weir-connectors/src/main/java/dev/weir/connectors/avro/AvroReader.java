@@ -200,7 +200,6 @@ final class AvroReader {
   private void skipValue(Schema schema, int depth) throws IOException, InvalidRecordException {
     if (depth > MAX_NESTING_DEPTH)
       throw createMalformed("it has more than " + MAX_NESTING_DEPTH + " levels");
-    if (--remainingItemCount < 0) throw createItemExcess();
     switch (schema.getType()) {
       case NULL -> {}
       case BOOLEAN -> input.skipFixed(1);
@@ -211,10 +210,17 @@ final class AvroReader {
       case FIXED -> input.skipFixed(schema.getFixedSize());
       case UNION -> skipValue(readBranch(schema), depth);
       case RECORD -> {
-        for (Schema.Field field : schema.getFields()) skipValue(field.schema(), depth + 1);
+        for (Schema.Field field : schema.getFields()) skipItem(field.schema(), depth + 1);
       }
       case ARRAY, MAP -> skipItems(schema, depth + 1);
     }
+  }
+
+  /** Counts an item only if it takes no bytes, because the data's length bounds all others. */
+  private void skipItem(Schema schema, int depth) throws IOException, InvalidRecordException {
+    int start = getPosition();
+    skipValue(schema, depth);
+    if (getPosition() == start && --remainingItemCount < 0) throw createItemExcess();
   }
 
   private InvalidRecordException createItemExcess() {
@@ -227,7 +233,7 @@ final class AvroReader {
       if (count < 0) input.skipFixed(checkLength(input.readLong())); // The block states its size.
       for (long item = 0; item < count; item++) {
         if (isMap) input.skipFixed(checkLength(input.readLong()));
-        skipValue(isMap ? schema.getValueType() : schema.getElementType(), depth);
+        skipItem(isMap ? schema.getValueType() : schema.getElementType(), depth);
       }
     }
   }

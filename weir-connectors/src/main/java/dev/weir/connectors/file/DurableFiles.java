@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** File system operations of the sinks. */
@@ -55,10 +56,16 @@ public final class DurableFiles {
 
   /** Returns no entries if {@code directory} does not exist. */
   static List<Path> listEntries(Path directory) throws IOException {
+    return reduceEntries(directory, Stream::toList);
+  }
+
+  /** Passes the entries one at a time, or none if {@code directory} does not exist. */
+  static <T> T reduceEntries(Path directory, Function<Stream<Path>, T> reduction)
+      throws IOException {
     try (Stream<Path> entries = Files.list(directory)) {
-      return entries.toList();
+      return reduction.apply(entries);
     } catch (NoSuchFileException _) {
-      return List.of();
+      return reduction.apply(Stream.empty());
     } catch (UncheckedIOException exception) {
       throw new IOException("Cannot list " + directory, exception);
     }

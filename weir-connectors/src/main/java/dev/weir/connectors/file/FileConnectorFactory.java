@@ -7,12 +7,17 @@ import dev.weir.api.sink.Sink;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.Source;
 import dev.weir.connectors.text.CsvTable;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Creates the file source and the directory sink from a plain path. */
 public final class FileConnectorFactory implements ConnectorFactory {
   private static final String URI_PREFIX = "file://";
+  private static final int MAX_TABLE_BYTES = 16 << 20;
 
   @Override
   public String getScheme() {
@@ -36,7 +41,26 @@ public final class FileConnectorFactory implements ConnectorFactory {
 
   @Override
   public <T> List<T> parseTable(String fileName, byte[] content, InputFormat<T> format) {
-    return CsvTable.parseRows(fileName, content, format);
+    boolean isCompressed = fileName.toLowerCase(Locale.ROOT).endsWith(".gz");
+    return CsvTable.parseRows(
+        fileName, isCompressed ? decompressTable(fileName, content) : content, format);
+  }
+
+  private static byte[] decompressTable(String fileName, byte[] content) {
+    try (InputStream text =
+        GzipCompressorInputStream.builder()
+            .setByteArray(content)
+            .setDecompressConcatenated(true)
+            .get()) {
+      byte[] bytes = text.readNBytes(MAX_TABLE_BYTES + 1);
+      if (bytes.length <= MAX_TABLE_BYTES) return bytes;
+      throw new ConfigurationException(
+          fileName + ": the decompressed file exceeds the limit of 16 MiB");
+    } catch (IOException exception) {
+      throw new ConfigurationException(
+          fileName + ": the file is not a complete gzip file: " + exception.getMessage(),
+          exception);
+    }
   }
 
   private static Path resolveLocation(String location, JobArguments arguments) {

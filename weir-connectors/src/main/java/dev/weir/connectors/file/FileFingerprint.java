@@ -27,22 +27,28 @@ record FileFingerprint(Attributes attributes, long checksum) {
   private static final Duration FILE_TIME_RESOLUTION = Duration.ofMillis(20);
 
   /**
-   * The attributes that a write changes.
+   * The attributes that a write changes, or that differ for another file.
    *
    * @param changeNanos the inode change time, which a program cannot set back
+   * @param inode {@link #UNKNOWN_INODE} in a position of version 1 or 2. The device is omitted,
+   *     because its number differs between machines.
    */
-  record Attributes(long size, long modificationNanos, long changeNanos) {
+  record Attributes(long size, long modificationNanos, long changeNanos, long inode) {
+    static final long UNKNOWN_INODE = -1;
+
     static Attributes readAttributes(Path path) throws IOException {
       boolean hasChangeTime = path.getFileSystem().supportedFileAttributeViews().contains("unix");
       Map<String, Object> values =
           Files.readAttributes(
-              path, hasChangeTime ? "unix:size,lastModifiedTime,ctime" : "size,lastModifiedTime");
+              path,
+              hasChangeTime ? "unix:size,lastModifiedTime,ctime,ino" : "size,lastModifiedTime");
       FileTime modificationTime = (FileTime) Objects.requireNonNull(values.get("lastModifiedTime"));
       FileTime changeTime = (FileTime) values.getOrDefault("ctime", modificationTime);
       return new Attributes(
           (Long) Objects.requireNonNull(values.get("size")),
           modificationTime.to(TimeUnit.NANOSECONDS),
-          changeTime.to(TimeUnit.NANOSECONDS));
+          changeTime.to(TimeUnit.NANOSECONDS),
+          (Long) values.getOrDefault("ino", 0L));
     }
 
     /** Called after a read, it shows that the bytes read belong to these attributes. */

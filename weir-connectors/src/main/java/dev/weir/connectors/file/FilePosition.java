@@ -16,13 +16,20 @@ record FilePosition(
   /** Version 1 took each line for a record with the first header's columns. */
   static final long UNKNOWN_HEADER = -1;
 
-  private static final String FORMAT_TAG = "file/2";
-  private static final int FIELD_COUNT = 8;
+  private static final String FORMAT_TAG = "file/3";
+  private static final int FIELD_COUNT = 9;
 
   static FilePosition parseDetails(PartitionPosition position) {
     String details = position.details();
     if (details.startsWith("file/1 ")) {
-      details = FORMAT_TAG + " " + UNKNOWN_HEADER + details.substring(details.indexOf(' '));
+      details = "file/2 " + UNKNOWN_HEADER + details.substring(details.indexOf(' '));
+    }
+    if (details.startsWith("file/2 ")) {
+      details =
+          FORMAT_TAG
+              + " "
+              + FileFingerprint.Attributes.UNKNOWN_INODE
+              + details.substring(details.indexOf(' '));
     }
     String[] fields = details.split(" ", FIELD_COUNT);
     if (fields.length != FIELD_COUNT || !fields[0].equals(FORMAT_TAG)) {
@@ -32,12 +39,15 @@ record FilePosition(
     }
     FileFingerprint.Attributes attributes =
         new FileFingerprint.Attributes(
-            Long.parseLong(fields[3]), Long.parseLong(fields[4]), Long.parseLong(fields[5]));
+            Long.parseLong(fields[4]),
+            Long.parseLong(fields[5]),
+            Long.parseLong(fields[6]),
+            Long.parseLong(fields[1]));
     return new FilePosition(
-        fields[7],
-        new FileFingerprint(attributes, Long.parseLong(fields[6])),
-        Long.parseLong(fields[2]),
-        Long.parseLong(fields[1]));
+        fields[8],
+        new FileFingerprint(attributes, Long.parseLong(fields[7])),
+        Long.parseLong(fields[3]),
+        Long.parseLong(fields[2]));
   }
 
   /** The file name is last, because it may contain spaces. */
@@ -46,6 +56,7 @@ record FilePosition(
     return String.join(
         " ",
         FORMAT_TAG,
+        Long.toString(attributes.inode()),
         Long.toString(headerPosition),
         Long.toString(bytePosition),
         Long.toString(attributes.size()),

@@ -2,14 +2,11 @@ package dev.weir.connectors.file;
 
 import dev.weir.api.JobHaltedException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /** Refuses the files of a new job if their records would repeat or be cut short. */
@@ -18,17 +15,15 @@ final class NewInputCheck {
 
   /** The fingerprints must precede this call, so that they show any write after it. */
   static void checkFiles(List<InputFile> files) throws IOException {
-    Map<Object, Path> pathsByFileKey = new HashMap<>();
+    Map<Path, Path> pathsByRealPath = new HashMap<>();
     Set<Path> unterminatedPaths = new HashSet<>();
     for (InputFile file : files) {
       if (file.getSize() == 0) continue;
       Path realPath = file.path().toRealPath();
-      Object fileKey = Files.readAttributes(realPath, BasicFileAttributes.class).fileKey();
-      Path otherPath =
-          pathsByFileKey.put(Objects.requireNonNullElse(fileKey, realPath), file.path());
+      Path otherPath = pathsByRealPath.put(realPath, file.path());
       if (otherPath != null) {
         throw new JobHaltedException(
-            "Input files %s and %s are one file, through a link, so its records would repeat. Remove the link, or start its name with . or _."
+            "Input files %s and %s are one file, through a symbolic link, so its records would repeat. Remove the link, or start its name with . or _."
                 .formatted(otherPath, file.path()));
       }
       if (isLastLineUnterminated(file)) unterminatedPaths.add(realPath);

@@ -8,10 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The layout of the directory sink's output. */
 record OutputDirectory(Path path) {
@@ -61,12 +62,19 @@ record OutputDirectory(Path path) {
   }
 
   void checkNoForeignEntries() throws IOException {
-    for (String name : listNames()) {
-      if (CHECKPOINT_NAME.matcher(name).matches() || IGNORED_NAME.matcher(name).matches()) continue;
-      throw new JobHaltedException(
-          "Output directory %s contains %s, which is not a checkpoint. Remove it, prefix its name with _, or choose an empty directory."
-              .formatted(path, name));
-    }
+    Optional<String> foreignName =
+        reduceNames(
+            names ->
+                names
+                    .filter(
+                        name ->
+                            !CHECKPOINT_NAME.matcher(name).matches()
+                                && !IGNORED_NAME.matcher(name).matches())
+                    .findFirst());
+    if (foreignName.isEmpty()) return;
+    throw new JobHaltedException(
+        "Output directory %s contains %s, which is not a checkpoint. Remove it, prefix its name with _, or choose an empty directory."
+            .formatted(path, foreignName.get()));
   }
 
   private CommitRecord readCommit(String checkpointName) throws IOException {
@@ -79,20 +87,21 @@ record OutputDirectory(Path path) {
   }
 
   private Optional<String> findLastCheckpointName() throws IOException {
-    return listNames().stream()
-        .filter(CHECKPOINT_NAME.asMatchPredicate())
-        .max(Comparator.naturalOrder());
+    return reduceNames(
+        names -> names.filter(CHECKPOINT_NAME.asMatchPredicate()).max(Comparator.naturalOrder()));
   }
 
-  private List<String> listNames() throws IOException {
+  /** An old job has millions of entries, so they are never held together. */
+  private Optional<String> reduceNames(Function<Stream<String>, Optional<String>> reduction)
+      throws IOException {
     if (Files.exists(path) && !Files.isDirectory(path)) {
       throw new JobHaltedException(
           "Output %s is not a directory. Choose a new or empty directory.".formatted(path));
     }
     try {
-      return DurableFiles.listEntries(path).stream()
-          .map(entry -> String.valueOf(entry.getFileName()))
-          .toList();
+      return DurableFiles.reduceEntries(
+          path,
+          entries -> reduction.apply(entries.map(entry -> String.valueOf(entry.getFileName()))));
     } catch (IOException exception) {
       throw new IOException(
           "Cannot list output %s: %s".formatted(path, FileErrors.describeCause(exception)),

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
@@ -242,6 +244,25 @@ final class AvroRecordDecoderTest {
   }
 
   record Total(BigDecimal total) {}
+
+  record Sparse(@Nullable Long field0) {}
+
+  record SparseList(List<Sparse> items) {}
+
+  /** Each field is a union of one byte. */
+  @Test
+  void readsLargeArrayOfNullFields() throws Exception {
+    String fields =
+        IntStream.range(0, 21)
+            .mapToObj(index -> "{'name': 'field" + index + "', 'type': ['null', 'long']}")
+            .collect(Collectors.joining(","));
+    String schema =
+        "{'type': 'array', 'items': {'type': 'record', 'name': 'R', 'fields': [" + fields + "]}}";
+    String countOf32768 = "808004";
+    assertThat(
+            decodeHex(SparseList.class, schema, countOf32768 + "00".repeat(21 * 32768 + 1)).items())
+        .hasSize(32768);
+  }
 
   record Price(double price) {}
 

@@ -8,6 +8,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.Connectors;
+import dev.weir.api.JobArguments;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.PartitionPosition;
@@ -24,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -106,12 +109,10 @@ class FileMisreadTest {
         .containsExactly(new Cells(" ", "\n", null), new Cells("a", null, null));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void refusesFileThatIsReachedTwice(boolean isSymbolic) throws IOException {
+  @Test
+  void refusesFileThatIsReachedTwice() throws IOException {
     Path file = writeFile(directory.resolve("a.csv"), "id,amount\n1,2\n");
-    if (isSymbolic) Files.createSymbolicLink(directory.resolve("latest.csv"), file);
-    else Files.createLink(directory.resolve("latest.csv"), file);
+    Files.createSymbolicLink(directory.resolve("latest.csv"), file);
     assertRefused(directory, List.of(), "latest.csv are one file");
   }
 
@@ -126,6 +127,44 @@ class FileMisreadTest {
     try (InputStream _ = Files.newInputStream(file)) {
       assertThat(readPartitions(file).getFirst()).containsExactly("0:1/24690");
     }
+  }
+
+  /** The saved position gets the other file's times, as if both were written in one clock tick. */
+  @Test
+  void refusesOtherFileWithEqualSizeAndTimes() throws IOException {
+    Path first =
+        writeFile(
+            Files.createDirectory(directory.resolve("north")).resolve("a.csv"), "id,amount\n1,2\n");
+    Path second =
+        writeFile(
+            Files.createDirectory(directory.resolve("south")).resolve("a.csv"), "id,amount\n3,4\n");
+    FileFingerprint.Attributes firstAttributes = FileFingerprint.Attributes.readAttributes(first);
+    FileFingerprint.Attributes secondAttributes = FileFingerprint.Attributes.readAttributes(second);
+    String details =
+        createSource(first)
+            .discoverPartitions(List.of())
+            .getFirst()
+            .details()
+            .replace(
+                firstAttributes.modificationNanos() + " " + firstAttributes.changeNanos(),
+                secondAttributes.modificationNanos() + " " + secondAttributes.changeNanos());
+    assertRefused(second, List.of(new PartitionPosition(0, 0, false, details)), "its CRC32C is");
+  }
+
+  @Test
+  void readsParentOfLinkTarget() throws IOException {
+    Files.createSymbolicLink(
+        directory.resolve("current"), Files.createDirectories(directory.resolve("2027/january")));
+    writeFile(directory.resolve("2027/a.csv.gz"), "id,amount\n1,2\n");
+    writeFile(directory.resolve("a.csv.gz"), "id,amount\n3,4\n");
+    JobArguments arguments =
+        new JobArguments(
+            Map.of("input", "current/../a.csv.gz"), directory, JobArguments::readLocalFile);
+    Source<String> source = Connectors.createSource(arguments, "input", TestFormats.ID_AND_AMOUNT);
+    assertThat(SourceDriver.readRemainder(source, source.discoverPartitions(List.of()).getFirst()))
+        .containsExactly("0:1/2");
+    assertThat(Connectors.readTable(arguments, "input", TestFormats.ID_AND_AMOUNT))
+        .contains(List.of("1/2"));
   }
 
   @Test

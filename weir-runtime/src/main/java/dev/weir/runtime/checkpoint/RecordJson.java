@@ -2,6 +2,8 @@ package dev.weir.runtime.checkpoint;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
@@ -11,14 +13,23 @@ import java.nio.charset.StandardCharsets;
 
 /** Converts between Java records and JSON objects that have exactly their components. */
 public final class RecordJson {
-  private static final ObjectMapper MAPPER =
-      JsonMapper.builder()
-          .visibility(PropertyAccessor.GETTER, Visibility.NONE)
-          .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
-          .visibility(PropertyAccessor.FIELD, Visibility.ANY)
-          .build();
+  private static final ObjectMapper MAPPER = createMapperBuilder().build();
 
   private RecordJson() {}
+
+  /**
+   * A string may be the Base64 of a file, and the size of a whole document is limited elsewhere.
+   */
+  public static JsonMapper.Builder createMapperBuilder() {
+    return JsonMapper.builder(
+            JsonFactory.builder()
+                .streamReadConstraints(
+                    StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+                .build())
+        .visibility(PropertyAccessor.GETTER, Visibility.NONE)
+        .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+        .visibility(PropertyAccessor.FIELD, Visibility.ANY);
+  }
 
   /** Returns {@code header}, a line feed and {@code json}. */
   public static byte[] prependHeader(String header, byte[] json) {

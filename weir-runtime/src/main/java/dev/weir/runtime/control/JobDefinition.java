@@ -3,6 +3,7 @@ package dev.weir.runtime.control;
 import dev.weir.api.Job;
 import dev.weir.api.JobArguments;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,7 +34,9 @@ public record JobDefinition(
             workingDirectory,
             path -> {
               byte[] content = JobArguments.readLocalFile(path);
-              files.put(path.toString(), content);
+              Path normalPath = path.normalize();
+              boolean isSameFile = Files.exists(normalPath) && Files.isSameFile(path, normalPath);
+              files.put((isSameFile ? normalPath : path).toString(), content);
               return content;
             });
     job.buildPipeline(arguments).buildGraph();
@@ -47,7 +50,8 @@ public record JobDefinition(
         flags,
         Path.of(workingDirectory),
         path -> {
-          byte[] content = files.get(path.toString());
+          byte[] content =
+              files.getOrDefault(path.toString(), files.get(path.normalize().toString()));
           if (content == null) throw new IOException("the file was not submitted with the job");
           return content;
         });

@@ -50,6 +50,7 @@ final class CrashSafeLog extends FileTxnSnapLog {
     FileTxnLog.setPreallocSize(PREALLOCATION_BYTES);
     SyncRequestProcessor.setSnapCount(WRITES_PER_SNAPSHOT);
     Path files = directory.resolve(version + VERSION);
+    DurableFiles.createPrivateDirectory(directory);
     DurableFiles.createDirectories(files);
     try (DirectoryStream<Path> incompleteSnapshots = Files.newDirectoryStream(files, "*.tmp")) {
       for (Path file : incompleteSnapshots) {

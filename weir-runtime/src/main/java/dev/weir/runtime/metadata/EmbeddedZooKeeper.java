@@ -10,10 +10,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
-import org.apache.zookeeper.server.ServerCnxn;
 
 /**
  * A durable single ZooKeeper server on loopback, inside this JVM, for local modes.
@@ -74,14 +75,9 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     // The server reads these only from system properties. Its defaults start 2 threads per core.
     System.setProperty(NIOServerCnxnFactory.ZOOKEEPER_NIO_NUM_SELECTOR_THREADS, "1");
     System.setProperty(NIOServerCnxnFactory.ZOOKEEPER_NIO_NUM_WORKER_THREADS, "1");
-    connections =
-        new NIOServerCnxnFactory() {
-          // The platform MBean server would delay every run.
-          @Override
-          public void registerConnection(ServerCnxn connection) {}
-        };
-    server =
-        new RestartingServer(directory, new ZooKeeperIdentity(credentials).getAcl(), connections);
+    List<ACL> acl = new ZooKeeperIdentity(credentials).getAcl();
+    connections = new GuardedConnections(acl.getFirst().getId());
+    server = new RestartingServer(directory, acl, connections);
     try {
       connections.configure(
           new InetSocketAddress(InetAddress.getLoopbackAddress(), port), MAX_CONNECTIONS);

@@ -5,6 +5,7 @@ import dev.weir.runtime.security.ClusterCredentials;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -215,9 +216,14 @@ public final class ZooKeeperMetadataStore implements MetadataStore {
     if (rootCreationMillis.get() != node.stat().getCtime()) {
       throw recordRollback("the node " + root + " was created anew");
     }
-    for (String key : seenVersionsByKey.keySet()) {
-      readCurrentEntry(session, key, timeout);
-    }
+    Map<String, Long> seenVersions = Map.copyOf(seenVersionsByKey);
+    if (seenVersions.isEmpty()) return;
+    List<String> keys = List.copyOf(seenVersions.keySet());
+    waitForQuorum(session, timeout);
+    Iterator<Integer> versions =
+        session.readVersions(keys.stream().map(this::getValuePath).toList(), timeout).iterator();
+    for (String key : keys)
+      checkVersion(key, seenVersions.getOrDefault(key, ABSENT), versions.next());
   }
 
   /** Other clusters may create their roots below the same ancestors. */
@@ -247,7 +253,11 @@ public final class ZooKeeperMetadataStore implements MetadataStore {
         readLinearizably(session, Op.getData(getValuePath(key)), timeout)
             .map(OpResult.GetDataResult.class::cast)
             .map(result -> new Entry(result.getData(), result.getStat().getVersion()));
-    long version = entry.map(Entry::version).orElse(ABSENT);
+    checkVersion(key, seenVersion, entry.map(Entry::version).orElse(ABSENT));
+    return entry;
+  }
+
+  private void checkVersion(String key, long seenVersion, long version) throws IOException {
     if (version < seenVersion) {
       throw recordRollback(
           "key=%s went from version %d to %d".formatted(key, seenVersion, version));
@@ -255,13 +265,18 @@ public final class ZooKeeperMetadataStore implements MetadataStore {
     if (version != ABSENT) {
       seenVersionsByKey.merge(key, version, Math::max);
     }
-    return entry;
   }
 
   private Optional<OpResult> readLinearizably(ZooKeeperSession session, Op read, Duration timeout)
       throws KeeperException, IOException {
-    session.runOperations(List.of(Op.check(root, -1)), timeout);
+    waitForQuorum(session, timeout);
     return readNode(session, read, timeout);
+  }
+
+  /** Commits an empty transaction, after which the session's server has all earlier ones. */
+  private void waitForQuorum(ZooKeeperSession session, Duration timeout)
+      throws KeeperException, IOException {
+    session.runOperations(List.of(Op.check(root, -1)), timeout);
   }
 
   private static Optional<OpResult> readNode(ZooKeeperSession session, Op read, Duration timeout)

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ZooKeeperRequester implements AutoCloseable {
   private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MAX_FAILOVER_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
   private static final Set<Code> TRANSIENT_CODES =
@@ -42,6 +43,12 @@ final class ZooKeeperRequester implements AutoCloseable {
   private @Nullable ZooKeeperSession currentSession;
   private boolean isClosed;
 
+  /** All requests share it, because one request's timeout ends the session of all. */
+  private Duration failoverTimeout = FAILOVER_TIMEOUT;
+
+  /** The sessions that have timed out since the last reply. */
+  private int timeoutCount;
+
   ZooKeeperRequester(List<String> servers, ZKClientConfig config, ZooKeeperIdentity identity) {
     this.servers = servers;
     this.config = config;
@@ -53,25 +60,24 @@ final class ZooKeeperRequester implements AutoCloseable {
   <T> T sendRequest(String description, Duration totalTimeout, Request<T> request)
       throws IOException {
     long deadlineNanos = System.nanoTime() + totalTimeout.toNanos();
-    Duration timeout = servers.size() == 1 ? totalTimeout : FAILOVER_TIMEOUT;
-    int timeoutCount = 0;
     while (true) {
       ZooKeeperSession session = getSession();
       try {
-        return request.sendAttempt(session, timeout);
+        long startNanos = System.nanoTime();
+        T result =
+            request.sendAttempt(session, servers.size() == 1 ? totalTimeout : getFailoverTimeout());
+        recordReply(Duration.ofNanos(System.nanoTime() - startNanos));
+        return result;
       } catch (KeeperException e) {
         boolean isTransient = TRANSIENT_CODES.contains(e.code());
         if (isTransient || e.code() == Code.AUTHFAILED) {
-          discardSession(session);
+          discardSession(session, e.code() == Code.OPERATIONTIMEOUT);
         }
         if (!isTransient || System.nanoTime() - deadlineNanos >= 0) {
           throw new IOException(
               "Cannot %s in ZooKeeper at %s: %s"
                   .formatted(description, String.join(",", servers), describeCode(e.code())),
               e);
-        }
-        if (e.code() == Code.OPERATIONTIMEOUT && ++timeoutCount % servers.size() == 0) {
-          timeout = timeout.multipliedBy(2); // All servers may be slow rather than one hung.
         }
       }
       try {
@@ -111,10 +117,24 @@ final class ZooKeeperRequester implements AutoCloseable {
     return currentSession;
   }
 
-  private synchronized void discardSession(ZooKeeperSession session) {
-    if (session.equals(currentSession)) {
-      currentSession = null;
-      session.startClosing();
+  private synchronized Duration getFailoverTimeout() {
+    return failoverTimeout;
+  }
+
+  private synchronized void recordReply(Duration latency) {
+    timeoutCount = 0;
+    if (latency.compareTo(FAILOVER_TIMEOUT.dividedBy(2)) < 0) failoverTimeout = FAILOVER_TIMEOUT;
+  }
+
+  private synchronized void discardSession(ZooKeeperSession session, boolean isTimeout) {
+    if (!session.equals(currentSession)) return;
+    currentSession = null;
+    session.startClosing();
+    // All servers may be slow rather than one hung.
+    if (isTimeout
+        && ++timeoutCount % servers.size() == 0
+        && failoverTimeout.compareTo(MAX_FAILOVER_TIMEOUT) < 0) {
+      failoverTimeout = failoverTimeout.multipliedBy(2);
     }
   }
 

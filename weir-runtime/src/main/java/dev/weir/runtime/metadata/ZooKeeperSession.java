@@ -3,6 +3,7 @@ package dev.weir.runtime.metadata;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -94,6 +95,31 @@ final class ZooKeeperSession {
         },
         null);
     return waitForReply(reply, timeout);
+  }
+
+  /** Returns each node's version, or -1 if it is absent. All requests share one round trip. */
+  List<Integer> readVersions(List<String> paths, Duration timeout)
+      throws KeeperException, InterruptedIOException {
+    ensureAuthenticated(timeout);
+    List<CompletableFuture<Integer>> replies = new ArrayList<>();
+    for (String path : paths) {
+      CompletableFuture<Integer> reply = new CompletableFuture<>();
+      replies.add(reply);
+      client.exists(
+          path,
+          false,
+          (code, _, _, stat) -> {
+            if (code == Code.OK.intValue() || code == Code.NONODE.intValue()) {
+              reply.complete(stat == null ? -1 : stat.getVersion());
+            } else {
+              reply.completeExceptionally(KeeperException.create(Code.get(code)));
+            }
+          },
+          null);
+    }
+    List<Integer> versions = new ArrayList<>();
+    for (CompletableFuture<Integer> reply : replies) versions.add(waitForReply(reply, timeout));
+    return versions;
   }
 
   /** Closes the session on the returned thread, because that blocks while the server hangs. */

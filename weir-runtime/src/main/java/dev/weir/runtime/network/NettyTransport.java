@@ -22,6 +22,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -47,7 +48,14 @@ public final class NettyTransport implements Transport {
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration REFUSAL_LOG_INTERVAL = Duration.ofSeconds(10);
-  private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 2048;
+
+  /**
+   * Each such connection may hold about 100 KiB of direct memory. When that is exhausted, every
+   * allocation blocks the network thread for half a second.
+   */
+  private static final int MAX_UNAUTHENTICATED_CONNECTIONS =
+      Math.clamp(PlatformDependent.maxDirectMemory() / (512 << 10), 64, 2048);
+
   private static final int CORES_PER_THREAD = 4;
   private static final int MAX_THREAD_COUNT = 4;
   private static final String CLOSED_CAUSE = "the transport is closed";

@@ -1,5 +1,6 @@
 package dev.weir.runtime.protocol;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.weir.runtime.checkpoint.RecordJson;
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
@@ -19,6 +20,12 @@ import java.util.TreeSet;
 public final class MessageCodec<T> {
   /** Starts every message. It is a checksum of the names and types in all messages. */
   public static final String VERSION_PREFIX = computeVersion() + " ";
+
+  /**
+   * A stored document may lack components of later versions, but a message of this build may not.
+   */
+  private static final ObjectMapper STRICT_MAPPER =
+      RecordJson.createMapperBuilder().annotationIntrospector(new RequiredComponents()).build();
 
   public static final MessageCodec<Command> COMMANDS = new MessageCodec<>(Command.class);
   public static final MessageCodec<Report> REPORTS = new MessageCodec<>(Report.class);
@@ -70,8 +77,13 @@ public final class MessageCodec<T> {
 
   /** Builds the codec of each message, which would otherwise delay its first use. Blocks. */
   public static void loadCodecs() {
-    COMMANDS.typesByHeader.values().forEach(RecordJson::loadCodec);
-    REPORTS.typesByHeader.values().forEach(RecordJson::loadCodec);
+    COMMANDS.typesByHeader.values().forEach(MessageCodec::loadCodec);
+    REPORTS.typesByHeader.values().forEach(MessageCodec::loadCodec);
+  }
+
+  private static void loadCodec(Class<?> type) {
+    RecordJson.loadCodec(type);
+    var _ = STRICT_MAPPER.readerFor(type);
   }
 
   public byte[] encodeMessage(T message) {
@@ -92,7 +104,10 @@ public final class MessageCodec<T> {
                   .formatted(header.replaceAll("(?s)[^0-9a-f].*", ""), VERSION_PREFIX.strip()));
     }
     try {
-      return Objects.requireNonNull(RecordJson.decodeRecord(frame, header, type));
+      int offset = Math.min(header.length() + 1, frame.length);
+      T message = STRICT_MAPPER.readValue(frame, offset, frame.length - offset, type);
+      if (message == null) throw new IllegalArgumentException("The message is null");
+      return message;
     } catch (IOException exception) {
       throw new IllegalArgumentException(exception.getMessage(), exception);
     }

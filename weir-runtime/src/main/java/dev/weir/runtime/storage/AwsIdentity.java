@@ -20,6 +20,7 @@ import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.profiles.ProfileFile;
@@ -48,7 +49,7 @@ record AwsIdentity(String description, Supplier<AwsCredentialsProvider> provider
     try {
       provider = identity.providerFactory().get();
       provider.resolveCredentials();
-      return provider;
+      return new RefreshingProvider(provider, identity.description());
     } catch (RuntimeException e) { // The providers throw several types besides SdkException.
       if (provider instanceof SdkAutoCloseable closeable) closeable.close();
       String message =
@@ -59,6 +60,26 @@ record AwsIdentity(String description, Supplier<AwsCredentialsProvider> provider
           e instanceof SdkServiceException response
               && (response.statusCode() >= 500 || response.isThrottlingException());
       throw isOutage ? new IOException(message, e) : new StoreRefusedException(message, e);
+    }
+  }
+
+  /** Reports a failed refresh as a failed request, which is repeated like any other. */
+  record RefreshingProvider(AwsCredentialsProvider provider, String description)
+      implements AwsCredentialsProvider, SdkAutoCloseable {
+    @Override
+    public AwsCredentials resolveCredentials() {
+      try {
+        return provider.resolveCredentials();
+      } catch (RuntimeException e) {
+        throw SdkClientException.create(
+            "cannot refresh the S3 credentials from %s: %s".formatted(description, e.getMessage()),
+            e);
+      }
+    }
+
+    @Override
+    public void close() {
+      if (provider instanceof SdkAutoCloseable closeable) closeable.close();
     }
   }
 

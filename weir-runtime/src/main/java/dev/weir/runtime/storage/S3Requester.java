@@ -129,18 +129,29 @@ final class S3Requester implements AutoCloseable {
       @Nullable Hedging hedging,
       Supplier<Request<T>> requests)
       throws IOException {
+    S3Endpoint refusingEndpoint = null;
     try {
       for (int attemptIndex = 0; ; attemptIndex++) {
-        RunningAttempt<T> attempt = new Race<>(attemptIndex, hedging, requests).runAttempts();
+        RunningAttempt<T> attempt =
+            new Race<>(attemptIndex, hedging, requests, refusingEndpoint).runAttempts();
         try {
-          return attempt.getResult();
+          T result = attempt.getResult();
+          if (refusingEndpoint != null && !refusingEndpoint.equals(attempt.endpoint))
+            refusingEndpoint.recordFailure();
+          return result;
         } catch (ObjectNotFoundException e) {
           throw e;
         } catch (SdkException | IOException e) {
           String message =
               "Cannot %s at %s: %s"
                   .formatted(description, attempt.endpoint.getName(), describeFailure(e));
-          if (!isTransient(e)) throw new StoreRefusedException(message, e);
+          if (!isTransient(e)) {
+            // One server may be misconfigured, so a second one must agree.
+            if (refusingEndpoint != null
+                || clients.endpoints().size() == 1
+                || attemptIndex + 1 == maxAttemptCount) throw new StoreRefusedException(message, e);
+            refusingEndpoint = attempt.endpoint;
+          }
           if (attemptIndex + 1 == maxAttemptCount) throw new IOException(message, e);
           LOG.debug("{}; retrying after attempt {}", message, attemptIndex + 1);
         }
@@ -160,12 +171,18 @@ final class S3Requester implements AutoCloseable {
     private final BlockingQueue<RunningAttempt<T>> endedAttempts = new LinkedBlockingQueue<>();
     private final List<RunningAttempt<T>> attempts = new ArrayList<>();
     private final long delayNanos;
+    private final @Nullable S3Endpoint refusingEndpoint;
     private final RunningAttempt<T> first;
     private @Nullable RunningAttempt<T> hedge;
     private int hedgeCount;
     private int tokenCount;
 
-    Race(int attemptIndex, @Nullable Hedging hedging, Supplier<Request<T>> requests) {
+    Race(
+        int attemptIndex,
+        @Nullable Hedging hedging,
+        Supplier<Request<T>> requests,
+        @Nullable S3Endpoint refusingEndpoint) {
+      this.refusingEndpoint = refusingEndpoint;
       this.attemptIndex = attemptIndex;
       this.hedging = hedging;
       this.requests = requests;
@@ -229,7 +246,9 @@ final class S3Requester implements AutoCloseable {
     /** {@code slowEndpoint} is null unless the attempt is a hedge. */
     private RunningAttempt<T> startAttempt(@Nullable S3Endpoint slowEndpoint) {
       Request<T> request = requests.get();
-      S3Endpoint endpoint = router.selectEndpoint(request.getKey(), slowEndpoint);
+      S3Endpoint endpoint =
+          router.selectEndpoint(
+              request.getKey(), slowEndpoint == null ? refusingEndpoint : slowEndpoint);
       int doublingCount =
           Math.max(attemptIndex, hedging == null ? 0 : MIN_HEDGED_TIMEOUT_DOUBLINGS);
       Attempt attempt = new Attempt(endpoint.getClient(), attemptIndex, doublingCount);
@@ -275,6 +294,7 @@ final class S3Requester implements AutoCloseable {
     if (!(failure instanceof S3Exception response)) {
       return !(failure instanceof ObjectNotFoundException);
     }
+    if (isFromProxy(response)) return true;
     return response.statusCode() >= 500
         || response.statusCode() == HttpStatusCode.REQUEST_TIMEOUT
         || response.isThrottlingException()
@@ -287,7 +307,14 @@ final class S3Requester implements AutoCloseable {
         };
   }
 
+  /** S3 names an error's code in the body, and a response without a body still has a request id. */
+  private static boolean isFromProxy(S3Exception response) {
+    return response.awsErrorDetails().errorCode() == null && response.requestId() == null;
+  }
+
   private static String describeFailure(Exception failure) {
+    if (failure instanceof S3Exception response && isFromProxy(response))
+      return "HTTP %d without an S3 error".formatted(response.statusCode());
     String text =
         failure instanceof S3Exception response
             ? "%s (%s, HTTP %d)"

@@ -10,6 +10,9 @@ import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.runtime.security.ClusterCredentials;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
@@ -48,6 +51,32 @@ class EmbeddedZooKeeperTest {
       assertThatThrownBy(() -> store.compareAndSet("key", 0, new byte[limit + 1]))
           .hasMessageContaining("exceeds the limit");
       assertThat(store.readEntry("key").orElseThrow().value()).hasSize(limit);
+    }
+  }
+
+  @Test
+  void allocatesNoLargePacketForUnauthenticatedPeer() throws IOException {
+    try (EmbeddedZooKeeper server = startServer(directory);
+        Socket socket =
+            new Socket(
+                "127.0.0.1",
+                Integer.parseInt(server.getConnectString().substring("127.0.0.1:".length())))) {
+      ByteBuffer request =
+          ByteBuffer.allocate(4 + 100_000)
+              .putInt(100_000)
+              .putInt(0)
+              .putLong(0)
+              .putInt(10_000)
+              .putLong(0)
+              .putInt(16);
+      int firstByte;
+      try {
+        socket.getOutputStream().write(request.array());
+        firstByte = socket.getInputStream().read();
+      } catch (SocketException _) {
+        firstByte = -1;
+      }
+      assertThat(firstByte).as("the response to a padded request for a session").isEqualTo(-1);
     }
   }
 

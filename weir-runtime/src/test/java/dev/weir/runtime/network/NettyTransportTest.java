@@ -3,6 +3,7 @@ package dev.weir.runtime.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.runtime.JavaProcesses;
 import dev.weir.runtime.network.TransportSettings.Encryption;
 import dev.weir.runtime.platform.Connection;
 import dev.weir.runtime.platform.ConnectionListener;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -215,6 +218,52 @@ class NettyTransportTest {
         assertThat(socket.getInputStream().read()).isEqualTo(-1);
       }
     }
+  }
+
+  @Test
+  void keepsDirectMemoryFreeOfIncompleteTlsRecords(@TempDir Path directory) throws Exception {
+    ProcessBuilder builder =
+        JavaProcesses.createBuilder(FloodMain.class, directory.resolve("credentials").toString());
+    builder.command().add(1, "-XX:MaxDirectMemorySize=32m");
+    Process process = builder.redirectErrorStream(true).start();
+    try {
+      assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .contains("echoed")
+          .doesNotContain("Cannot reserve");
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  /** Echoes a frame on an earlier connection, after 900 peers have begun a TLS record. */
+  static final class FloodMain {
+    public static void main(String[] arguments) throws Exception {
+      RecordingListener events = new RecordingListener(false);
+      try (Transport server =
+          NettyTransport.startTransport(
+              TransportSettings.LOOPBACK,
+              ClusterCredentials.createCredentials(Path.of(arguments[0])))) {
+        server.acceptConnections(new RecordingListener(true));
+        Connection connection = server.openConnection(server.getAddress(), events);
+        connection.sendFrame(new byte[1]);
+        events.frames.take();
+        byte[] record = Arrays.copyOf(new byte[] {22, 3, 1, 62, -128, 1, 0, 62, -128}, 15_000);
+        List<Socket> sockets = new ArrayList<>();
+        while (sockets.size() < 900) {
+          sockets.add(openSocket(server));
+          try {
+            sockets.getLast().getOutputStream().write(record);
+          } catch (IOException _) {
+            // The server has closed the connection.
+          }
+        }
+        connection.sendFrame(new byte[4 << 20]);
+        if (events.frames.poll(90, TimeUnit.SECONDS) != null) System.out.println("echoed");
+        for (Socket socket : sockets) socket.close();
+      }
+    }
+
+    private FloodMain() {}
   }
 
   @Test

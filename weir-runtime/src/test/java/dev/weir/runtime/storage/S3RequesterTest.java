@@ -1,15 +1,22 @@
 package dev.weir.runtime.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.weir.runtime.JavaProcesses;
 import dev.weir.servers.Polling;
+import dev.weir.state.storage.StoreRefusedException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +29,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -42,6 +50,9 @@ class S3RequesterTest {
     volatile CompletableFuture<Boolean> requestGate = CompletableFuture.completedFuture(true);
     volatile CompletableFuture<Boolean> uploadGate = CompletableFuture.completedFuture(true);
 
+    /** If not empty, the body of a 404 for each upload. */
+    volatile String refusal = "";
+
     MockEndpoint() throws IOException {
       server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024);
       server.setExecutor(Thread::startVirtualThread);
@@ -55,7 +66,10 @@ class S3RequesterTest {
       requestGate.join();
       if (isUpload) uploadGate.join();
       exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
-      exchange.sendResponseHeaders(isUpload ? 200 : 404, -1);
+      byte[] body = isUpload ? refusal.getBytes(StandardCharsets.UTF_8) : new byte[0];
+      exchange.sendResponseHeaders(
+          isUpload && body.length == 0 ? 200 : 404, body.length == 0 ? -1 : body.length);
+      if (body.length > 0) exchange.getResponseBody().write(body);
       exchange.close();
     }
 
@@ -71,6 +85,71 @@ class S3RequesterTest {
   @AutoClose private final MockEndpoint second = new MockEndpoint();
 
   S3RequesterTest() throws IOException {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"no backend", "<Error><Code>NoSuchBucket</Code></Error>"})
+  void avoidsEndpointThatAloneRefuses(String refusal) throws Exception {
+    first.refusal = refusal;
+    try (S3Requester requester = createRequester(first, second)) {
+      while (first.uploadCount.get() == 0) startUpload(requester, 1).get();
+      second.refusal = refusal;
+      assertThatThrownBy(() -> requester.sendRequest("write", createUpload(1)))
+          .isExactlyInstanceOf(
+              refusal.contains("Code") ? StoreRefusedException.class : IOException.class);
+    }
+  }
+
+  @Test
+  void repeatsRequestWhoseCredentialsCannotBeRefreshed(@TempDir Path directory) throws Exception {
+    Path credentialsFile =
+        Files.writeString(
+            directory.resolve("keys.json"),
+            "{\"Version\": 1, \"AccessKeyId\": \"a\", \"SecretAccessKey\": \"b\", \"Expiration\": \"2001-01-01T00:00:00Z\"}");
+    Path profileFile =
+        Files.writeString(
+            directory.resolve("profile"), "[default]\ncredential_process = cat " + credentialsFile);
+    ProcessBuilder builder =
+        JavaProcesses.createBuilder(
+            RefreshMain.class,
+            "http://127.0.0.1:" + first.server.getAddress().getPort(),
+            credentialsFile.toString());
+    builder.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
+    builder.environment().put("AWS_EC2_METADATA_DISABLED", "true");
+    builder.environment().put("AWS_SHARED_CREDENTIALS_FILE", profileFile.toString());
+    Process process = builder.redirectErrorStream(true).start();
+    assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+        .contains("outage: Cannot write", "cannot refresh the S3 credentials", "resumed");
+  }
+
+  /** The SDK reads the profile's location from the process's environment. */
+  static final class RefreshMain {
+    public static void main(String[] arguments) throws Exception {
+      Map<String, String> environment = new HashMap<>(System.getenv());
+      environment.put("WEIR_S3_ENDPOINTS", arguments[0]);
+      S3Clients clients = S3Clients.createClients(environment);
+      Path credentialsFile = Path.of(arguments[1]);
+      byte[] content = Files.readAllBytes(credentialsFile);
+      try (S3Requester requester =
+          S3ObjectStore.createRequester(
+              clients, new S3Router(clients.endpoints(), null, "weir"), "weir", "")) {
+        Files.delete(credentialsFile);
+        try {
+          // The SDK keeps even expired credentials for a short time.
+          for (int count = 0; count < 900; count++) {
+            requester.sendRequest("write", createUpload(1));
+            Thread.sleep(100);
+          }
+        } catch (IOException exception) {
+          System.out.println("outage: " + exception.getMessage());
+        }
+        Files.write(credentialsFile, content);
+        requester.sendRequest("write", createUpload(1));
+        System.out.println("resumed");
+      }
+    }
+
+    private RefreshMain() {}
+  }
 
   @Test
   void abortsUploadToSilentEndpointAndSendsItOnlyProbes() throws Exception {
