@@ -6,8 +6,10 @@ Found by the independent test of files and types.
 
 **Cause.** Only directories were checked for being reached twice.
 
-**Fix.** A new job refuses two entries with one file key, which covers symbolic and hard links. Saved jobs resume as before. `FileMemoryTest` made its many files as links, and now copies them; its assertions are unchanged.
+**Fix.** A new job refuses two entries with one real path. Saved jobs resume as before. `FileMemoryTest` made its many files as links, and now copies them; its assertions are unchanged.
 
-**Cost.** One `stat` for each file at the first start.
+**Rejected.** Comparing inodes, which also refuses hard links. Those are equal files that share their storage, as after deduplication, and copies are input like any other.
+
+**Cost.** One path resolution for each file at the first start.
 
 **Test.** `FileMisreadTest.refusesFileThatIsReachedTwice`.
