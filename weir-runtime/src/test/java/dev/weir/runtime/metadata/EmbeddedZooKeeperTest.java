@@ -10,6 +10,7 @@ import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.runtime.security.ClusterCredentials;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
@@ -59,7 +60,7 @@ class EmbeddedZooKeeperTest {
     try (EmbeddedZooKeeper server = startServer(directory);
         Socket socket =
             new Socket(
-                "127.0.0.1",
+                InetAddress.getLoopbackAddress(),
                 Integer.parseInt(server.getConnectString().substring("127.0.0.1:".length())))) {
       ByteBuffer request =
           ByteBuffer.allocate(4 + 100_000)
