@@ -12,8 +12,8 @@ brokers that answered must be a majority of each partition's in-sync replicas. A
 the end that such a look-up found. The direct reader refreshes its metadata every 5 to 8 s while a partition is idle, on connections of its own.
 
 Requiring all in-sync replicas was rejected, because one unreachable follower would then stop every submission. The majority is exact if `min.insync.replicas` is a majority and elections are clean.
-A running reader that reaches only the fenced broker still waits there without an outage; it skips nothing.
+A running reader that reaches only the fenced broker reports an outage after 15 s of unconfirmed look-ups, and its worker fails the probe that compares workers.
 
 **Cost.** A look-up takes two round trips and a connection to every broker. A silent broker that is not fenced yet delays it by 250 ms, or by 1 s if a majority is missing. With two replicas, a first start or a table's load waits until Kafka has removed a failed follower.
 
-**Test.** `FencedBrokerInputTest`: `takesBoundedEndFromCurrentLeader`, `loadsTableFromCurrentLeader`, `findsTopicsThatFencedBrokerDoesNotKnow` and `storesNoOffsetWhileOnlyFencedBrokerAnswers`.
+**Test.** `FencedBrokerInputTest`: `takesBoundedEndFromCurrentLeader`, `loadsTableFromCurrentLeader`, `findsTopicsThatFencedBrokerDoesNotKnow` and `storesNoOffsetAndReportsOutageWhileOnlyFencedBrokerAnswers`.
