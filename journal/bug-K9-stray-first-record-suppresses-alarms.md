@@ -26,3 +26,4 @@ Its clock follows a single stray value of up to `--max-clock-jump`.
 **Cost.** Manifest version 5 has the component `firstOffset`. Retention begins at a task's second watermark. `weir verify` cannot model a rejection that came after the record was published.
 
 **Test.** `SavedClocksTest`, `ClockGuardTest` and `ClockModelTest.requiresDecisionOnStrayFirstRecord`. Three older examples in the last two began with what is now a stray first record, and got a second record before it.
+Four of the simulator's fixed seeds reach the new halt. Its operator accepts such a record, so its input and its expected rows are unchanged.

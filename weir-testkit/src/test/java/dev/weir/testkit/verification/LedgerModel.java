@@ -119,7 +119,7 @@ final class LedgerModel {
     return log;
   }
 
-  /** The operator rejects every clock jump. */
+  /** The operator rejects every clock jump, and accepts a stray first record. */
   private static boolean isClockJump(Payment payment, Log log) {
     return log.clock != Long.MIN_VALUE
         && payment.time() - log.clock > LedgerJob.MAX_CLOCK_JUMP_MILLIS;
