@@ -11,17 +11,21 @@ import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import dev.weir.state.table.Checksums;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +42,8 @@ public final class StagedOutput {
   /** Each thread of a publication holds a part of one object. */
   private static final int MIN_OBJECTS_PER_LIMIT = 16;
 
-  private static final Comparator<Chunk> SHARD_ORDER =
-      Comparator.comparing((Chunk chunk) -> chunk.shard().stream())
-          .thenComparingInt(chunk -> chunk.shard().index());
+  private static final Comparator<Shard> SHARD_ORDER =
+      Comparator.comparing(Shard::stream).thenComparingInt(Shard::index);
 
   /** The content of an object, and its parts, which name no object yet. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -73,6 +76,7 @@ public final class StagedOutput {
   private final Object packingLock = new Object();
   private final PackListener packListener;
   private final SequencedMap<String, OutputCopy> copiesByName = new LinkedHashMap<>();
+  private final Map<Long, SpilledOutput> spillsByCheckpoint = new HashMap<>();
   private long copyBytes;
   private long heldBytes;
 
@@ -120,16 +124,21 @@ public final class StagedOutput {
 
   /** Divides chunks into the contents of objects. Each shard's chunks keep their order. */
   public List<List<Chunk>> groupChunks(List<Chunk> chunks) {
+    return groupByShard(chunks, Chunk::shard, chunk -> Integer.BYTES + chunk.bytes().length);
+  }
+
+  private <T> List<List<T>> groupByShard(
+      List<T> items, Function<T, Shard> shardGetter, ToIntFunction<T> lengthGetter) {
     long objectBytes = getObjectBytes();
-    List<List<Chunk>> groups = new ArrayList<>();
+    List<List<T>> groups = new ArrayList<>();
     long groupBytes = objectBytes;
-    for (Chunk chunk : chunks.stream().sorted(SHARD_ORDER).toList()) {
+    for (T item : items.stream().sorted(Comparator.comparing(shardGetter, SHARD_ORDER)).toList()) {
       if (groupBytes >= objectBytes) {
         groups.add(new ArrayList<>());
         groupBytes = 0;
       }
-      groups.getLast().add(chunk);
-      groupBytes += Integer.BYTES + chunk.bytes().length;
+      groups.getLast().add(item);
+      groupBytes += lengthGetter.applyAsInt(item);
     }
     return groups;
   }
@@ -154,17 +163,91 @@ public final class StagedOutput {
     return parts;
   }
 
-  /** Stores and empties {@code chunks}, one object at a time, and keeps no copy. Blocks. */
-  public List<StagedPart> spillChunks(Supplier<String> names, List<Chunk> chunks) {
+  /** Returns where all tasks spill the rows of {@code checkpoint}. */
+  public synchronized SpilledOutput getSpilledOutput(long checkpoint) {
+    return spillsByCheckpoint.computeIfAbsent(checkpoint, _ -> new SpilledOutput(this));
+  }
+
+  /** Returns {@link #getSpilledOutput}, once all tasks have finished their rows. */
+  public synchronized SpilledOutput removeSpilledOutput(long checkpoint) {
+    SpilledOutput spilled = getSpilledOutput(checkpoint);
+    spillsByCheckpoint.remove(checkpoint);
+    return spilled;
+  }
+
+  /**
+   * Stores and empties {@code chunks}, one object at a time, and subtracts them from the held
+   * bytes. It keeps no copy. Blocks.
+   */
+  List<StagedPart> storeChunks(Supplier<String> names, List<Chunk> chunks) throws IOException {
+    long chunkBytes = Chunk.countBytes(chunks);
     List<List<Chunk>> groups = groupChunks(chunks);
     chunks.clear();
     List<StagedPart> parts = new ArrayList<>();
-    try {
-      for (List<Chunk> group : groups) parts.addAll(storeObject(names.get(), packChunks(group)));
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+    for (List<Chunk> group : groups) parts.addAll(storeObject(names.get(), packChunks(group)));
+    addHeldBytes(-chunkBytes);
     return parts;
+  }
+
+  /**
+   * Copies stored parts into new objects, in which each shard's rows are adjacent and keep their
+   * order. No checkpoint references the old objects, so they become garbage. Blocks.
+   */
+  List<StagedPart> mergeParts(Supplier<String> names, List<StagedPart> parts) throws IOException {
+    List<StagedPart> merged = new ArrayList<>();
+    for (List<StagedPart> group : groupByShard(parts, StagedPart::shard, StagedPart::length))
+      merged.addAll(storeObject(names.get(), packParts(group)));
+    return merged;
+  }
+
+  /** The parts of one source object are adjacent in it, so each source takes one request. */
+  private PackedObject packParts(List<StagedPart> group) throws IOException {
+    Map<StagedPart, Integer> offsetsByPart = new HashMap<>();
+    int byteCount = 0;
+    for (StagedPart part : group) {
+      offsetsByPart.put(part, byteCount);
+      byteCount = Math.addExact(byteCount, part.length());
+    }
+    byte[] bytes = new byte[byteCount];
+    for (List<StagedPart> sourceParts : groupParts(group, StagedPart::object)) {
+      StagedPart first = sourceParts.getFirst();
+      int length = sourceParts.getLast().offset() + sourceParts.getLast().length() - first.offset();
+      byte[] range =
+          retrier.callUntilSuccess(
+              "read staged output", () -> objects.getRange(first.object(), first.offset(), length));
+      for (StagedPart part : sourceParts) {
+        int rangeOffset = part.offset() - first.offset();
+        verifyChecksum(part, range, rangeOffset);
+        System.arraycopy(
+            range,
+            rangeOffset,
+            bytes,
+            Objects.requireNonNull(offsetsByPart.get(part)),
+            part.length());
+      }
+    }
+    List<StagedPart> parts = new ArrayList<>();
+    int offset = 0;
+    for (List<StagedPart> shardParts : groupParts(group, StagedPart::shard)) {
+      int length = shardParts.stream().mapToInt(StagedPart::length).sum();
+      parts.add(
+          new StagedPart(
+              shardParts.getFirst().shard(),
+              "",
+              offset,
+              length,
+              Checksums.computeChecksum(bytes, offset, length),
+              shardParts.stream().mapToLong(StagedPart::rowCount).sum()));
+      offset += length;
+    }
+    return new PackedObject(bytes, parts);
+  }
+
+  private static Collection<List<StagedPart>> groupParts(
+      List<StagedPart> parts, Function<StagedPart, Object> keyFunction) {
+    return parts.stream()
+        .collect(Collectors.groupingBy(keyFunction, LinkedHashMap::new, Collectors.toList()))
+        .values();
   }
 
   /** Empties {@code group}. The lock keeps more than one group from being on the heap twice. */
@@ -246,11 +329,17 @@ public final class StagedOutput {
   /** Reads a part from the store and verifies its checksum. */
   public static ByteBuffer readPart(ObjectStore objects, StagedPart part) throws IOException {
     byte[] bytes = objects.getRange(part.object(), part.offset(), part.length());
-    if (Checksums.computeChecksum(bytes, 0, bytes.length) != part.checksum()) {
+    verifyChecksum(part, bytes, 0);
+    return ByteBuffer.wrap(bytes);
+  }
+
+  private static void verifyChecksum(StagedPart part, byte[] bytes, int offset)
+      throws CorruptObjectException {
+    if (bytes.length - offset < part.length()
+        || Checksums.computeChecksum(bytes, offset, part.length()) != part.checksum()) {
       throw new CorruptObjectException(
           part.object(),
           "the checksum of the rows at byte %d does not match".formatted(part.offset()));
     }
-    return ByteBuffer.wrap(bytes);
   }
 }

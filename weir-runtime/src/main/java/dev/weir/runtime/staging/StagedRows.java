@@ -3,10 +3,10 @@ package dev.weir.runtime.staging;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.OutputSchema;
-import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.publish.Chunk;
 import dev.weir.runtime.spill.BufferBudget;
-import java.util.ArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
@@ -21,7 +21,7 @@ abstract sealed class StagedRows<T> {
   final StagingContext context;
   final long checkpoint;
   private final int task;
-  private final List<StagedPart> spilledParts = new ArrayList<>();
+  private boolean hasSpilled;
   private long reportedBytes;
   private long nextReportBytes;
 
@@ -56,19 +56,23 @@ abstract sealed class StagedRows<T> {
   }
 
   final void spillChunks(ChunkBuilder<?> builder) {
-    spilledParts.addAll(
-        context
-            .stagedOutput()
-            .spillChunks(
-                () -> context.spills().createName(checkpoint, "output"), builder.takeChunks()));
+    hasSpilled = true;
+    try {
+      context
+          .stagedOutput()
+          .getSpilledOutput(checkpoint)
+          .spillChunks(
+              () -> context.spills().createName(checkpoint, "output"), builder.takeChunks());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /** The chunks stay accounted for until they are uploaded. */
   final TaskOutput takeOutput(ChunkBuilder<?> builder) {
     List<Chunk> chunks = builder.takeChunks();
     reportBytes(Chunk.countBytes(chunks));
-    return new TaskOutput(
-        spilledParts, spilledParts.isEmpty() ? builder.gatherSparseChunks(chunks) : chunks);
+    return new TaskOutput(hasSpilled ? chunks : builder.gatherSparseChunks(chunks));
   }
 
   final <R> ChunkBuilder<R> createBuilder(OutputSchema<R> schema) {

@@ -11,6 +11,7 @@ import dev.weir.runtime.protocol.CheckpointTimings;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.publish.Chunk;
+import dev.weir.runtime.publish.SpilledOutput;
 import dev.weir.runtime.publish.StagedOutput;
 import dev.weir.runtime.staging.TaskOutput;
 import dev.weir.runtime.task.TaskEnvironment;
@@ -138,8 +139,11 @@ final class CheckpointUploader {
   private void handleOutputEncoded() {
     TaskOutput output = TaskOutput.concatenateOutputs(List.copyOf(outputsByTask.values()));
     outputsByTask.clear();
-    spilledParts = output.spilledParts();
-    List<List<Chunk>> groups = environment.stagedOutput().groupChunks(output.chunks());
+    SpilledOutput spilled = environment.stagedOutput().removeSpilledOutput(checkpoint);
+    spilledParts = spilled.listParts();
+    List<Chunk> chunks = spilled.takePool();
+    chunks.addAll(output.chunks());
+    List<List<Chunk>> groups = environment.stagedOutput().groupChunks(chunks);
     if (groups.size() == 1) {
       lastChunks = groups.getFirst();
     } else {
