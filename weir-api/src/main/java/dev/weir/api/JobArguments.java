@@ -39,6 +39,7 @@ public final class JobArguments {
   private final Set<String> readNames = new TreeSet<>();
   private final SortedMap<String, String> parameters = new TreeMap<>();
   private final SortedMap<String, String> parameterTexts = new TreeMap<>();
+  private final SortedMap<String, String> refusalsOfNewValues = new TreeMap<>();
   private @Nullable Set<String> savedParameterNames;
 
   /** Creates arguments whose relative paths and files are those of this process. */
@@ -137,6 +138,20 @@ public final class JobArguments {
                     "Cannot read --%s=%s: %s".formatted(name, text, exception), exception);
               }
             });
+  }
+
+  /**
+   * Refuses the job with {@code message}, unless it was saved with the present value of the
+   * parameter {@code name}. A job can thereby add a check that stops no job which is already
+   * running.
+   */
+  public void refuseNewValue(String name, String message) {
+    refusalsOfNewValues.put(name, message);
+  }
+
+  /** Returns the messages of {@link #refuseNewValue}, by parameter. */
+  public SortedMap<String, String> getRefusalsOfNewValues() {
+    return Collections.unmodifiableSortedMap(refusalsOfNewValues);
   }
 
   /** Returns a setting, parsed by {@code parser}. */

@@ -10,6 +10,8 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -60,9 +62,25 @@ final class RuleOptions {
           "Every decision that the job was given, on PARTITION:OFFSET or on a range FROM..TO of received_at.")
   private List<String> clockJumpDecisions = new ArrayList<>();
 
+  /** Returns a text that is equal on all machines for equal parameters. */
+  String describeRules() throws IOException {
+    return List.of(
+            timeZone,
+            allowedDelay,
+            retention,
+            clockConfirmation,
+            maxClockJump,
+            defaultLimitW,
+            new TreeMap<>(readLimits()),
+            new TreeSet<>(clockJumpDecisions))
+        .toString();
+  }
+
+  private Map<Long, Long> readLimits() throws IOException {
+    return feederLimitsFile == null ? Map.of() : ReadingDecoder.readFeederLimits(feederLimitsFile);
+  }
+
   Rules createRules() throws IOException {
-    Map<Long, Long> limits =
-        feederLimitsFile == null ? Map.of() : ReadingDecoder.readFeederLimits(feederLimitsFile);
     return new Rules(
         timeZone,
         allowedDelay,
@@ -70,7 +88,7 @@ final class RuleOptions {
         clockConfirmation,
         maxClockJump,
         defaultLimitW,
-        limits,
+        readLimits(),
         new ClockDecisions(clockJumpDecisions));
   }
 }

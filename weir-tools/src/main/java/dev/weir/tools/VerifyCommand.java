@@ -8,6 +8,7 @@ import dev.weir.tools.load.History;
 import dev.weir.tools.verify.Verifier;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,8 @@ public final class VerifyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     checkOptions();
+    // A shard that fails must not leave the digest of an earlier check.
+    if (digestFile != null) Files.deleteIfExists(digestFile);
     PrintWriter out = spec.commandLine().getOut();
     try {
       out.println(runVerifier(createVerifier()));
@@ -108,13 +111,15 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private String runVerifier(Verifier verifier) throws IOException {
     if (digestFile != null) {
-      verifier.computeDigest(parallelism.shardIndex, parallelism.shardCount).writeFile(digestFile);
+      verifier
+          .computeDigest(parallelism.shardIndex, parallelism.shardCount, rules.describeRules())
+          .writeFile(digestFile);
       return "Wrote the digest of shard %d to %s".formatted(parallelism.shardIndex, digestFile);
     }
     Verifier.Summary summary =
         mergedDigestFiles.isEmpty()
             ? verifier.verifyOutput()
-            : verifier.verifyDigests(mergedDigestFiles);
+            : verifier.verifyDigests(mergedDigestFiles, rules.describeRules());
     if (summary.unpublishedRecordCount() > 0 && !allowsUnpublished) {
       throw new VerificationException(
           "the published rows are exact, but %d input records lie past the last commit record; --allow-unpublished accepts that"

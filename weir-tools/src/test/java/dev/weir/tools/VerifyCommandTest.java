@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +130,30 @@ class VerifyCommandTest {
     assertThat(verifyInShards()).isEqualTo(verifyOutput());
     Files.delete(directory.resolve("output/checkpoint-000000000001/alarms/0.jsonl"));
     assertThat(verifyInShards().output()).startsWith("FAILED: rows of alarms differ");
+  }
+
+  @Test
+  void mergesOnlyCurrentDigestOfEveryShard() throws IOException {
+    List<Path> files =
+        IntStream.range(0, 3).mapToObj(shard -> directory.resolve("part-" + shard)).toList();
+    for (int shard = 0; shard < 3; shard++)
+      assertThat(
+              verifyOutput("--shard", shard, "--shards", 3, "--digest", files.get(shard))
+                  .exitCode())
+          .isZero();
+    Object[] merge = {"--merge", files.get(0), files.get(1), files.get(2)};
+    assertThat(verifyOutput(merge).exitCode()).isZero();
+    assertThat(verifyOutput("--merge", files.get(0), files.get(1)).output())
+        .contains("expected one for each shard");
+    assertThat(
+            verifyOutput("--merge", files.get(0), files.get(1), files.get(2), "--retention", "1d")
+                .output())
+        .contains("other parameters");
+
+    writeFile("output/checkpoint-000000000003/commit.json", "{");
+    assertThat(verifyOutput("--shard", 2, "--shards", 3, "--digest", files.get(2)).exitCode())
+        .isOne();
+    assertThat(files.get(2)).doesNotExist();
   }
 
   private CommandResult verifyInShards() {

@@ -9,6 +9,7 @@ import dev.weir.api.source.InvalidRecordException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The load limit of each feeder, in watts. */
 public record FeederLimits(long defaultLimitW, Map<Long, Long> limitsByFeederId) {
@@ -34,6 +35,13 @@ public record FeederLimits(long defaultLimitW, Map<Long, Long> limitsByFeederId)
         throw new ConfigurationException(
             "--feeder-limits lists feeder_id=%d more than once".formatted(limit.feederId()));
       }
+    }
+    Optional<String> path = arguments.findSetting("feeder-limits");
+    if (path.isPresent() && limitsByFeederId.isEmpty()) {
+      arguments.refuseNewValue(
+          "feeder-limits",
+          "--feeder-limits=%s has no row, so every feeder would get --feeder-limit-w. Add the rows, or run without the flag."
+              .formatted(path.get()));
     }
     return new FeederLimits(defaultLimitW, limitsByFeederId);
   }

@@ -26,6 +26,16 @@ public interface Sink {
       throws IOException;
 
   /**
+   * Throws {@link dev.weir.api.JobHaltedException} unless the output can continue the streams that
+   * the job's saved version had. It is called before {@link #prepareStreams}, and changes nothing.
+   *
+   * @param savedUpsertKeys for each saved stream, its upsert key columns; none for an append stream
+   */
+  default void checkSavedStreams(
+      List<OutputSchema<?>> streams, Map<String, List<String>> savedUpsertKeys)
+      throws IOException {}
+
+  /**
    * Returns whether readers get rows in order only within one shard. If so, a job keeps the first
    * shard count of each stream that has key columns, because another count would move keys.
    */
@@ -41,8 +51,8 @@ public interface Sink {
 
   /**
    * Returns the last commit record of a job that has ended, before another job continues from its
-   * checkpoint. A sink whose server can expose a part of a transaction settles the transactions of
-   * {@code jobId} first.
+   * checkpoint. If a commit of {@code jobId} may still be pending or partly exposed, the sink
+   * settles it first, and prevents later ones.
    *
    * @throws dev.weir.api.JobHaltedException if the output may lack rows of that commit, or have
    *     rows of a later one

@@ -56,6 +56,34 @@ final class PostgresSink implements Sink {
   }
 
   @Override
+  public void checkSavedStreams(
+      List<OutputSchema<?>> streams, Map<String, List<String>> savedUpsertKeys) throws IOException {
+    try (Database database = Database.openConnection(location, password)) {
+      boolean hasCommit =
+          new ProgressTable(database, location.schema()).readLastCommit().isPresent();
+      for (Map.Entry<String, StreamTable> table : describeTables(streams).entrySet()) {
+        List<String> savedKey = savedUpsertKeys.get(table.getKey());
+        if (savedKey != null) table.getValue().checkContinuation(database, savedKey, hasCommit);
+      }
+    } catch (SQLException exception) {
+      throw Database.convertFailure(location, exception);
+    }
+  }
+
+  /** A backend outlives its client, and its commit is invisible while it waits for a standby. */
+  @Override
+  public Optional<CommitRecord> readFinalCommit(String jobId, List<OutputSchema<?>> streams)
+      throws IOException {
+    try (Database database = Database.openConnection(location, password)) {
+      ProgressTable progress = new ProgressTable(database, location.schema());
+      progress.revokeOwnership(jobId);
+      return progress.readLastCommit();
+    } catch (SQLException exception) {
+      throw Database.convertFailure(location, exception);
+    }
+  }
+
+  @Override
   public Optional<CommitRecord> readLastCommit() throws IOException {
     try (Database database = Database.openConnection(location, password)) {
       return new ProgressTable(database, location.schema()).readLastCommit();

@@ -71,7 +71,8 @@ final class ProgressTable {
     checkFormatVersion();
     database.executeStatement("SET lock_timeout = '2s'");
     for (int attempt = 1; ; attempt++) {
-      terminateOwner(context);
+      context.checkEpoch();
+      terminateOwner(IS_NOT_NEWER, context.getJobId(), context.getEpoch());
       try {
         List<String> lastCommits =
             database.queryValues(
@@ -94,6 +95,19 @@ final class ProgressTable {
         if (!isLocked || attempt == MAX_CLAIM_ATTEMPTS) throw exception;
       }
     }
+  }
+
+  /**
+   * Fences the session of {@code jobId}, if it owns the row. On return, its transactions have
+   * ended, and the synchronous standbys have those that committed.
+   */
+  void revokeOwnership(String jobId) throws SQLException {
+    if (!database.hasTable(progressTable)) return;
+    checkFormatVersion();
+    terminateOwner("job_id = ?", jobId);
+    database.queryValues(
+        "UPDATE %s SET session_id = 'none' WHERE job_id = ? RETURNING 1".formatted(progressTable),
+        jobId);
   }
 
   /** Records {@code commit} in the open transaction, which holds the row lock from here on. */
@@ -121,17 +135,15 @@ final class ProgressTable {
    * Ends the previous session's backend, which releases its locks even if its client is paused in
    * the middle of a COPY. This is for liveness only.
    */
-  private void terminateOwner(SessionContext context) throws SQLException, IOException {
-    context.checkEpoch();
+  private void terminateOwner(String condition, Object... parameters) throws SQLException {
     try {
       database.queryValues(
           """
           SELECT pg_terminate_backend(pid) FROM pg_stat_activity
           WHERE application_name IN (SELECT session_id FROM %s WHERE %s)
           """
-              .formatted(progressTable, IS_NOT_NEWER),
-          context.getJobId(),
-          context.getEpoch());
+              .formatted(progressTable, condition),
+          parameters);
     } catch (SQLException exception) {
       // The backend of another role ends at its idle timeout instead.
       if (!INSUFFICIENT_PRIVILEGE.equals(exception.getSQLState())) throw exception;

@@ -69,13 +69,35 @@ final class StreamTable {
     if (database.hasTable(table)) {
       checkDefinition(database);
       checkNoOtherRequiredColumn(database);
-    } else if (isUpsert()) {
-      database.executeStatement(
-          "CREATE TABLE %s (%s, PRIMARY KEY (%s)) WITH (fillfactor = %s)"
-              .formatted(table, formatColumnDefinitions(), keyList, UPSERT_FILL_FACTOR));
     } else {
-      database.executeStatement("CREATE TABLE %s (%s)".formatted(table, formatColumnDefinitions()));
+      database.executeStatement(formatCreateStatement());
     }
+  }
+
+  private String formatCreateStatement() {
+    return isUpsert()
+        ? "CREATE TABLE %s (%s, PRIMARY KEY (%s)) WITH (fillfactor = %s)"
+            .formatted(table, formatColumnDefinitions(), keyList, UPSERT_FILL_FACTOR)
+        : "CREATE TABLE %s (%s)".formatted(table, formatColumnDefinitions());
+  }
+
+  /**
+   * Halts unless the table can continue a stream that had the upsert key {@code savedKey}, or none.
+   */
+  void checkContinuation(Database database, List<String> savedKey, boolean hasCommit)
+      throws SQLException {
+    if (!database.hasTable(table)) {
+      if (!hasCommit) return;
+      throw new JobHaltedException(
+          "Table %s is missing, with the rows that the job has published. Restore it and resume. To continue without those rows, run: %s"
+              .formatted(table, formatCreateStatement()));
+    }
+    if (isUpsert()
+        || savedKey.isEmpty()
+        || !Set.copyOf(readPrimaryKey(database)).equals(Set.copyOf(savedKey))) return;
+    throw new JobHaltedException(
+        "Table %s has the primary key %s of an upsert stream, which the job now writes as appends. Give the stream a new name, or stop the job and drop that key."
+            .formatted(table, savedKey));
   }
 
   /** Halts if the table has rows although its schema has no commit record. */
@@ -245,16 +267,19 @@ final class StreamTable {
   }
 
   /** {@code ON CONFLICT} cannot use a deferrable key, so that counts as another key. */
-  private void checkPrimaryKey(Database database) throws SQLException {
-    List<String> existingKey =
-        database.queryValues(
-            """
+  private List<String> readPrimaryKey(Database database) throws SQLException {
+    return database.queryValues(
+        """
             SELECT attname || CASE WHEN condeferrable THEN ' DEFERRABLE' ELSE '' END
             FROM pg_constraint
             JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
             WHERE conrelid = ?::regclass AND contype = 'p'
             """,
-            table);
+        table);
+  }
+
+  private void checkPrimaryKey(Database database) throws SQLException {
+    List<String> existingKey = readPrimaryKey(database);
     if (!Set.copyOf(existingKey).equals(Set.copyOf(keyColumns))) {
       throw new JobHaltedException(
           "Table %s has the primary key %s; expected %s. Change it with ALTER TABLE, or choose another schema."

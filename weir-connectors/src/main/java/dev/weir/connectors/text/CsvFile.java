@@ -177,11 +177,22 @@ final class CsvFile<T> extends TextFile<T> {
     return CsvHeader.findField(cell, columnNames) >= 0;
   }
 
-  /** Lines above the header are skipped, so none of them may be a valid record. */
+  /**
+   * Lines above the header are skipped, so none may be a valid record, or follow an incomplete
+   * header.
+   */
   private void checkTitleLines(LineReader lines, long endPosition) throws IOException {
+    String partialHeader = null;
     while (skipBlankLines(lines, header.separator()) && lines.getLinePosition() < endPosition) {
-      if (!isValidRecord(lines)) continue;
+      if (partialHeader != null) {
+        throw new ConfigurationException(
+            "%s: the CSV header %s lacks one of the columns %s, and only a later header has them all. Add the column, or remove the lines above the later header."
+                .formatted(
+                    fileName, TextFields.quoteText(partialHeader), String.join(", ", fieldNames)));
+      }
       String line = lines.getLineText();
+      if (CsvHeader.isPartialHeader(line, fieldNames)) partialHeader = line;
+      if (!isValidRecord(lines)) continue;
       if (CsvHeader.isSeparatorLine(line)) continue;
       throw new ConfigurationException(
           "%s: the line %s above the CSV header is a valid record; move it below the header, or remove it"

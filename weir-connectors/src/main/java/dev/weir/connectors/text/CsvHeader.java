@@ -36,10 +36,15 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
         separators = separatorLine.group(1);
         continue;
       }
+      CsvHeader widestHeader = null;
       for (int index = 0; index < separators.length(); index++) {
         CsvHeader header = parseHeader(lines, separators.charAt(index), fieldNames);
         List<String> missingNames = header.findMissingNames(fieldNames);
-        if (missingNames.isEmpty()) return header.checkUniqueColumns(fileName, fieldNames);
+        // A tab beside the only name is also white space around it.
+        if (missingNames.isEmpty()
+            && (widestHeader == null
+                || header.fieldIndexes.size() > widestHeader.fieldIndexes.size()))
+          widestHeader = header;
         lines.seekTo(lines.getLinePosition());
         lines.readLine();
         if (closestLine.isEmpty() || missingNames.size() < fewestMissingNames.size()) {
@@ -47,6 +52,9 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
           fewestMissingNames = missingNames;
         }
       }
+      if (widestHeader != null)
+        return parseHeader(lines, widestHeader.separator, fieldNames)
+            .checkUniqueColumns(fileName, fieldNames);
     }
     throw new ConfigurationException(
         "%s: the CSV header %s lacks the column %s; expected the columns %s, separated by commas, semicolons or tabs"
@@ -81,6 +89,23 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
                 nameCount,
                 fieldIndexes.size(),
                 String.join(", ", fieldNames)));
+  }
+
+  /** Returns whether {@code line} has several cells, which name at least half of the fields. */
+  static boolean isPartialHeader(String line, List<String> fieldNames) {
+    for (int index = 0; index < SEPARATORS.length(); index++) {
+      char separator = SEPARATORS.charAt(index);
+      try {
+        List<String> cells = new CsvSplitter(separator).splitLine(line);
+        int missingCount =
+            matchCells(cells, separator, fieldNames).findMissingNames(fieldNames).size();
+        if (2 * missingCount <= fieldNames.size()
+            && cells.stream().filter(cell -> !cell.isBlank()).count() > 1) return true;
+      } catch (CsvParseException _) {
+        // The line has another separator.
+      }
+    }
+    return false;
   }
 
   /** Returns whether {@code line} declares the separator, as {@code sep=;} does. */

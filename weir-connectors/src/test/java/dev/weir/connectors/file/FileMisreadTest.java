@@ -76,6 +76,20 @@ class FileMisreadTest {
   }
 
   @Test
+  void refusesRowsBelowIncompleteFirstHeader() throws IOException {
+    writeFile(directory.resolve("a.csv"), "id,note\n1,x\nid,note,amount\n2,x,3\n");
+    assertRefused(directory, List.of(), "the CSV header 'id,note' lacks one of the columns");
+    writeFile(directory.resolve("a.csv"), "Amount,,\nJanuary,,\nid,note,amount\n2,x,3\n");
+    assertThat(readPartitions(directory).getFirst()).containsExactly("0:2/3");
+  }
+
+  @Test
+  void splitsAtTabBesideOnlyName() throws IOException {
+    assertThat(readRecords(Text.class, "a.tsv", "\ttext\n0\tnight\n"))
+        .containsExactly(new Text("night"));
+  }
+
+  @Test
   void haltsAtValidRecordThatNamesEveryField() {
     assertThatThrownBy(() -> readRecords(Entry.class, "a.csv", "a,b,key,value\nkey,value,1,2\n"))
         .isInstanceOf(JobHaltedException.class)

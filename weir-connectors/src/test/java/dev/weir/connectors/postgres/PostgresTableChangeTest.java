@@ -185,6 +185,29 @@ class PostgresTableChangeTest {
   }
 
   @Test
+  void settlesOpenTransactionBeforeFinalCommit() throws Exception {
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      stageRows(sink, session, 1, createRows(1, 10)).commitTransaction();
+      assertThat(sink.readFinalCommit("another job", STREAMS)).contains(createCommit(1));
+      SinkTransaction transaction = stageRows(sink, session, 2, createRows(2, 10));
+      assertThat(sink.readFinalCommit("job", STREAMS)).contains(createCommit(1));
+      assertThatThrownBy(transaction::commitTransaction).isInstanceOf(IOException.class);
+    }
+    assertThat(sink.readLastCommit()).contains(createCommit(1));
+  }
+
+  @Test
+  void refusesAppendsOnlyIntoKeyOfFormerUpserts() throws Exception {
+    List<OutputSchema<?>> appends = List.of(new OutputSchema<>("totals", FORMAT, List.of(), false));
+    assertThatThrownBy(() -> sink.checkSavedStreams(appends, Map.of("totals", List.of("id"))))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("which the job now writes as appends");
+    sink.checkSavedStreams(appends, Map.of("totals", List.of()));
+    database.executeStatement("ALTER TABLE totals DROP CONSTRAINT totals_pkey");
+    sink.checkSavedStreams(appends, Map.of("totals", List.of("id")));
+  }
+
+  @Test
   void upsertsIntoTableNamedExcluded() throws Exception {
     OutputSchema<Row> stream =
         new OutputSchema<>("excluded", FORMAT, FORMAT.columns().subList(0, 1), true);

@@ -36,11 +36,18 @@ final class JobCatalog {
       ExecutionPlan plan,
       Map<String, String> parameters,
       Map<String, String> parameterTexts,
+      Map<String, String> refusalsOfNewValues,
       ClassLoader classLoader,
       Map<Integer, Long> windowBytesByStage) {
     LoadedJob withPlan(ExecutionPlan newPlan) {
       return new LoadedJob(
-          jobType, newPlan, parameters, parameterTexts, classLoader, windowBytesByStage);
+          jobType,
+          newPlan,
+          parameters,
+          parameterTexts,
+          refusalsOfNewValues,
+          classLoader,
+          windowBytesByStage);
     }
   }
 
@@ -127,6 +134,7 @@ final class JobCatalog {
         new ExecutionPlan(graph),
         arguments.getParameters(),
         arguments.getParameterTexts(),
+        arguments.getRefusalsOfNewValues(),
         callLoader(() -> cached.loader.getContextClassLoader(cached.definition)),
         cached.windowBytesByStage);
   }

@@ -148,7 +148,9 @@ final class JobPreparer {
             StateDeclarations.collectDeclarations(keyed, savedShapes.get(node.name())));
     }
     if (saved != null) checkCompatibility(saved, savedShapes, functions);
-    Map<String, JobShape.StreamKey> streamKeys = continueStreams();
+    checkNewParameters();
+    Map<String, JobShape.StreamKey> savedKeys = readSavedKeys();
+    Map<String, JobShape.StreamKey> streamKeys = continueStreams(savedKeys);
     SavedClocks clocks =
         new SavedClocks(
             job.plan(),
@@ -197,7 +199,7 @@ final class JobPreparer {
       new OldOutputCheck(catalog, savedObjects, Objects.requireNonNull(saved)).checkOutput();
     }
 
-    Map<String, Integer> shardCounts = callServer(() -> prepareStreams(sink));
+    Map<String, Integer> shardCounts = callServer(() -> prepareStreams(sink, savedKeys));
     long checkpoint = savedRef == null ? 0 : savedRef.checkpoint();
     if (origin != null) operators = copyState(operators, origin);
     CheckpointManifest manifest =
@@ -232,8 +234,11 @@ final class JobPreparer {
   }
 
   /** Returns the shard counts. Those of removed streams are kept, in case a stream returns. */
-  private Map<String, Integer> prepareStreams(Sink sink) throws IOException {
+  private Map<String, Integer> prepareStreams(Sink sink, Map<String, JobShape.StreamKey> savedKeys)
+      throws IOException {
     List<OutputSchema<?>> streams = job.plan().getGraph().getOutputSchemas();
+    if (saved != null && command.origin() == null)
+      sink.checkSavedStreams(streams, StreamUpgrade.listUpsertKeys(saved.shape(), savedKeys));
     Map<String, Integer> shardCounts =
         new TreeMap<>(
             sink.prepareStreams(streams, command.configuration().settings().parallelism()));
@@ -292,18 +297,30 @@ final class JobPreparer {
     }
   }
 
+  private void checkNewParameters() {
+    Map<String, String> savedValues = saved == null ? Map.of() : saved.shape().parameters();
+    job.refusalsOfNewValues()
+        .forEach(
+            (name, message) -> {
+              if (!Objects.equals(job.parameters().get(name), savedValues.get(name)))
+                throw new ConfigurationException(message);
+            });
+  }
+
+  private Map<String, JobShape.StreamKey> readSavedKeys() throws IOException {
+    if (saved == null || command.origin() != null) return Map.of();
+    Map<String, JobShape.StreamKey> savedKeys = saved.shape().streamKeys();
+    return savedKeys != null
+        ? savedKeys
+        : StreamUpgrade.describeKeys(loadPreviousJob().orElse(job).plan().getGraph());
+  }
+
   /** Checks the output streams against the saved ones, and returns the keys to save. */
-  private Map<String, JobShape.StreamKey> continueStreams() throws IOException {
+  private Map<String, JobShape.StreamKey> continueStreams(
+      Map<String, JobShape.StreamKey> savedKeys) {
     JobGraph graph = job.plan().getGraph();
     if (saved == null || command.origin() != null) return StreamUpgrade.describeKeys(graph);
     boolean hasStagedOutput = !isTrial() && !command.job().checkpoints().unpublished().isEmpty();
-    Map<String, JobShape.StreamKey> savedKeys = saved.shape().streamKeys();
-    if (savedKeys == null) {
-      boolean needsKeys = hasStagedOutput || graph.sink().isOrderedPerShard();
-      savedKeys =
-          StreamUpgrade.describeKeys(
-              (needsKeys ? loadPreviousJob().orElse(job) : job).plan().getGraph());
-    }
     if (hasStagedOutput) StreamUpgrade.checkStagedOutput(saved.shape(), savedKeys, graph);
     return StreamUpgrade.continueKeys(savedKeys, graph);
   }

@@ -88,4 +88,16 @@ final class StreamUpgrade {
         });
     return keys;
   }
+
+  /** Returns the upsert key of each saved stream, which is empty for an append stream. */
+  static Map<String, List<String>> listUpsertKeys(
+      JobShape saved, Map<String, JobShape.StreamKey> savedKeys) {
+    Map<String, List<String>> keysByStream = new TreeMap<>();
+    for (String stream : saved.streamColumns().keySet()) {
+      JobShape.StreamKey key = savedKeys.get(stream);
+      keysByStream.put(
+          stream, key != null && key.isUpsert() && !key.isRemoved() ? key.columns() : List.of());
+    }
+    return keysByStream;
+  }
 }

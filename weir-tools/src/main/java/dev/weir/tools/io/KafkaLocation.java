@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record KafkaLocation(String servers, String topic, Map<String, String> clientProperties) {
   private static final Pattern PATTERN =
       Pattern.compile("kafka://([^/@]+:\\d+)/([\\w.-]+)(?:\\?[^@]*)?");
+  private static final long FIRST_OFFSET = -1;
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
 
@@ -82,12 +84,16 @@ public record KafkaLocation(String servers, String topic, Map<String, String> cl
 
   /** Returns a consumer of committed records that starts at the earliest offset. */
   public KafkaConsumer<byte[], byte[]> createConsumer() {
+    return createConsumer("earliest");
+  }
+
+  private KafkaConsumer<byte[], byte[]> createConsumer(String offsetReset) {
     Map<String, Object> config =
         createConfig(
             Map.of(
                 "max.poll.records", 10_000, "fetch.max.wait.ms", 50, "receive.buffer.bytes", -1));
     config.put("isolation.level", "read_committed");
-    config.put("auto.offset.reset", "earliest");
+    config.put("auto.offset.reset", offsetReset);
     config.put("allow.auto.create.topics", false);
     return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
@@ -116,23 +122,28 @@ public record KafkaLocation(String servers, String topic, Map<String, String> cl
    */
   public long scanPartition(int partition, Consumer<ConsumerRecord<byte[], byte[]>> action)
       throws IOException {
-    return scanPartition(partition, 0, action);
+    return scanPartition(partition, FIRST_OFFSET, action);
   }
 
-  /** Starts at {@code startOffset}, or at the first offset if that is later. */
+  /** Starts at {@code startOffset}, and throws if Kafka has deleted a record from there on. */
   public long scanPartition(
       int partition, long startOffset, Consumer<ConsumerRecord<byte[], byte[]>> action)
       throws IOException {
     TopicPartition topicPartition = new TopicPartition(topic, partition);
-    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
+    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer(/* offsetReset= */ "none")) {
       consumer.assign(List.of(topicPartition));
       long endOffset =
           Objects.requireNonNull(consumer.endOffsets(List.of(topicPartition)).get(topicPartition));
-      long position = consumer.position(topicPartition);
-      if (position < startOffset) {
-        position = Math.min(startOffset, endOffset);
-        consumer.seek(topicPartition, position);
+      long position =
+          Objects.requireNonNull(
+              consumer.beginningOffsets(List.of(topicPartition)).get(topicPartition));
+      if (startOffset != FIRST_OFFSET && position > startOffset) {
+        throw new IOException(
+            "Kafka has deleted the offsets %d to %d of %s, so the output cannot be verified"
+                .formatted(startOffset, position - 1, topicPartition));
       }
+      if (position < startOffset) position = Math.min(startOffset, endOffset);
+      consumer.seek(topicPartition, position);
       long progressNanos = System.nanoTime();
       while (position < endOffset) {
         consumer.poll(POLL_TIMEOUT).forEach(action);
@@ -146,6 +157,9 @@ public record KafkaLocation(String servers, String topic, Map<String, String> cl
         }
       }
       return position;
+    } catch (OffsetOutOfRangeException exception) {
+      throw new IOException(
+          "Kafka has deleted records of %s during the scan".formatted(topicPartition), exception);
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -81,9 +82,14 @@ final class PostgresOutput implements OutputReader {
           case ALARMS -> ", minute_start";
           case BILLING, REJECTED -> "";
         };
+    // Users may add columns.
+    String fields =
+        stream.getFieldNames().stream()
+            .map(name -> "'%1$s', \"%1$s\"".formatted(name))
+            .collect(Collectors.joining(", "));
     String query =
-        "SELECT (to_jsonb(r) - 'weir_checkpoint')::text, weir_checkpoint FROM %s.%s r ORDER BY weir_checkpoint%s"
-            .formatted(quotedSchema, stream.getName(), order);
+        "SELECT jsonb_build_object(%s)::text, weir_checkpoint FROM %s.%s ORDER BY weir_checkpoint%s"
+            .formatted(fields, quotedSchema, stream.getName(), order);
     return action ->
         scanQuery(
             query, (json, checkpoint) -> action.accept(Row.parseJson(stream, json), checkpoint));

@@ -21,11 +21,18 @@ import java.util.Map;
  * the actual rows of a bucket are equal multisets if they cancel out.
  */
 public final class Digest implements RowCollector {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int BUCKET_COUNT = 64;
 
   /** A part of one stream's rows; see {@link RowCollector#addRow} for the times. */
   record Bucket(int latestCommitIndex, long closingTime, RowStream stream, int index) {}
+
+  /**
+   * The part of one check that a digest's file holds.
+   *
+   * @param checkHash identifies the commit records and the rules
+   */
+  record Shard(int index, int count, long checkHash) {}
 
   record FeederMinute(long feederId, long start) {}
 
@@ -35,6 +42,7 @@ public final class Digest implements RowCollector {
   /** For each commit, the lowest watermark of the scanned partitions that are not finished. */
   final long[] watermarks;
 
+  Shard shard = new Shard(0, 1, 0);
   long publishedRecordCount;
   long unpublishedRecordCount;
   long rowCount;
@@ -98,6 +106,9 @@ public final class Digest implements RowCollector {
       output.writeLong(unpublishedRecordCount);
       output.writeLong(rowCount);
       output.writeInt(partitionCount);
+      output.writeInt(shard.index());
+      output.writeInt(shard.count());
+      output.writeLong(shard.checkHash());
       output.writeInt(balances.size());
       for (Map.Entry<Bucket, Long> entry : balances.entrySet()) {
         output.writeInt(entry.getKey().latestCommitIndex());
@@ -127,6 +138,7 @@ public final class Digest implements RowCollector {
       digest.unpublishedRecordCount = input.readLong();
       digest.rowCount = input.readLong();
       digest.partitionCount = input.readInt();
+      digest.shard = new Shard(input.readInt(), input.readInt(), input.readLong());
       for (int count = input.readInt(); count > 0; count--) {
         digest.balances.put(
             new Bucket(

@@ -2,6 +2,7 @@ package dev.weir.tools.verify;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.tools.io.Commit;
+import dev.weir.tools.io.Hashes;
 import dev.weir.tools.io.InputReader;
 import dev.weir.tools.io.OutputReader;
 import dev.weir.tools.io.ParallelTasks;
@@ -74,7 +75,7 @@ public final class Verifier {
 
   /** Verifies the whole output. After a mismatch it scans again, to list some of the rows. */
   public Summary verifyOutput() throws IOException {
-    Digest digest = computeDigest(0, 1);
+    Digest digest = scanShard(0, 1, each -> each);
     List<Digest.Bucket> mismatches = findMismatches(digest);
     if (!mismatches.isEmpty()) {
       throw new VerificationException(
@@ -83,15 +84,35 @@ public final class Verifier {
     return createSummary(digest);
   }
 
-  /** Scans one shard of the input partitions and of the output. */
-  public Digest computeDigest(int shardIndex, int shardCount) throws IOException {
-    return scanShard(shardIndex, shardCount, digest -> digest);
+  /**
+   * Scans one shard of the input partitions and of the output. {@code ruleText} describes the
+   * rules.
+   */
+  public Digest computeDigest(int shardIndex, int shardCount, String ruleText) throws IOException {
+    Digest result = scanShard(shardIndex, shardCount, digest -> digest);
+    result.shard = new Digest.Shard(shardIndex, shardCount, computeCheckHash(ruleText));
+    return result;
   }
 
   /** Verifies the output from the digests of all shards. */
-  public Summary verifyDigests(List<Path> digestFiles) throws IOException {
+  public Summary verifyDigests(List<Path> digestFiles, String ruleText) throws IOException {
     Digest digest = new Digest(commits.size());
-    for (Path file : digestFiles) digest.mergeDigest(Digest.readFile(file));
+    long checkHash = computeCheckHash(ruleText);
+    Set<Integer> shardIndexes = new TreeSet<>();
+    for (Path file : digestFiles) {
+      Digest part = Digest.readFile(file);
+      digest.mergeDigest(part);
+      if (part.shard.checkHash() != checkHash) {
+        throw new ConfigurationException(
+            "The digest %s belongs to other commit records or other parameters; compute it again"
+                .formatted(file));
+      }
+      if (part.shard.count() != digestFiles.size() || !shardIndexes.add(part.shard.index())) {
+        throw new ConfigurationException(
+            "The digest %s is shard %d of %d, and --merge has %d files; expected one for each shard"
+                .formatted(file, part.shard.index(), part.shard.count(), digestFiles.size()));
+      }
+    }
     if (digest.partitionCount != input.countPartitions()) {
       throw new ConfigurationException(
           "The digests cover %d partitions, but the input has %d"
@@ -100,6 +121,15 @@ public final class Verifier {
     List<Digest.Bucket> mismatches = findMismatches(digest);
     if (!mismatches.isEmpty()) throw new VerificationException(describeMismatches(mismatches));
     return createSummary(digest);
+  }
+
+  private long computeCheckHash(String ruleText) {
+    long hash = ruleText.chars().asLongStream().reduce(0, Hashes::addValue);
+    for (Commit commit : commits) {
+      hash = Hashes.addValue(hash, commit.checkpoint());
+      for (long offset : commit.offsets()) hash = Hashes.addValue(hash, offset);
+    }
+    return hash;
   }
 
   private static void checkSuccession(Commit previous, Commit next) {
