@@ -7,7 +7,7 @@
 **Cause.** The command passed on only the flags that it did not know, and nothing compared its own with those that the job read.
 
 **Fix.** A flag that was given, that the command took and that the job reads is refused with exit code 2. Refusing all such names in `JobArguments` was rejected, because it would stop saved jobs, and jobs for which the name is free under their command.
-`weir run` skips the check when it resumes a saved job without `--upgrade`. `--settings` is expanded before the parser runs, and is not covered.
+`weir run` skips the check when it resumes a saved job without `--upgrade`.
 
 **Cost.** None.
 

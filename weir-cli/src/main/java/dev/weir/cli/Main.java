@@ -18,12 +18,18 @@ public final class Main {
     int exitCode;
     try {
       checkEncoding(arguments);
-      exitCode =
-          executeCommand(rewriteHelpRequest(SettingsFile.expandArguments(List.of(arguments))));
+      exitCode = executeCommand(rewriteHelpRequest(expandSettings(List.of(arguments))));
     } catch (Throwable failure) {
       exitCode = reportFailure(failure);
     }
     System.exit(exitCode);
+  }
+
+  /** The command still gets the flag, so that it can refuse a job that reads it too. */
+  private static List<String> expandSettings(List<String> arguments) {
+    List<String> expanded = SettingsFile.expandArguments(arguments);
+    if (expanded.isEmpty() || !SettingsFile.hasFlag(arguments, SettingsFile.FLAG)) return expanded;
+    return Stream.concat(expanded.stream(), Stream.of(SettingsFile.FLAG + "=expanded")).toList();
   }
 
   /** The JVM replaces the bytes of an argument that the locale's encoding does not have. */

@@ -49,12 +49,16 @@ final class SettingsFile {
                 .formatted(index + 1, files.getFirst()));
       }
       String flag = "--" + matcher.group(1);
-      if (arguments.stream()
-          .noneMatch(given -> given.equals(flag) || given.startsWith(flag + "="))) {
+      if (!hasFlag(arguments, flag)) {
         expanded.add(flag + "=" + matcher.group(2));
       }
     }
     return expanded;
+  }
+
+  /** Returns whether {@code arguments} have the flag {@code name}, with its dashes. */
+  static boolean hasFlag(List<String> arguments, String name) {
+    return arguments.stream().anyMatch(given -> given.equals(name) || given.startsWith(name + "="));
   }
 
   private static List<String> readLines(String file) {

@@ -43,6 +43,9 @@ class JobEnvironmentTest extends ProcessTest {
     assertThat(readDistinctRows(directory.resolve("second"))).containsExactly(row.formatted(99));
     weir.tryCommand("upgrade first --cluster cluster --output second --wait")
         .assertFailure(2, "--wait is a flag of weir upgrade");
+    Files.writeString(directory.resolve("rate.conf"), "output = third\n");
+    weir.tryCommand(submit + "--settings rate.conf")
+        .assertFailure(2, "--settings is a flag of weir submit");
   }
 
   @Test

@@ -21,7 +21,10 @@ public final class CountingRateJob implements Job {
 
   @Override
   public Pipeline buildPipeline(JobArguments arguments) {
-    rate = arguments.getString("rate", "") + arguments.getString("wait", "");
+    rate =
+        arguments.getString("rate", "")
+            + arguments.getString("wait", "")
+            + arguments.getString("settings", "");
     Pipeline pipeline = new Pipeline(Connectors.createSink(arguments, "output"));
     pipeline
         .readSource("numbers", new CountingSource(50, 1))

@@ -445,7 +445,7 @@ final class JobVersionTest {
     return pipeline
         .readSource("input", source)
         .partitionByKey(key -> key, Long.class, Long.class)
-        .applyFunction("sum", factory::apply);
+        .applyFunction("sum", factory);
   }
 
   private static KeyedFunction<Long, Long, Row> createSum(
