@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ClientResponse;
@@ -279,13 +278,6 @@ public final class BrokerClient implements AutoCloseable {
   /** Lets {@link #executeOnAnyBroker} try {@code brokers}, which another client has discovered. */
   public void setKnownBrokers(List<Node> brokers) {
     knownBrokers = brokers;
-  }
-
-  /** Makes {@link #executeOnAnyBroker} start at a random broker, in case the last one is stale. */
-  public void selectRandomBroker() {
-    if (!knownBrokers.isEmpty()) {
-      preferredBroker = knownBrokers.get(ThreadLocalRandom.current().nextInt(knownBrokers.size()));
-    }
   }
 
   /** Makes the current or the next {@link #pollNetwork} return at once. Thread-safe. */

@@ -26,6 +26,7 @@ import dev.weir.connectors.kafka.sink.inspection.OutputInspector;
 import dev.weir.connectors.kafka.sink.inspection.OutputState;
 import dev.weir.connectors.kafka.sink.transaction.TransactionRecovery;
 import dev.weir.connectors.kafka.sink.writer.BatchSender;
+import dev.weir.connectors.kafka.sink.writer.BatchSizeLimit;
 import dev.weir.connectors.kafka.sink.writer.SharedTransactionWriter;
 import dev.weir.connectors.kafka.sink.writer.TransactionHandle;
 import java.io.IOException;
@@ -48,6 +49,7 @@ public final class KafkaSink implements Sink {
   private static final AtomicBoolean IS_WARMED_UP = new AtomicBoolean();
 
   private final SinkSettings settings;
+  private final BatchSizeLimit sizeLimit = new BatchSizeLimit();
 
   /** Reads the sink's flags from {@code arguments}. It opens no connection. */
   public KafkaSink(KafkaLocation location, KafkaClientConfig config, JobArguments arguments) {
@@ -147,7 +149,7 @@ public final class KafkaSink implements Sink {
 
   @Override
   public SinkSession openSession(SessionContext context) throws IOException {
-    return KafkaSinkSession.openSession(settings, context);
+    return KafkaSinkSession.openSession(settings, sizeLimit, context);
   }
 
   @Override
@@ -168,7 +170,7 @@ public final class KafkaSink implements Sink {
   @Override
   public ShardWriter openWriter(byte[] sharedHandle) throws IOException {
     return new SharedTransactionWriter(
-        new BatchSender(settings), TransactionHandle.decodeHandle(sharedHandle));
+        new BatchSender(settings, sizeLimit), TransactionHandle.decodeHandle(sharedHandle));
   }
 
   /**

@@ -24,6 +24,7 @@ import dev.weir.connectors.kafka.sink.inspection.OutputState;
 import dev.weir.connectors.kafka.sink.transaction.OtherTransactions;
 import dev.weir.connectors.kafka.sink.transaction.TransactionCoordinatorClient;
 import dev.weir.connectors.kafka.sink.transaction.TransactionRecovery;
+import dev.weir.connectors.kafka.sink.writer.BatchSizeLimit;
 import dev.weir.connectors.kafka.sink.writer.DirectWriter;
 import dev.weir.connectors.kafka.sink.writer.ProducerWriter;
 import dev.weir.connectors.kafka.sink.writer.TransactionalWriter;
@@ -103,8 +104,8 @@ final class KafkaSinkSession implements SinkSession {
     }
   }
 
-  static KafkaSinkSession openSession(SinkSettings settings, SessionContext context)
-      throws IOException {
+  static KafkaSinkSession openSession(
+      SinkSettings settings, BatchSizeLimit sizeLimit, SessionContext context) throws IOException {
     context.checkEpoch(); // A process that is known to be stale need not fence the current one.
     RetryingClient client = new RetryingClient(settings.location(), settings.clientConfig());
     TransactionalWriter writer = null;
@@ -117,7 +118,7 @@ final class KafkaSinkSession implements SinkSession {
       TransactionCoordinatorClient coordinator =
           new TransactionRecovery(client, settings, OutputTopic.listPartitions(topics.values()))
               .settleTransactions();
-      writer = openWriter(settings, coordinator, topics, context);
+      writer = openWriter(settings, client, sizeLimit, coordinator, topics, context);
       context.checkEpoch();
       return new KafkaSinkSession(client, coordinator, writer, topics, settings, context);
     } catch (IOException | RuntimeException exception) {
@@ -129,13 +130,15 @@ final class KafkaSinkSession implements SinkSession {
 
   private static TransactionalWriter openWriter(
       SinkSettings settings,
+      RetryingClient client,
+      BatchSizeLimit sizeLimit,
       TransactionCoordinatorClient coordinator,
       Map<String, OutputTopic> topics,
       SessionContext context)
       throws IOException {
     return switch (settings.writerType()) {
-      case DIRECT -> new DirectWriter(settings, coordinator, topics);
-      case PRODUCER -> new ProducerWriter(settings, coordinator, topics, context);
+      case DIRECT -> new DirectWriter(settings, coordinator, topics, sizeLimit);
+      case PRODUCER -> new ProducerWriter(settings, client, coordinator, topics, context);
     };
   }
 

@@ -1,6 +1,5 @@
 package dev.weir.connectors.kafka.sink;
 
-import static dev.weir.connectors.kafka.sink.TestOutput.SHARDS;
 import static dev.weir.connectors.kafka.sink.TestOutput.SHARD_COUNT;
 import static dev.weir.connectors.kafka.sink.TestOutput.createCommit;
 import static dev.weir.connectors.kafka.sink.TestOutput.waitUntil;
@@ -383,10 +382,7 @@ class KafkaSinkTest {
 
   private static void publishRows(TestOutput output, List<Row> rows) throws IOException {
     try (SinkSession session = output.openSession(1)) {
-      SinkTransaction transaction =
-          session.beginTransaction(createCommit(1), Map.of(SHARDS.getFirst(), (long) rows.size()));
-      transaction.writeShard(SHARDS.getFirst(), output.stageRows(1, List.of(rows)));
-      transaction.commitTransaction();
+      output.writeRows(session, 1, rows).commitTransaction();
     }
   }
 

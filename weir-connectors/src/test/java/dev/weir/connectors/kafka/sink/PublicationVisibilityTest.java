@@ -11,16 +11,19 @@ import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.kafka.sink.RequestProxy.Fault;
 import dev.weir.connectors.kafka.sink.TestOutput.VisibleRecord;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.junit.jupiter.api.Test;
 
 /** A checkpoint counts as published only if a {@code read_committed} consumer can read its rows. */
@@ -87,6 +90,36 @@ class PublicationVisibilityTest extends TransactionLogFixture {
     Future<SinkSession> opening = startBlockedCall(() -> output.openSession(1));
     for (int index = 0; index < SHARD_COUNT; index++) {
       writeAbortMarker(listPartitions(output).get(index));
+    }
+    opening.get().close();
+    output.publishInNewSession(1);
+    output.assertPublished(1);
+  }
+
+  /** A broker that is deposed as the coordinator reports a transaction of its successor as lost. */
+  @Test
+  void writesNoMarkerWhileBrokersDisagreeOnCoordinator() throws Exception {
+    TestOutput output = createProxiedOutput(createOutput("disputed", "direct"));
+    try (SinkSession session = output.openSession(1)) {
+      output.writeCheckpoint(session, 1, SHARD_COUNT);
+    }
+    logs.restartWithLogSizes(Map.of(getTransactionLog("weir-disputed"), 0L));
+    long logSize = Files.size(listSegments(output).getFirst());
+    Semaphore editCount = new Semaphore(0);
+    proxy.setCoordinatorEditor(
+        response -> {
+          var coordinators = ((FindCoordinatorResponse) response).data().coordinators();
+          if (coordinators.size() == 1) return;
+          coordinators.forEach(coordinator -> coordinator.setNodeId(1));
+          editCount.release();
+        });
+    Future<SinkSession> opening;
+    try {
+      opening = startBlockedCall(() -> output.openSession(1));
+      TestOutput.waitUntil(() -> editCount.availablePermits() > 1 || opening.isDone());
+      assertThat(listSegments(output).getFirst()).hasSize(logSize);
+    } finally {
+      proxy.setCoordinatorEditor(null);
     }
     opening.get().close();
     output.publishInNewSession(1);

@@ -18,8 +18,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.apache.kafka.common.utils.Utils;
 
 /** A loopback proxy for a plaintext broker listener that loses or delays chosen requests. */
 final class RequestProxy implements AutoCloseable {
@@ -43,6 +49,7 @@ final class RequestProxy implements AutoCloseable {
   private final Queue<ApiKeys> requestKeys = new ConcurrentLinkedQueue<>();
   private volatile int brokerPort;
   private volatile boolean isDiscardingRequests;
+  private volatile Consumer<AbstractResponse> coordinatorEditor;
 
   RequestProxy() throws IOException {}
 
@@ -110,6 +117,11 @@ final class RequestProxy implements AutoCloseable {
     this.isDiscardingRequests = isDiscardingRequests;
   }
 
+  /** Lets {@code editor} change each {@code FindCoordinator} response. Null ends that. */
+  void setCoordinatorEditor(Consumer<AbstractResponse> editor) {
+    coordinatorEditor = editor;
+  }
+
   /** Sends {@code request} on a new connection and waits for the response. */
   void deliverRequest(byte[] request) throws IOException {
     try (Socket broker = new Socket(InetAddress.getLoopbackAddress(), brokerPort)) {
@@ -139,12 +151,28 @@ final class RequestProxy implements AutoCloseable {
         }
         if (!isDiscardingRequests) {
           writeFrame(broker, request);
-          writeFrame(client, readFrame(broker));
+          writeFrame(client, editResponse(request, readFrame(broker)));
         }
       }
     } catch (IOException _) {
       // One side has closed its connection, and now both are closed.
     }
+  }
+
+  private byte[] editResponse(byte[] request, byte[] response) {
+    Consumer<AbstractResponse> editor = coordinatorEditor;
+    if (editor == null) return response;
+    RequestHeader header = RequestHeader.parse(ByteBuffer.wrap(request));
+    if (header.apiKey() != ApiKeys.FIND_COORDINATOR) return response;
+    AbstractResponse body = AbstractResponse.parseResponse(ByteBuffer.wrap(response), header);
+    editor.accept(body);
+    ResponseHeader responseHeader = header.toResponseHeader();
+    return Utils.toArray(
+        RequestUtils.serialize(
+            responseHeader.data(),
+            responseHeader.headerVersion(),
+            body.data(),
+            header.apiVersion()));
   }
 
   private void applyRule(Rule rule, byte[] request, Socket client) throws IOException {

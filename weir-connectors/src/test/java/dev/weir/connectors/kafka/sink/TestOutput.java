@@ -84,6 +84,7 @@ final class TestOutput {
 
   private final String sinkServers;
   private final String readerServers;
+  private Sink keptSink;
 
   TestOutput(String sinkServers, String readerServers, String writer) {
     this("output-" + UUID.randomUUID(), sinkServers, readerServers, writer);
@@ -101,7 +102,13 @@ final class TestOutput {
         Map.of("bootstrap.servers", cluster.getBootstrapServers(), "enable.metrics.push", false));
   }
 
+  /** Makes all later sessions share one sink, as those of a job on one worker do. */
+  void keepSink() {
+    keptSink = createSink();
+  }
+
   Sink createSink() {
+    if (keptSink != null) return keptSink;
     return new KafkaConnectorFactory()
         .createSink("kafka://" + sinkServers + "/" + prefix, new JobArguments(flags));
   }
@@ -182,10 +189,16 @@ final class TestOutput {
 
   /** Begins the transaction of {@code checkpoint}, whose only row has that number as its key. */
   SinkTransaction writeRow(SinkSession session, long checkpoint) throws IOException {
+    return writeRows(session, checkpoint, List.of(new Row(checkpoint, "")));
+  }
+
+  /** Begins the transaction of {@code checkpoint}, and writes {@code rows} to the first shard. */
+  SinkTransaction writeRows(SinkSession session, long checkpoint, List<Row> rows)
+      throws IOException {
     SinkTransaction transaction =
-        session.beginTransaction(createCommit(checkpoint), Map.of(SHARDS.getFirst(), 1L));
-    transaction.writeShard(
-        SHARDS.getFirst(), stageRows(checkpoint, List.of(List.of(new Row(checkpoint, "")))));
+        session.beginTransaction(
+            createCommit(checkpoint), Map.of(SHARDS.getFirst(), (long) rows.size()));
+    transaction.writeShard(SHARDS.getFirst(), stageRows(checkpoint, List.of(rows)));
     return transaction;
   }
 

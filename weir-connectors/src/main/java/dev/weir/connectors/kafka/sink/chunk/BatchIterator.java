@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.function.IntSupplier;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.Record;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * are large, because a request carries one for a partition and waits for its replication.
  */
 public final class BatchIterator {
-  private static final int MAX_BATCH_BYTES = 1 << 20;
+  public static final int MAX_BATCH_BYTES = 1 << 20;
 
   private static final int MAX_UNCOMPRESSED_BYTES = 4 << 20;
 
@@ -25,12 +26,20 @@ public final class BatchIterator {
   private final ChunkIterator chunks;
   private final OutputTopic topic;
   private final Compression compression;
+  private final IntSupplier maxBatchBytes;
   private final ArrayDeque<ByteBuffer> readyBatches = new ArrayDeque<>();
   private byte @Nullable [] nextChunk;
   private @Nullable StagedRowReader rows;
   private boolean isInputFinished;
 
   public BatchIterator(ChunkIterator chunks, OutputTopic topic, Compression compression) {
+    this(chunks, topic, compression, () -> MAX_BATCH_BYTES);
+  }
+
+  /** {@code maxBatchBytes} is read for each batch. One row may exceed it. */
+  public BatchIterator(
+      ChunkIterator chunks, OutputTopic topic, Compression compression, IntSupplier maxBatchBytes) {
+    this.maxBatchBytes = maxBatchBytes;
     this.chunks = chunks;
     this.topic = topic;
     this.compression = compression;
@@ -69,7 +78,8 @@ public final class BatchIterator {
 
   /** The margin holds the row that fills the builder, so that few batches need a split. */
   private BatchBuilder createBuilder() {
-    int targetBytes = Math.max(1, Math.min(topic.maxMessageBytes(), MAX_BATCH_BYTES) / 4 * 3);
+    int targetBytes =
+        Math.max(1, Math.min(topic.maxMessageBytes(), maxBatchBytes.getAsInt()) / 4 * 3);
     return new BatchBuilder(
         compression, targetBytes, topic.isRecompressed() ? targetBytes : MAX_UNCOMPRESSED_BYTES);
   }

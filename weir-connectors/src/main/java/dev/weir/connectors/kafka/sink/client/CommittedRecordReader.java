@@ -138,7 +138,7 @@ public final class CommittedRecordReader {
     return markers;
   }
 
-  private static FetchRequest.Builder createMarkerFetch(
+  private FetchRequest.Builder createMarkerFetch(
       List<TopicPartition> partitions, Map<TopicPartition, Long> offsets, boolean awaitsMarkers) {
     var positions = createPositions(partitions, offsets, 2 * MARKER_BYTES);
     if (!awaitsMarkers) return FetchRequest.Builder.forConsumer(MAX_FETCH_VERSION, 0, 0, positions);
@@ -343,7 +343,7 @@ public final class CommittedRecordReader {
         });
   }
 
-  private static Map<TopicPartition, FetchRequest.PartitionData> createPositions(
+  private Map<TopicPartition, FetchRequest.PartitionData> createPositions(
       List<TopicPartition> partitions, Map<TopicPartition, Long> offsets, int maxBytes) {
     Map<TopicPartition, FetchRequest.PartitionData> positions = new HashMap<>();
     for (TopicPartition partition : partitions) {
@@ -354,7 +354,7 @@ public final class CommittedRecordReader {
               Objects.requireNonNull(offsets.get(partition)),
               FetchRequest.INVALID_LOG_START_OFFSET,
               maxBytes,
-              Optional.empty()));
+              Optional.of(client.getLeaderEpoch(partition))));
     }
     return positions;
   }
@@ -383,7 +383,7 @@ public final class CommittedRecordReader {
         });
   }
 
-  private static ListOffsetsRequest.Builder createOffsetQuery(
+  private ListOffsetsRequest.Builder createOffsetQuery(
       List<TopicPartition> partitions, long timestamp, IsolationLevel isolation) {
     Map<TopicPartition, ListOffsetsPartition> queries = new HashMap<>();
     for (TopicPartition partition : partitions) {
@@ -391,6 +391,7 @@ public final class CommittedRecordReader {
           partition,
           new ListOffsetsPartition()
               .setPartitionIndex(partition.partition())
+              .setCurrentLeaderEpoch(client.getLeaderEpoch(partition))
               .setTimestamp(timestamp));
     }
     return ListOffsetsRequest.Builder.forConsumer(false, isolation)

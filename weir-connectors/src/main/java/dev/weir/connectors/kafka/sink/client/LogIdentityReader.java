@@ -105,7 +105,7 @@ public final class LogIdentityReader {
         });
   }
 
-  private static OffsetsForLeaderEpochRequest.Builder createEpochQuery(
+  private OffsetsForLeaderEpochRequest.Builder createEpochQuery(
       List<TopicPartition> partitions, Map<TopicPartition, Integer> leaderEpochs) {
     OffsetForLeaderTopicCollection queries = new OffsetForLeaderTopicCollection();
     for (TopicPartition partition : partitions) {
@@ -118,6 +118,7 @@ public final class LogIdentityReader {
           .add(
               new OffsetForLeaderPartition()
                   .setPartition(partition.partition())
+                  .setCurrentLeaderEpoch(client.getLeaderEpoch(partition))
                   .setLeaderEpoch(Objects.requireNonNull(leaderEpochs.get(partition))));
     }
     return OffsetsForLeaderEpochRequest.Builder.forConsumer(queries);

@@ -5,6 +5,7 @@ import dev.weir.api.sink.OutputSchema;
 import dev.weir.connectors.kafka.KafkaLocation;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -248,18 +249,48 @@ public final class OutputTopics {
                 .formatted(name, cleanupPolicy));
       }
       if (streamName.equals(COMMITS)) checkCommitsTopic(name, partitionCount, config, errorFactory);
-      topics.put(
-          streamName,
-          new OutputTopic(
-              name,
-              partitionCount,
-              Integer.parseInt(
-                  Objects.requireNonNull(config.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG))),
-              !config
-                  .getOrDefault(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer")
-                  .equals("producer")));
+      topics.put(streamName, describeTopic(name, partitionCount, config));
     }
     return topics;
+  }
+
+  /**
+   * Precedes the halt of a write, whose batches were built for {@code topics}. It throws {@link
+   * IOException} if their limits have changed, so that a new session builds the batches again.
+   */
+  public static void checkLimitsUnchanged(SinkSettings settings, Collection<OutputTopic> topics)
+      throws IOException {
+    List<String> names = topics.stream().map(OutputTopic::name).toList();
+    try (RetryingClient client = new RetryingClient(settings.location(), settings.clientConfig())) {
+      Map<String, Map<String, String>> configs =
+          client.executeWithRetries(
+              "describe topics " + names,
+              () -> {
+                var _ = client.fetchMetadata(names); // Selects a broker that is not fenced.
+                return new OutputTopics(settings.location(), client).readConfigs(names);
+              });
+      for (OutputTopic topic : topics) {
+        OutputTopic current =
+            describeTopic(
+                topic.name(),
+                topic.partitionCount(),
+                Objects.requireNonNull(configs.get(topic.name())));
+        if (!current.equals(topic)) {
+          throw new IOException(
+              "Topic %s has changed to max.message.bytes=%d or to another compression.type"
+                  .formatted(topic.name(), current.maxMessageBytes()));
+        }
+      }
+    }
+  }
+
+  private static OutputTopic describeTopic(
+      String name, int partitionCount, Map<String, String> config) {
+    return new OutputTopic(
+        name,
+        partitionCount,
+        Integer.parseInt(Objects.requireNonNull(config.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG))),
+        !config.getOrDefault(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer").equals("producer"));
   }
 
   private static void checkCommitsTopic(

@@ -23,6 +23,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
@@ -35,11 +36,13 @@ import org.slf4j.LoggerFactory;
  * Adds routing and bounded retries to a {@link BrokerClient}. One thread uses it at a time.
  *
  * <p>Invariant: {@link #executeWithRetries} starts no attempt after {@link #RETRY_TIMEOUT}, so a
- * stuck broker causes an {@link IOException} in about 30 seconds.
+ * stuck broker causes an {@link IOException} in about 30 seconds. Requests go to the leaders in
+ * confirmed metadata, because a deposed leader answers reads from its old log.
  */
 public final class RetryingClient implements AutoCloseable {
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(25);
+  private static final Duration ROUTE_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final int QUICK_ATTEMPT_COUNT = 4;
   private static final long MAX_BACKOFF_MILLIS = 250;
   private static final Logger LOG = LoggerFactory.getLogger(RetryingClient.class);
@@ -53,12 +56,26 @@ public final class RetryingClient implements AutoCloseable {
   }
 
   private final BrokerClient client;
+  private final boolean isWriteOnly;
   private final Map<TopicPartition, Node> leadersByPartition = new HashMap<>();
+  private final Map<TopicPartition, Integer> leaderEpochsByPartition = new HashMap<>();
   private final Map<String, Node> coordinatorsByTransactionalId = new HashMap<>();
   private long nextSlowLogNanos = System.nanoTime();
 
   public RetryingClient(KafkaLocation location, KafkaClientConfig config) throws IOException {
+    this(location, config, /* isWriteOnly= */ false);
+  }
+
+  private RetryingClient(KafkaLocation location, KafkaClientConfig config, boolean isWriteOnly)
+      throws IOException {
     client = new BrokerClient(location, config);
+    this.isWriteOnly = isWriteOnly;
+  }
+
+  /** Needs no confirmed metadata, because a deposed leader cannot acknowledge {@code acks=all}. */
+  public static RetryingClient createForWrites(KafkaLocation location, KafkaClientConfig config)
+      throws IOException {
+    return new RetryingClient(location, config, /* isWriteOnly= */ true);
   }
 
   public BrokerClient getBrokerClient() {
@@ -68,6 +85,7 @@ public final class RetryingClient implements AutoCloseable {
   /** Repeats {@code attempt} after network failures and retriable errors, with new routes. */
   public <R> R executeWithRetries(String action, Attempt<R> attempt) throws IOException {
     long startNanos = System.nanoTime();
+    long routeCheckNanos = startNanos;
     for (int attemptCount = 1; ; attemptCount++) {
       Exception failure;
       try {
@@ -75,14 +93,18 @@ public final class RetryingClient implements AutoCloseable {
       } catch (InterruptedIOException exception) {
         throw exception;
       } catch (ConcurrentTransactionsException exception) {
-        failure = exception; // The previous transaction is completing; the routes are valid.
+        failure = exception;
+        // A transaction is completing, unless the broker is deposed and never gets its marker.
+        if (System.nanoTime() - routeCheckNanos > ROUTE_CHECK_INTERVAL.toNanos()) {
+          routeCheckNanos = System.nanoTime();
+          forgetRoutes();
+        }
       } catch (IOException | RetriableException exception) {
         failure = exception;
         // A leader also answers this if two writers of a transaction need its verification at once.
         if (!(exception instanceof NotEnoughReplicasException
             && attemptCount < QUICK_ATTEMPT_COUNT)) {
-          leadersByPartition.clear();
-          coordinatorsByTransactionalId.clear();
+          forgetRoutes();
         }
       } catch (KafkaException exception) {
         throw KafkaErrors.translateFailure(action, exception);
@@ -102,10 +124,10 @@ public final class RetryingClient implements AutoCloseable {
     }
   }
 
-  /** Makes the next request look up its leader again, at any broker. */
+  /** Makes the next request look up its leader or coordinator again. */
   public void forgetRoutes() {
     leadersByPartition.clear();
-    client.selectRandomBroker();
+    coordinatorsByTransactionalId.clear();
   }
 
   /** Sends a request once, and throws the library's exception for any error in the response. */
@@ -152,9 +174,15 @@ public final class RetryingClient implements AutoCloseable {
 
   /** Looks up topics once and caches their leaders. The error codes are not checked. */
   public MetadataResponse fetchMetadata(List<String> topicNames) throws IOException {
-    MetadataResponse metadata = client.fetchMetadata(topicNames, REQUEST_TIMEOUT);
+    MetadataResponse metadata =
+        isWriteOnly
+            ? client.fetchMetadata(topicNames, REQUEST_TIMEOUT)
+            : client.fetchConfirmedMetadata(topicNames, REQUEST_TIMEOUT);
     for (MetadataResponse.TopicMetadata topic : metadata.topicMetadata()) {
       for (MetadataResponse.PartitionMetadata partition : topic.partitionMetadata()) {
+        partition.leaderEpoch.ifPresent(
+            epoch -> leaderEpochsByPartition.put(partition.topicPartition, epoch));
+        leadersByPartition.remove(partition.topicPartition);
         partition
             .leaderId
             .map(metadata.brokersById()::get)
@@ -174,6 +202,11 @@ public final class RetryingClient implements AutoCloseable {
     return leader;
   }
 
+  /** Returns the epoch of the last {@link #findLeader}. A broker with another one refuses it. */
+  public int getLeaderEpoch(TopicPartition partition) {
+    return leaderEpochsByPartition.getOrDefault(partition, RecordBatch.NO_PARTITION_LEADER_EPOCH);
+  }
+
   /** Groups {@code partitions} by their leaders. It is called within an {@link Attempt}. */
   public Map<Node, List<TopicPartition>> groupByLeader(Collection<TopicPartition> partitions)
       throws IOException {
@@ -190,14 +223,12 @@ public final class RetryingClient implements AutoCloseable {
   public Node findCoordinator(String transactionalId) throws IOException {
     Node coordinator = coordinatorsByTransactionalId.get(transactionalId);
     if (coordinator == null) {
-      FindCoordinatorRequestData request =
-          new FindCoordinatorRequestData()
-              .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
-              .setCoordinatorKeys(List.of(transactionalId));
+      // This selects the broker with the newest metadata for the next request.
+      if (leadersByPartition.isEmpty()) client.fetchMetadata(List.of(), REQUEST_TIMEOUT);
       FindCoordinatorResponseData.Coordinator result =
           client
               .executeOnAnyBroker(
-                  new FindCoordinatorRequest.Builder(request),
+                  createCoordinatorQuery(List.of(transactionalId)),
                   FindCoordinatorResponse.class,
                   REQUEST_TIMEOUT)
               .coordinators()
@@ -207,6 +238,14 @@ public final class RetryingClient implements AutoCloseable {
       coordinatorsByTransactionalId.put(transactionalId, coordinator);
     }
     return coordinator;
+  }
+
+  public static FindCoordinatorRequest.Builder createCoordinatorQuery(
+      List<String> transactionalIds) {
+    return new FindCoordinatorRequest.Builder(
+        new FindCoordinatorRequestData()
+            .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
+            .setCoordinatorKeys(transactionalIds));
   }
 
   @Override

@@ -32,12 +32,13 @@ import org.slf4j.LoggerFactory;
 public final class RowLossDetector {
   private static final Logger LOG = LoggerFactory.getLogger(RowLossDetector.class);
 
-  /** A deposed leader reports old offsets, so a loss counts only if it persists for this long. */
+  /**
+   * Brokers learn of a new leader with a delay, so a loss counts only if it persists for this long.
+   */
   private static final Duration CONFIRMATION_TIME = Duration.ofSeconds(10);
 
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(250);
 
-  private final RetryingClient client;
   private final CommittedRecordReader reader;
   private final LogIdentityReader identityReader;
   private final List<TopicPartition> partitions;
@@ -58,7 +59,6 @@ public final class RowLossDetector {
       Map<String, RowPosition> positions, Map<TopicPartition, Long> sharedEndOffsets) {}
 
   public RowLossDetector(RetryingClient client, List<TopicPartition> partitions) {
-    this.client = client;
     this.reader = new CommittedRecordReader(client);
     this.identityReader = new LogIdentityReader(client);
     this.partitions = partitions;
@@ -73,7 +73,7 @@ public final class RowLossDetector {
       long lastCheckpoint, Map<String, RowPosition> lastPositions) throws IOException {
     checkpoint = lastCheckpoint;
     positions = lastPositions;
-    checkLogs(reader.readLogEnds(partitions), Set.of());
+    checkLogs(Set.of());
     return getRowEndOffsets();
   }
 
@@ -122,7 +122,7 @@ public final class RowLossDetector {
                     partition, getValue(ends, partition), rowCounts.getOrDefault(partition, 0L)))) {
       advancePositions(ends, rowCounts.keySet());
     } else {
-      checkLogs(ends, rowCounts.keySet());
+      checkLogs(rowCounts.keySet());
     }
     checkpoint = nextCheckpoint;
     Map<TopicPartition, Long> sharedEndOffsets = new HashMap<>();
@@ -218,15 +218,12 @@ public final class RowLossDetector {
   }
 
   /** Compares the logs with {@link #positions}, and replaces those if nothing is lost. */
-  private void checkLogs(
-      Map<TopicPartition, ListOffsetsPartitionResponse> firstEnds,
-      Set<TopicPartition> writtenPartitions)
-      throws IOException {
+  private void checkLogs(Set<TopicPartition> writtenPartitions) throws IOException {
     long startNanos = 0;
     for (int attempt = 0; ; attempt++) {
-      Map<TopicPartition, ListOffsetsPartitionResponse> ends =
-          attempt == 0 ? firstEnds : reader.readLogEnds(partitions);
+      // This also looks up the leaders again.
       Map<String, String> topicIds = identityReader.readTopicIds(partitions);
+      Map<TopicPartition, ListOffsetsPartitionResponse> ends = reader.readLogEnds(partitions);
       Optional<String> loss = findLoss(ends, topicIds);
       if (loss.isEmpty()) {
         setPositions(ends, identityReader.readLastRecordEpochs(ends), topicIds, writtenPartitions);
@@ -243,7 +240,6 @@ public final class RowLossDetector {
       } catch (InterruptedException exception) {
         throw KafkaErrors.translateFailure("check for lost rows", exception);
       }
-      client.forgetRoutes();
     }
   }
 

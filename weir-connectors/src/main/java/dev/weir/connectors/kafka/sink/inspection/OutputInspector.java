@@ -36,6 +36,7 @@ public final class OutputInspector {
   /** Starts {@code lossDetector} at the offsets up to which it has read the partitions. */
   public OutputState readState(String jobId, SinkSettings settings, RowLossDetector lossDetector)
       throws IOException {
+    client.forgetRoutes(); // A fenced writer may have committed at a later leader.
     // The last stable offset could precede the last commit, if another producer has a transaction.
     long endOffset = commitLog.readEndOffset(IsolationLevel.READ_UNCOMMITTED);
     Optional<CommitEntry> lastEntry = commitLog.findLastCommit(endOffset);

@@ -4,8 +4,12 @@ import dev.weir.connectors.kafka.sink.client.KafkaErrors;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
@@ -14,6 +18,7 @@ import org.apache.kafka.common.message.DescribeTransactionsResponseData.Transact
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeTransactionsRequest;
 import org.apache.kafka.common.requests.DescribeTransactionsResponse;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
 
 /**
  * The transactional ids of one output: {@code weir-PREFIX}, and the fallbacks {@code
@@ -101,10 +106,11 @@ final class TransactionalIds {
   }
 
   /** Fails unless exactly one of {@code brokers} coordinates each id that the principal may use. */
-  private List<TransactionState> requestStates(Iterable<Node> brokers, List<String> requestedIds)
+  private List<TransactionState> requestStates(Collection<Node> brokers, List<String> requestedIds)
       throws IOException {
     List<TransactionState> states = new ArrayList<>();
     List<String> unclaimedIds = new ArrayList<>(requestedIds);
+    Map<String, Integer> coordinatorsById = new HashMap<>();
     for (Node broker : brokers) {
       DescribeTransactionsResponse response =
           client
@@ -120,6 +126,7 @@ final class TransactionalIds {
         switch (Errors.forCode(state.errorCode())) {
           case NONE, TRANSACTIONAL_ID_NOT_FOUND -> {
             if (!unclaimedIds.remove(id)) throw new IOException("two brokers coordinate " + id);
+            coordinatorsById.put(id, broker.id());
             states.add(state);
           }
           case TRANSACTIONAL_ID_AUTHORIZATION_FAILED -> {
@@ -130,7 +137,29 @@ final class TransactionalIds {
         }
       }
     }
-    if (unclaimedIds.isEmpty()) return states;
-    throw new IOException("no broker coordinates " + unclaimedIds.getFirst());
+    if (!unclaimedIds.isEmpty()) {
+      throw new IOException("no broker coordinates " + unclaimedIds.getFirst());
+    }
+    if (requestedIds.size() > 1) checkCoordinators(brokers, coordinatorsById);
+    return states;
+  }
+
+  /**
+   * Checks that the states came from current coordinators. The real one escapes the requests if it
+   * moves to a broker that has already answered. But a broker that has ever replaced a coordinator
+   * no longer names it, whenever it is asked.
+   */
+  private void checkCoordinators(Collection<Node> brokers, Map<String, Integer> coordinatorsById)
+      throws IOException {
+    if (coordinatorsById.isEmpty()) return;
+    var request = RetryingClient.createCoordinatorQuery(List.copyOf(coordinatorsById.keySet()));
+    for (Node broker : brokers) {
+      for (var coordinator :
+          client.executeRequest(broker, request, FindCoordinatorResponse.class).coordinators()) {
+        if (!Objects.equals(coordinatorsById.get(coordinator.key()), coordinator.nodeId())) {
+          throw new IOException("the brokers disagree on the coordinator of " + coordinator.key());
+        }
+      }
+    }
   }
 }

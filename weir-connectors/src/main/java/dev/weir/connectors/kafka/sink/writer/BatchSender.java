@@ -1,7 +1,9 @@
 package dev.weir.connectors.kafka.sink.writer;
 
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
+import dev.weir.connectors.kafka.sink.client.OutputTopics;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.client.SinkSettings;
 import java.io.IOException;
@@ -21,11 +23,13 @@ public final class BatchSender implements AutoCloseable {
   static final int MAX_GROUP_BYTES = 256 << 10;
 
   private final SinkSettings settings;
+  private final BatchSizeLimit sizeLimit;
   private final ArrayDeque<RetryingClient> idleClients = new ArrayDeque<>();
   private final Set<RetryingClient> activeClients = new HashSet<>();
   private boolean isClosed;
 
-  public BatchSender(SinkSettings settings) {
+  public BatchSender(SinkSettings settings, BatchSizeLimit sizeLimit) {
+    this.sizeLimit = sizeLimit;
     this.settings = settings;
   }
 
@@ -34,8 +38,12 @@ public final class BatchSender implements AutoCloseable {
       TransactionHandle transaction, Map<Shard, ChunkIterator> chunksByShard) throws IOException {
     RetryingClient client = acquireClient();
     try {
-      return new ProducePipeline(client, transaction, chunksByShard, settings.compression())
+      return new ProducePipeline(
+              client, transaction, chunksByShard, settings.compression(), sizeLimit)
           .writeChunks();
+    } catch (JobHaltedException halt) {
+      OutputTopics.checkLimitsUnchanged(settings, transaction.topicsByStream().values());
+      throw halt;
     } finally {
       releaseClient(client);
     }
@@ -54,7 +62,7 @@ public final class BatchSender implements AutoCloseable {
     if (isClosed) throw new IOException("The writer for " + settings.location() + " is closed");
     RetryingClient client =
         idleClients.isEmpty()
-            ? new RetryingClient(settings.location(), settings.clientConfig())
+            ? RetryingClient.createForWrites(settings.location(), settings.clientConfig())
             : idleClients.pop();
     activeClients.add(client);
     return client;

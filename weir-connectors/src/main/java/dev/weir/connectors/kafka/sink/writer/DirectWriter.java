@@ -20,10 +20,11 @@ public final class DirectWriter implements TransactionalWriter {
   public DirectWriter(
       SinkSettings settings,
       TransactionCoordinatorClient coordinator,
-      Map<String, OutputTopic> topicsByStream) {
+      Map<String, OutputTopic> topicsByStream,
+      BatchSizeLimit sizeLimit) {
     this.coordinator = coordinator;
     this.topicsByStream = topicsByStream;
-    sender = new BatchSender(settings);
+    sender = new BatchSender(settings, sizeLimit);
   }
 
   @Override

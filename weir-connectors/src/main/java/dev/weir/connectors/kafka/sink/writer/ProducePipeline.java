@@ -10,6 +10,7 @@ import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,7 +49,11 @@ final class ProducePipeline {
   private final RetryingClient client;
   private final TransactionHandle transaction;
   private final Map<TopicPartition, PartitionQueue> queues = new LinkedHashMap<>();
-  private final ArrayDeque<PendingResponse<ProduceResponse>> requests = new ArrayDeque<>();
+  private final BatchSizeLimit sizeLimit;
+  private final ArrayDeque<SentRequest> requests = new ArrayDeque<>();
+
+  private record SentRequest(
+      PendingResponse<ProduceResponse> pending, int largestBatchBytes, long startNanos) {}
 
   /** The batches of one partition. */
   private final class PartitionQueue {
@@ -94,7 +99,9 @@ final class ProducePipeline {
       RetryingClient client,
       TransactionHandle transaction,
       Map<Shard, ChunkIterator> chunksByShard,
-      Compression compression) {
+      Compression compression,
+      BatchSizeLimit sizeLimit) {
+    this.sizeLimit = sizeLimit;
     this.client = client;
     this.transaction = transaction;
     chunksByShard.forEach(
@@ -102,7 +109,8 @@ final class ProducePipeline {
           OutputTopic topic = transaction.getTopic(shard);
           queues.put(
               topic.getPartition(shard.index()),
-              new PartitionQueue(shard, new BatchIterator(chunks, topic, compression)));
+              new PartitionQueue(
+                  shard, new BatchIterator(chunks, topic, compression, sizeLimit::getLimitBytes)));
         });
   }
 
@@ -127,7 +135,7 @@ final class ProducePipeline {
   private ProduceResponse awaitOldestRequest() throws IOException {
     try {
       sendBatches();
-      ProduceResponse response = client.awaitResponse(requests.remove());
+      ProduceResponse response = awaitResponse(requests.remove());
       PartitionProduceResponse refusal = null;
       for (var topic : response.data().responses()) {
         for (PartitionProduceResponse result : topic.partitionResponses()) {
@@ -149,6 +157,20 @@ final class ProducePipeline {
     }
   }
 
+  private ProduceResponse awaitResponse(SentRequest request) throws IOException {
+    boolean hasResponse = false;
+    try {
+      ProduceResponse response = client.awaitResponse(request.pending());
+      hasResponse = true;
+      return response;
+    } finally {
+      sizeLimit.recordRequest(
+          request.largestBatchBytes(),
+          Duration.ofNanos(System.nanoTime() - request.startNanos()),
+          hasResponse);
+    }
+  }
+
   private void sendBatches() throws IOException {
     while (true) {
       List<TopicPartition> partitions =
@@ -160,15 +182,17 @@ final class ProducePipeline {
 
   private void sendRequest(Node leader, List<TopicPartition> partitions) {
     Map<String, List<PartitionProduceData>> batchesByTopic = new LinkedHashMap<>();
+    int largestBatchBytes = 0;
     for (TopicPartition partition : partitions) {
       PartitionQueue queue = getQueue(partition);
+      ByteBuffer batch = queue.unacknowledgedBatches.get(queue.sentCount++);
+      largestBatchBytes = Math.max(largestBatchBytes, batch.limit());
       batchesByTopic
           .computeIfAbsent(partition.topic(), _ -> new ArrayList<>())
           .add(
               new PartitionProduceData()
                   .setIndex(partition.partition())
-                  .setRecords(
-                      BatchFormat.viewRecords(queue.unacknowledgedBatches.get(queue.sentCount++))));
+                  .setRecords(BatchFormat.viewRecords(batch)));
     }
     ProduceRequestData request =
         new ProduceRequestData()
@@ -180,14 +204,15 @@ final class ProducePipeline {
             request
                 .topicData()
                 .add(new TopicProduceData().setName(topic).setPartitionData(batches)));
-    requests.add(
+    PendingResponse<ProduceResponse> pending =
         client
             .getBrokerClient()
             .sendRequest(
                 leader,
                 ProduceRequest.builder(request, /* useTransactionV1Version= */ true),
                 ProduceResponse.class,
-                RetryingClient.REQUEST_TIMEOUT));
+                RetryingClient.REQUEST_TIMEOUT);
+    requests.add(new SentRequest(pending, largestBatchBytes, System.nanoTime()));
   }
 
   private List<TopicPartition> listPartitions(Predicate<PartitionQueue> filter) {

@@ -4,10 +4,12 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.SessionContext;
 import dev.weir.api.sink.Shard;
+import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.sink.chunk.BatchFormat;
 import dev.weir.connectors.kafka.sink.chunk.BatchIterator;
 import dev.weir.connectors.kafka.sink.client.KafkaErrors;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
+import dev.weir.connectors.kafka.sink.client.OutputTopics;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.client.SinkSettings;
 import dev.weir.connectors.kafka.sink.transaction.TransactionCoordinatorClient;
@@ -23,8 +25,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -52,22 +52,26 @@ public final class ProducerWriter implements TransactionalWriter {
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int BUFFER_BYTES = 64 << 20;
   private static final int BLOCK_TIMEOUT_MILLIS = 30_000;
-  private static final int DELIVERY_TIMEOUT_MILLIS = 35_000;
+  private static final int MIN_DELIVERY_TIMEOUT_MILLIS = 35_000;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
   private final SinkSettings settings;
+  private final RetryingClient client;
   private final TransactionCoordinatorClient coordinator;
   private final Map<String, OutputTopic> topicsByStream;
   private final SessionContext context;
+  private final UnacknowledgedRecords unacknowledgedRecords = new UnacknowledgedRecords();
   private volatile KafkaProducer<byte[], byte[]> producer;
 
   public ProducerWriter(
       SinkSettings settings,
+      RetryingClient client,
       TransactionCoordinatorClient coordinator,
       Map<String, OutputTopic> topicsByStream,
       SessionContext context)
       throws IOException {
     this.settings = settings;
+    this.client = client;
     this.coordinator = coordinator;
     this.topicsByStream = topicsByStream;
     this.context = context;
@@ -88,7 +92,12 @@ public final class ProducerWriter implements TransactionalWriter {
   public Map<Shard, Long> writeChunks(Map<Shard, ChunkIterator> chunksByShard) throws IOException {
     Map<Shard, Long> firstOffsets = new HashMap<>();
     for (Map.Entry<Shard, ChunkIterator> entry : chunksByShard.entrySet()) {
-      firstOffsets.put(entry.getKey(), writeShard(entry.getKey(), entry.getValue()));
+      try {
+        firstOffsets.put(entry.getKey(), writeShard(entry.getKey(), entry.getValue()));
+      } catch (JobHaltedException halt) {
+        OutputTopics.checkLimitsUnchanged(settings, topicsByStream.values());
+        throw halt;
+      }
     }
     return firstOffsets;
   }
@@ -170,13 +179,13 @@ public final class ProducerWriter implements TransactionalWriter {
   }
 
   /** Returns the result of the last of {@code records}, of which there is at least one. */
-  private static Future<RecordMetadata> sendRecords(
+  private Future<RecordMetadata> sendRecords(
       KafkaProducer<byte[], byte[]> producer,
       TopicPartition partition,
       Iterable<Record> records,
       AtomicLong firstOffset,
       AtomicReference<@Nullable Exception> firstFailure)
-      throws ExecutionException {
+      throws ExecutionException, InterruptedException {
     Callback callback =
         (metadata, failure) -> {
           if (failure != null) firstFailure.compareAndSet(null, failure);
@@ -192,43 +201,53 @@ public final class ProducerWriter implements TransactionalWriter {
                   Utils.toNullableArray(record.key()),
                   Utils.toArray(record.value()),
                   Arrays.asList(record.headers())),
-              callback);
+              unacknowledgedRecords.reserveRecord(record.sizeInBytes(), callback));
       // A failed send can block for the whole timeout, so the next one must not start.
       if (firstFailure.get() != null) throw new ExecutionException(firstFailure.get());
     }
     return Objects.requireNonNull(lastResult);
   }
 
-  /** The producer's own timeouts use the wall clock, and stall while that clock is set back. */
-  private static <R> R callWithTimeout(Callable<R> call)
+  private <R> R callWithTimeout(Callable<R> call)
       throws ExecutionException, InterruptedException, TimeoutException {
-    FutureTask<R> task = new FutureTask<>(call);
-    Thread.startVirtualThread(task);
-    try {
-      return task.get(BLOCK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-    } catch (TimeoutException _) {
-      throw new TimeoutException("no progress for %d s".formatted(BLOCK_TIMEOUT_MILLIS / 1000));
-    } finally {
-      task.cancel(true);
-    }
+    return unacknowledgedRecords.callWithTimeout(call, this::readThrottleMillis);
+  }
+
+  /** Returns the longest delay that a broker has recently imposed because of a quota. */
+  private long readThrottleMillis() {
+    return producer.metrics().values().stream()
+        .filter(metric -> metric.metricName().name().equals("produce-throttle-time-max"))
+        .mapToLong(metric -> ((Number) metric.metricValue()).longValue()) // NaN becomes 0.
+        .max()
+        .orElse(0);
   }
 
   private KafkaProducer<byte[], byte[]> openProducer() throws IOException {
     int maxMessageBytes =
         topicsByStream.values().stream().mapToInt(OutputTopic::maxMessageBytes).min().orElseThrow();
+    // The configured servers may include a fenced one, whose metadata the producer would trust.
+    List<String> servers =
+        client
+            .executeWithRetries("list the brokers", () -> client.fetchMetadata(List.of()))
+            .brokers()
+            .stream()
+            .map(BrokerClient::formatAddress)
+            .toList();
     KafkaProducer<byte[], byte[]> newProducer =
         settings
             .clientConfig()
             .createClient(
                 settings.location(),
                 properties -> {
+                  properties.put(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, servers);
                   properties.put(
                       ProducerConfig.TRANSACTIONAL_ID_CONFIG, coordinator.getTransactionalId());
                   properties.put(
                       ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, coordinator.getTimeoutMillis());
                   properties.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, BLOCK_TIMEOUT_MILLIS);
                   properties.put(
-                      ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, DELIVERY_TIMEOUT_MILLIS);
+                      ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG,
+                      Math.max(MIN_DELIVERY_TIMEOUT_MILLIS, coordinator.getTimeoutMillis()));
                   properties.put(
                       ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG,
                       (int) RetryingClient.REQUEST_TIMEOUT.toMillis());

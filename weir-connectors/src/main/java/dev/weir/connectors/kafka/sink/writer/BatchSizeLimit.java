@@ -1,0 +1,34 @@
+package dev.weir.connectors.kafka.sink.writer;
+
+import dev.weir.connectors.kafka.sink.chunk.BatchIterator;
+import dev.weir.connectors.kafka.sink.client.RetryingClient;
+import java.time.Duration;
+
+/**
+ * Adapts the size of batches to the link, because a request's timeout includes its transmission. A
+ * batch that was sent cannot be split, so the limit outlives transactions and sessions.
+ * Thread-safe.
+ */
+public final class BatchSizeLimit {
+  private static final int MIN_BYTES = 16 << 10;
+  private static final Duration SLOW_REQUEST_TIME = RetryingClient.REQUEST_TIMEOUT.dividedBy(2);
+  private static final Duration FAST_REQUEST_TIME = RetryingClient.REQUEST_TIMEOUT.dividedBy(10);
+
+  private int limitBytes = BatchIterator.MAX_BATCH_BYTES;
+
+  synchronized int getLimitBytes() {
+    return limitBytes;
+  }
+
+  /** Lowers the limit after a slow request, and raises it after a fast one that was near it. */
+  synchronized void recordRequest(int largestBatchBytes, Duration duration, boolean hasResponse) {
+    if (duration.compareTo(SLOW_REQUEST_TIME) > 0 && largestBatchBytes > MIN_BYTES) {
+      limitBytes = Math.clamp(largestBatchBytes / 4, MIN_BYTES, limitBytes);
+    } else if (hasResponse
+        && duration.compareTo(FAST_REQUEST_TIME) < 0
+        && largestBatchBytes >= limitBytes / 4
+        && largestBatchBytes <= limitBytes) {
+      limitBytes = Math.min(2 * limitBytes, BatchIterator.MAX_BATCH_BYTES);
+    }
+  }
+}
