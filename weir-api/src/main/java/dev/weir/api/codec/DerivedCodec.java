@@ -30,6 +30,11 @@ final class DerivedCodec<T> implements FixedLayout.DerivedType<T> {
   }
 
   @Override
+  public Class<?> getValueClass() {
+    return type;
+  }
+
+  @Override
   public @Nullable Class<?> getLayoutClass() {
     return width == DerivedEncoding.IntegerWidth.FIXED ? type : null;
   }

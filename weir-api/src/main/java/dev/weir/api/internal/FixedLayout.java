@@ -40,6 +40,8 @@ public record FixedLayout(
     byte[] template, MethodHandle reader, MethodHandle writer, MethodHandle completenessTest) {
   /** A codec that writes the encoding that {@link #deriveLayout} describes. */
   public interface DerivedType<T> extends Codec<T> {
+    Class<?> getValueClass();
+
     /** Returns the class to derive a layout from, or null if the codec has another encoding. */
     @Nullable Class<?> getLayoutClass();
   }

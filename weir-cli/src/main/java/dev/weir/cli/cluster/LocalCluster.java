@@ -4,8 +4,13 @@ import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.node.Machine;
+import dev.weir.cli.node.NodeOptions;
 import dev.weir.cli.node.PidFile;
+import dev.weir.cli.node.SnapshotLocation;
 import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.metadata.ZooKeeperMetadataStore;
+import dev.weir.runtime.network.TransportSettings.Encryption;
+import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.runtime.security.ClusterCredentials;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -55,9 +60,12 @@ public final class LocalCluster {
    */
   public ClusterStatus startCluster(ClusterSettings settings, @Nullable Path faultTrigger)
       throws IOException, InterruptedException {
-    ClusterCredentials.loadOrCreate(directory.getCredentialsDirectory());
+    ClusterCredentials credentials =
+        ClusterCredentials.loadOrCreate(directory.getCredentialsDirectory());
     Path settingsFile = directory.getSettingsFile();
     Optional<ClusterSettings> previousSettings = ClusterSettings.readSettings(settingsFile);
+    if (previousSettings.isPresent() && !settings.isZookeeperEmbedded())
+      checkSameEnsemble(previousSettings.get().zookeeper(), settings.zookeeper(), credentials);
     settings.writeSettings(settingsFile);
     Set<String> runningNames = directory.findProcesses().keySet();
     boolean isReady = false;
@@ -69,6 +77,8 @@ public final class LocalCluster {
             List.of(
                 ZOOKEEPER, "--directory=" + directory.getZooKeeperDirectory(), "--port=" + port),
             CONTROL_JAVA_OPTIONS);
+        // A leader that is already running shows nothing about it.
+        if (!runningNames.isEmpty()) waitForZooKeeper(settings.zookeeper(), credentials);
       }
       for (int index = 1; index <= settings.coordinatorCount(); index++) {
         String name = "coordinator-" + index;
@@ -91,6 +101,38 @@ public final class LocalCluster {
         if (previousSettings.isPresent()) previousSettings.get().writeSettings(settingsFile);
         else Files.delete(settingsFile);
       }
+    }
+  }
+
+  /** The list of servers may change, but another root or ensemble would have none of the jobs. */
+  private static void checkSameEnsemble(
+      String previousAddress, String address, ClusterCredentials credentials) throws IOException {
+    if (address.equals(previousAddress)) return;
+    if (ZooKeeperMetadataStore.parseRoot(address)
+        .equals(ZooKeeperMetadataStore.parseRoot(previousAddress))) {
+      try (MetadataStore store =
+          NodeOptions.openMetadataStore(address, credentials, Encryption.AUTOMATIC)) {
+        if (store.readEntry(SnapshotLocation.KEY).isPresent()) return;
+      }
+    }
+    throw new CommandException(
+        ExitCode.REFUSED,
+        "--zookeeper=%s is refused: the cluster's jobs are recorded in %s. Only the servers of that ensemble may change."
+            .formatted(address, previousAddress));
+  }
+
+  private void waitForZooKeeper(String address, ClusterCredentials credentials)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+    while (true) {
+      try (MetadataStore _ =
+          NodeOptions.openMetadataStore(address, credentials, Encryption.AUTOMATIC)) {
+        return;
+      } catch (IOException exception) {
+        checkProcessesAlive();
+        if (System.nanoTime() - deadlineNanos > 0) throw exception;
+      }
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 

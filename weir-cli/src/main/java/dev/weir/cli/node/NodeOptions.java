@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** The flags that coordinators and workers share, and the platform that they describe. */
-final class NodeOptions {
+public final class NodeOptions {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
   @FunctionalInterface
@@ -106,12 +106,8 @@ final class NodeOptions {
     Transport transport =
         NettyTransport.startTransport(
             new TransportSettings(bindHost, checkedPort, advertisedHost, encryption), credentials);
-    Map<String, String> properties =
-        usesZookeeperTls(zookeeper, zookeeperEncryption)
-            ? ZooKeeperMetadataStore.createTlsProperties(credentials)
-            : Map.of();
     MetadataStore metadata =
-        openWithRetries(() -> ZooKeeperMetadataStore.openStore(zookeeper, credentials, properties));
+        openWithRetries(() -> openMetadataStore(zookeeper, credentials, zookeeperEncryption));
     ObjectStore objects =
         openWithRetries(() -> SnapshotLocation.openStore(metadata, location, isStoreRelocatable));
     return new Platform(
@@ -120,6 +116,16 @@ final class NodeOptions {
         metadata,
         objects,
         FaultTrigger.createObserver(faultTrigger));
+  }
+
+  public static MetadataStore openMetadataStore(
+      String address, ClusterCredentials credentials, Encryption encryption) throws IOException {
+    return ZooKeeperMetadataStore.openStore(
+        address,
+        credentials,
+        usesZookeeperTls(address, encryption)
+            ? ZooKeeperMetadataStore.createTlsProperties(credentials)
+            : Map.of());
   }
 
   static boolean usesZookeeperTls(String address, Encryption encryption) {

@@ -23,7 +23,9 @@ import java.util.UUID;
  * does not show: a directory that is not shared, or the same bucket name at another endpoint.
  */
 public final class SnapshotLocation {
-  private static final String KEY = "snapshot-store";
+  /** Every cluster has this entry from its first start on. */
+  public static final String KEY = "snapshot-store";
+
   private static final int VERSION = 1;
 
   private record Entry(int version, String location, String markerObject) {}

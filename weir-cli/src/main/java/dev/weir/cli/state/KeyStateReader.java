@@ -5,6 +5,8 @@ import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.internal.FixedLayout;
+import dev.weir.api.state.ListState;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
@@ -15,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,11 +53,9 @@ final class KeyStateReader implements StateRegistry {
   /** Encodes a key that is given as plain text for a string, and as JSON for any other type. */
   static <K> byte[] encodeKey(Codec<K> codec, String text) {
     try {
-      // A codec does not name its type, but a value that it decodes does.
-      K sample = codec.readValue(new ByteArrayInput(new byte[KeyedStore.MAX_KEY_BYTES]));
       @SuppressWarnings("unchecked")
-      Class<K> type = (Class<K>) sample.getClass();
-      K key = sample instanceof String ? type.cast(text) : StateJson.parseValue(text, type);
+      Class<K> type = (Class<K>) findKeyClass(codec);
+      K key = type == String.class ? type.cast(text) : StateJson.parseValue(text, type);
       ByteArrayOutput output = new ByteArrayOutput(KeyedStore.MAX_KEY_BYTES);
       codec.writeValue(key, output);
       return output.toByteArray();
@@ -64,6 +65,13 @@ final class KeyStateReader implements StateRegistry {
               .formatted(text, codec.getSchema(), Failures.describeFailure(exception)),
           exception);
     }
+  }
+
+  /** Only a derived codec names its type; of any other, a value that it decodes does. */
+  private static Class<?> findKeyClass(Codec<?> codec) {
+    if (codec instanceof FixedLayout.DerivedType<?> derived) return derived.getValueClass();
+    Object sample = codec.readValue(new ByteArrayInput(new byte[KeyedStore.MAX_KEY_BYTES]));
+    return sample instanceof Enum<?> constant ? constant.getDeclaringClass() : sample.getClass();
   }
 
   /** A key that has had no record or timer since an upgrade still has its earlier states. */
@@ -88,7 +96,9 @@ final class KeyStateReader implements StateRegistry {
         () -> {
           List<MapEntry> entries = new ArrayList<>();
           state.forEachEntry((key, value) -> entries.add(new MapEntry(key, value)));
-          return entries;
+          if (keyCodec.getSchema().equals(ListState.INDEX_SCHEMA))
+            entries.sort(Comparator.comparingLong(entry -> (Long) entry.key()));
+          return entries.isEmpty() ? null : entries;
         });
     return state;
   }

@@ -2,22 +2,27 @@ package dev.weir.cli.state;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.io.IOException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalAmount;
+import java.util.function.Function;
 
 /** Shows a job's own types as JSON, by their fields, so that they need no printing code. */
 final class StateJson {
@@ -33,16 +38,34 @@ final class StateJson {
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .addModule(
               new SimpleModule()
-                  .addDeserializer(LocalDate.class, new DateDeserializer())
+                  .addDeserializer(LocalDate.class, new TextDeserializer<>(LocalDate::parse))
+                  .addDeserializer(Instant.class, new TextDeserializer<>(Instant::parse))
                   .addSerializer(TemporalAccessor.class, ToStringSerializer.instance)
                   .addSerializer(TemporalAmount.class, ToStringSerializer.instance))
           .build();
 
-  private static final class DateDeserializer extends JsonDeserializer<LocalDate> {
+  static {
+    MAPPER.getSerializerProvider().setNullKeySerializer(new NullKeySerializer());
+  }
+
+  private static final class TextDeserializer<T> extends JsonDeserializer<T> {
+    private final Function<String, T> textParser;
+
+    TextDeserializer(Function<String, T> textParser) {
+      this.textParser = textParser;
+    }
+
     @Override
-    public LocalDate deserialize(JsonParser parser, DeserializationContext context)
+    public T deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+      return textParser.apply(parser.getText());
+    }
+  }
+
+  private static final class NullKeySerializer extends JsonSerializer<Object> {
+    @Override
+    public void serialize(Object key, JsonGenerator generator, SerializerProvider provider)
         throws IOException {
-      return LocalDate.parse(parser.getText());
+      generator.writeFieldName("null");
     }
   }
 

@@ -93,7 +93,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore {
         new ZooKeeperMetadataStore(
             new ZooKeeperRequester(List.of(matcher.group(1).split(",")), config, identity),
             identity.getAcl(),
-            matcher.group(2).isEmpty() ? DEFAULT_ROOT : matcher.group(2));
+            parseRoot(connectString));
     try {
       store.sendRequest("open " + store.root, CONNECT_TIMEOUT, (_, _) -> true);
       return store;
@@ -101,6 +101,11 @@ public final class ZooKeeperMetadataStore implements MetadataStore {
       store.close();
       throw e instanceof IOException cause ? cause : new IOException(e.getMessage(), e);
     }
+  }
+
+  public static String parseRoot(String connectString) {
+    int rootIndex = connectString.indexOf('/');
+    return rootIndex < 0 ? DEFAULT_ROOT : connectString.substring(rootIndex);
   }
 
   /** Returns the client properties for mutual TLS with servers that use the cluster's files. */
