@@ -307,7 +307,23 @@ final class Leader {
             () -> StoredCheckpoints.findOrigin(objects, requested, epochMillis),
             storedOrigin::complete,
             storedOrigin::completeExceptionally);
-    return storedOrigin.thenCompose(origin -> submitJob(submission, origin));
+    return storedOrigin.thenCompose(origin -> submitJob(submission, checkOutputEnded(origin)));
+  }
+
+  /** The check of an old output settles its transactions, which would fence a running job. */
+  private Command.Origin checkOutputEnded(Command.Origin origin) {
+    for (JobController job : jobsByName.values()) {
+      JobRecord record = job.getContext().getRecord();
+      if (origin.continuesOutput()
+          && record.id().equals(origin.jobId())
+          && (job.isActive() || job.getPreparation().isPresent())) {
+        throw new RequestException(
+            RequestException.Reason.REFUSED,
+            "The job %s, which has the id %s, is running, so its output has no end to continue. Stop it first, or add --ignore-old-output to get a copy of its state."
+                .formatted(record.name(), record.id()));
+      }
+    }
+    return origin;
   }
 
   private CompletableFuture<Void> submitJob(

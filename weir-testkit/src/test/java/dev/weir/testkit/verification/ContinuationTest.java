@@ -155,6 +155,21 @@ final class ContinuationTest {
         });
   }
 
+  @Test
+  void readsNoOutputOfARunningJobThatIsNamedByItsId() {
+    run.runScript(
+        () -> {
+          long savepoint = run.createSavepoint();
+          String jobId = run.readRecord().id();
+          run.addSink("copy");
+          Map<String, String> flags = Map.of("output", "copy");
+
+          assertThatThrownBy(() -> run.submitJob("copy", flags, createOrigin(jobId, savepoint)))
+              .hasMessageContaining("is running");
+          run.submitJob("copy", flags, new SavepointOrigin(jobId, savepoint, false, true));
+        });
+  }
+
   /** Before manifest version 3, neither a checkpoint nor a commit record had an id. */
   @Test
   void comparesOffsetsOfCheckpointsWithoutIds() {
