@@ -40,6 +40,15 @@ public final class ObjectTracker implements ObjectStore {
   }
 
   /**
+   * Deletes the objects that {@link #takeChanges} has not reported, once it is no longer called. No
+   * checkpoint can reference them, not even one of a copy of the job's record. Blocks.
+   */
+  public void deleteUnreportedObjects() throws IOException {
+    List<String> names = takeChanges(Set.of()).writtenNames();
+    if (!names.isEmpty()) store.deleteObjects(names);
+  }
+
+  /**
    * Returns the calls since the previous call, by method. Each try of a write counts, and so does
    * each name of a deletion.
    */

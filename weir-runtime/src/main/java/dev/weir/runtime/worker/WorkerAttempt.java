@@ -414,6 +414,16 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     current.windowBytesByStage().putAll(current.environment().exchange().getWindowBytesByStage());
     current.tasks().getTasks().forEach(Task::cancel);
     current.publisher().close();
+    context.platform().scheduler().getBlockingExecutor().execute(this::deleteUnacknowledgedObjects);
+  }
+
+  /** The leader collects these only after a later publication, which a halted job never makes. */
+  private void deleteUnacknowledgedObjects() {
+    try {
+      objects.deleteUnreportedObjects();
+    } catch (IOException | RuntimeException failure) {
+      LOG.debug("Cannot delete the unacknowledged objects of {}", getId(), failure);
+    }
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.weir.testkit.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.api.JobArguments;
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.KeyedFunction;
 import dev.weir.api.Pipeline;
 import dev.weir.api.codec.Codecs;
@@ -53,10 +54,13 @@ final class CountingCluster implements AutoCloseable {
   private final SimulatedSource<Long> source;
   SimulatedCluster cluster;
 
+  /** If it is positive, a record emits this many rows, which spill, and then halts the job. */
+  int burstRowCount;
+
   CountingCluster(long diskBudgetBytes) {
     cluster =
         new SimulatedCluster(
-            loop, new ClusterSettings(1, 1, 1, 16 << 20, diskBudgetBytes, 64 << 20));
+            loop, new ClusterSettings(1, 1, 1, 16 << 20, diskBudgetBytes, 256 << 10));
     clusters.add(cluster);
     source = cluster.addSource(false);
   }
@@ -122,6 +126,9 @@ final class CountingCluster implements AutoCloseable {
               ValueState<Long> countState = registry.declareValueState("count", Codecs.LONG);
               return (KeyedFunction<Long, Long, Row>)
                   (number, context) -> {
+                    for (int index = 0; index < burstRowCount; index++)
+                      context.emitRecord(new Row(number, index));
+                    if (burstRowCount > 0) throw new JobHaltedException("Halted after the burst");
                     countState.setValue(countState.getValueOrDefault(0L) + 1);
                     context.emitRecord(new Row(number, countState.getValueOrDefault(0L)));
                   };

@@ -166,6 +166,27 @@ final class SavedStateTest {
         });
   }
 
+  @Test
+  void deletesTheObjectsOfAnAttemptThatEndsBeforeItsAcknowledgement() {
+    runScript(
+        0,
+        objects -> {
+          run.stopJob();
+          run.sleepFor(Duration.ofSeconds(5));
+          List<ObjectInfo> savedObjects = listObjects(objects);
+          run.burstRowCount = 50_000;
+          run.addNumbers(KEY_COUNT, KEY_COUNT + 1, Duration.ofMillis(1));
+          run.resumeJob();
+
+          assertThat(waitForHalt().message()).contains("after the burst");
+          run.sleepFor(Duration.ofSeconds(30));
+          assertThat(listObjects(objects))
+              .extracting(ObjectInfo::name)
+              .noneMatch(name -> name.contains("spilled"));
+          assertThat(listObjects(objects)).containsAll(savedObjects);
+        });
+  }
+
   private void runScript(long diskBudgetBytes, Consumer<ObjectStore> script) {
     try (CountingCluster opened = new CountingCluster(diskBudgetBytes)) {
       run = opened;
