@@ -70,6 +70,16 @@ final class FileCursor<T> {
   }
 
   ReadStatus readRecords(int maxRecordCount, RecordConsumer<T> consumer) throws IOException {
+    try {
+      return offerRecords(maxRecordCount, consumer);
+    } catch (RuntimeException exception) {
+      consumer.setFailedOffset(offset);
+      throw exception;
+    }
+  }
+
+  private ReadStatus offerRecords(int maxRecordCount, RecordConsumer<T> consumer)
+      throws IOException {
     if (longRead != null) {
       if (!longRead.outcome().isDone()) return ReadStatus.FETCHING;
       if (offerOutcome(getOutcome(longRead), consumer) || isFinished) longRead = null;

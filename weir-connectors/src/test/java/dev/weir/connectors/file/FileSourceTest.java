@@ -53,6 +53,27 @@ class FileSourceTest {
 
   /** Only a shell can create a name that is not valid in this JVM's encoding. */
   @Test
+  void namesTheRecordWhoseMapperThrows() throws IOException {
+    Path file = Files.writeString(directory.resolve("input.csv"), "id,note\n1,a\n2,a\n3,fails\n");
+    Source<String> source =
+        new FileSource<>(
+            file,
+            TestFormats.ID_AND_NOTE.mapMessages(
+                message -> {
+                  if (message.getValue().contains("fails")) throw new ArithmeticException();
+                  return message.getValue();
+                }));
+    RecordList consumer = new RecordList(() -> true);
+    try (SourceReader<String> reader =
+        source.openReader(source.discoverPartitions(List.of()), () -> {})) {
+      assertThatThrownBy(() -> reader.readRecords(0, 10, consumer))
+          .isInstanceOf(ArithmeticException.class);
+    }
+    assertThat(consumer.records).hasSize(2);
+    assertThat(consumer.failedOffset).isEqualTo(2);
+  }
+
+  @Test
   void refusesFileNameThatCannotBeDecoded() throws Exception {
     Process process =
         new ProcessBuilder("bash", "-c", "echo id,amount > $'m\\374nchen.csv'")

@@ -97,6 +97,7 @@ final class SourceDriver {
 
   static final class RecordList implements RecordConsumer<String> {
     final List<String> records = new ArrayList<>();
+    long failedOffset = -1;
     private final BooleanSupplier hasCapacity;
 
     RecordList(BooleanSupplier hasCapacity) {
@@ -111,6 +112,11 @@ final class SourceDriver {
     @Override
     public boolean acceptInvalidRecord(long offset, String detail) {
       return acceptRecord(offset, "invalid");
+    }
+
+    @Override
+    public void setFailedOffset(long offset) {
+      failedOffset = offset;
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.weir.runtime.publish;
 
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.FencedException;
 import dev.weir.api.source.OffsetListener;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.concurrent.EventLoop;
@@ -26,14 +27,22 @@ final class OffsetReporter {
   private static final Logger LOG = LoggerFactory.getLogger(OffsetReporter.class);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
 
+  /** Throws {@link FencedException} if a later attempt has replaced this one. */
+  @FunctionalInterface
+  interface EpochCheck {
+    void checkEpoch() throws IOException;
+  }
+
   private record Target(int sourceIndex, String sourceName, OffsetListener listener) {}
 
   private final List<Target> targets = new ArrayList<>();
   private final EventLoop loop;
+  private final EpochCheck epochCheck;
   private final AtomicReference<@Nullable CommitRecord> unreported = new AtomicReference<>();
   private volatile @Nullable String failure;
 
-  OffsetReporter(List<SourceNode<?>> sources, Scheduler scheduler) {
+  OffsetReporter(List<SourceNode<?>> sources, Scheduler scheduler, EpochCheck epochCheck) {
+    this.epochCheck = epochCheck;
     for (int index = 0; index < sources.size(); index++) {
       SourceNode<?> node = sources.get(index);
       Optional<OffsetListener> listener = node.source().findOffsetListener();
@@ -82,7 +91,11 @@ final class OffsetReporter {
     String newFailure = null;
     for (Target target : targets) {
       try {
+        epochCheck
+            .checkEpoch(); // A listener cannot refuse the older offsets of a replaced attempt.
         target.listener().acceptPublishedOffsets(selectOffsets(commit, target));
+      } catch (FencedException _) {
+        break;
       } catch (IOException | RuntimeException exception) {
         newFailure =
             "Lag monitors of the source %s are out of date. %s"

@@ -90,7 +90,9 @@ public final class SinkPublisher implements SessionContext {
     this.reporter = reporter;
     offsetReporter =
         new OffsetReporter(
-            deployment.workerIndex() == 0 ? sources : List.of(), platform.scheduler());
+            deployment.workerIndex() == 0 ? sources : List.of(),
+            platform.scheduler(),
+            this::checkEpoch);
     lastUncertainCheckpoint = deployment.firstCheckpoint() - 1;
     loop = new EventLoop(platform.scheduler(), platform.scheduler().getBlockingExecutor());
   }
