@@ -75,6 +75,7 @@ public final class BrokerClient implements AutoCloseable {
   private final KafkaLocation location;
   private final MemoryPool receivePool;
   private final Metrics metrics = new Metrics(TIME);
+  private final RenewableChannelBuilder channelBuilder;
   private final Selector selector;
   private final NetworkClient networkClient;
   private final Map<String, Connection> connectionsByAddress = new LinkedHashMap<>();
@@ -100,6 +101,7 @@ public final class BrokerClient implements AutoCloseable {
     this.receivePool = receivePool;
     ConnectionSettings settings =
         config.createClient(location, ConnectionSettings::parseProperties);
+    channelBuilder = new RenewableChannelBuilder(location, config, settings);
     LogContext logContext = new SilentLogContext();
     selector =
         new Selector(
@@ -111,7 +113,7 @@ public final class BrokerClient implements AutoCloseable {
             Map.of(),
             /* metricsPerConnection= */ false,
             /* recordTimePerConnection= */ false,
-            settings.channelBuilder(),
+            channelBuilder,
             receivePool,
             logContext);
     networkClient =
@@ -267,6 +269,11 @@ public final class BrokerClient implements AutoCloseable {
     return connection == null
         ? 0
         : networkClient.throttleDelayMs(connection.node, TIME.milliseconds());
+  }
+
+  /** Returns how often this client has connected to {@code broker}, which may have restarted. */
+  public long countConnections(Node broker) {
+    return channelBuilder.countChannels(getConnection(broker).node.idString());
   }
 
   /** Returns the buffers of all responses received so far to the pool. */
@@ -441,7 +448,8 @@ public final class BrokerClient implements AutoCloseable {
     if (cause == null) {
       return new IOException("the connection to " + formatAddress(node) + " failed");
     }
-    return LoginFailures.translateFailure(formatAddress(node), cause);
+    return LoginFailures.translateFailure(
+        formatAddress(node), cause, () -> channelBuilder.renewCredentials(node.idString(), cause));
   }
 
   private static IOException createTimeout(Node node) {

@@ -13,7 +13,11 @@ import org.apache.kafka.common.utils.internals.LogContext;
 
 /** The client properties that a {@link BrokerClient} uses. */
 record ConnectionSettings(
-    ChannelBuilder channelBuilder, String clientId, int sendBufferBytes, int receiveBufferBytes) {
+    ClientCredentials credentials,
+    ChannelBuilder channelBuilder,
+    String clientId,
+    int sendBufferBytes,
+    int receiveBufferBytes) {
   private static final String SECURITY_PROTOCOL = "security.protocol";
 
   static ConnectionSettings parseProperties(Map<String, Object> properties) {
@@ -21,7 +25,11 @@ record ConnectionSettings(
     int sendBufferBytes = parseBufferSize(properties, "send.buffer.bytes");
     int receiveBufferBytes = parseBufferSize(properties, "receive.buffer.bytes");
     return new ConnectionSettings(
-        createChannelBuilder(properties), clientId, sendBufferBytes, receiveBufferBytes);
+        new ClientCredentials(properties),
+        createChannelBuilder(properties),
+        clientId,
+        sendBufferBytes,
+        receiveBufferBytes);
   }
 
   /** The default leaves the size to the kernel, which tunes it to the link. */

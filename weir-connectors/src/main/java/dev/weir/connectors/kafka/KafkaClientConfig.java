@@ -14,6 +14,8 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,7 @@ public final class KafkaClientConfig {
           "key.deserializer",
           "value.deserializer");
 
+  private static final Pattern URL_USER_INFO = Pattern.compile("(?<=://).+@");
   private static final int LOGIN_TIMEOUT_MILLIS = 10_000;
 
   private final String flagName;
@@ -161,6 +164,14 @@ public final class KafkaClientConfig {
     }
     String description = messages.toString();
     for (Map.Entry<String, Object> property : properties.entrySet()) {
+      // A password with a character such as a slash makes the parser quote a part of it.
+      Matcher userInfo = URL_USER_INFO.matcher(String.valueOf(property.getValue()));
+      if (property.getKey().endsWith(".url") && userInfo.find()) {
+        description =
+            description
+                .replace(userInfo.group(), "[hidden]@")
+                .replaceFirst("(?s)(?<=is malformed).*", "");
+      }
       if (property.getKey().matches(".*(password|secret|passphrase|jaas\\.config|\\.key)")
           && property.getValue() instanceof String secret
           && !secret.isBlank()) {

@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobHaltedException;
 import java.io.IOException;
 import java.net.SocketException;
@@ -14,6 +15,14 @@ public final class LoginFailures {
   private static final Pattern PERMANENT_LOGIN_FAILURE =
       Pattern.compile("The response code 40[013] and|No LoginModule found");
 
+  /**
+   * Returns whether a refused client's credentials were replaced, and makes it use the new ones.
+   */
+  @FunctionalInterface
+  public interface Renewal {
+    boolean renewCredentials() throws IOException;
+  }
+
   private LoginFailures() {}
 
   /**
@@ -22,20 +31,34 @@ public final class LoginFailures {
    * broker reports an illegal state for a second re-authentication within one second.
    */
   public static boolean isTransient(AuthenticationException failure) {
-    return failure instanceof IllegalSaslStateException
-        || String.valueOf(failure.getMessage()).contains("invalid_token");
+    return failure instanceof IllegalSaslStateException || isTokenRefused(failure);
+  }
+
+  static boolean isTokenRefused(AuthenticationException failure) {
+    return String.valueOf(failure.getMessage()).contains("invalid_token");
   }
 
   /**
    * Returns the error for a failed TLS handshake or SASL exchange at {@code address}: an {@link
    * IOException} if a retry may succeed, and otherwise a {@link JobHaltedException}.
    */
-  public static Exception translateFailure(String address, AuthenticationException failure) {
+  public static Exception translateFailure(
+      String address, AuthenticationException failure, Renewal renewal) {
     String detail = failure.getCause() == null ? "" : ": " + failure.getCause().getMessage();
     String message =
         "Authentication with Kafka at %s failed (%s%s); check --kafka-config"
             .formatted(address, failure.getMessage(), detail);
-    return isTransient(failure) ? new IOException(message) : new JobHaltedException(message);
+    try {
+      return renewal.renewCredentials() || isTransient(failure)
+          ? new IOException(message)
+          : new JobHaltedException(message);
+    } catch (IOException | ConfigurationException exception) {
+      // Another configuration error is no reason to halt, because a file may be half written.
+      String causes = message + ": " + exception.getMessage();
+      return PERMANENT_LOGIN_FAILURE.matcher(causes).find()
+          ? new JobHaltedException(causes)
+          : new IOException(causes);
+    }
   }
 
   /** Returns whether a client whose creation threw {@code failure} may be created later. */

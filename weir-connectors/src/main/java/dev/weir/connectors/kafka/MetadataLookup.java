@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
@@ -29,7 +30,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * of the partitions that it has lost. Every broker's metadata is a prefix of the controller's log,
  * so the response with the highest leader epochs is the newest for all partitions.
  */
-final class MetadataLookup {
+public final class MetadataLookup {
   /** How long the other brokers may delay a response that is confirmed. */
   private static final long CONFIRMED_WAIT_MILLIS = 250;
 
@@ -68,15 +69,31 @@ final class MetadataLookup {
   private final Map<Node, PendingResponse<MetadataResponse>> pendingByBroker =
       new LinkedHashMap<>();
 
-  MetadataLookup(BrokerClient client, List<String> topicNames, Duration timeout) {
+  /** Why brokers have not answered in the last round. */
+  private final Set<String> failures = new TreeSet<>();
+
+  public MetadataLookup(BrokerClient client, List<String> topicNames, Duration timeout) {
     this.client = client;
     request = new MetadataRequest.Builder(topicNames, false);
     deadlineMillis = getNowMillis() + timeout.toMillis();
   }
 
   /** See {@link BrokerClient#fetchMetadata}. */
-  MetadataResponse fetchNewest() throws IOException {
+  public MetadataResponse fetchNewest() throws IOException {
     return askBrokers(UNCONFIRMED_WAIT_MILLIS).metadata();
+  }
+
+  /** Returns why the response that was fetched may be outdated, unless it is confirmed. */
+  public Optional<String> findUnconfirmedCause() {
+    return findMissingQuorum(selectNewestView())
+        .map(
+            cause ->
+                ("Cannot confirm that the metadata of Kafka at %s is current: %s%s; the brokers"
+                        + " that answer may be cut off from their cluster")
+                    .formatted(
+                        client.getLocation(),
+                        cause,
+                        failures.isEmpty() ? "" : " (" + String.join(", ", failures) + ")"));
   }
 
   /** See {@link BrokerClient#fetchConfirmedMetadata}. */
@@ -84,21 +101,19 @@ final class MetadataLookup {
     long waitMillis = UNCONFIRMED_WAIT_MILLIS;
     while (true) {
       View newest = askBrokers(waitMillis);
-      Optional<String> missingQuorum = findMissingQuorum(newest);
-      if (missingQuorum.isEmpty()) return newest.metadata();
+      Optional<String> unconfirmedCause = findUnconfirmedCause();
+      if (unconfirmedCause.isEmpty()) return newest.metadata();
       if (!pendingByBroker.isEmpty()) waitMillis *= 2; // The links may only be slow.
       client.waitForMillis(RETRY_DELAY_MILLIS);
       if (deadlineMillis - getNowMillis() < UNCONFIRMED_WAIT_MILLIS) {
-        throw new IOException(
-            ("Cannot confirm that the metadata of Kafka at %s is current: %s, so the others may be"
-                    + " cut off from their cluster")
-                .formatted(client.getLocation(), missingQuorum.get()));
+        throw new IOException(unconfirmedCause.get());
       }
     }
   }
 
   private View askBrokers(long unconfirmedWaitMillis) throws IOException {
     views.clear();
+    failures.clear();
     askedAddresses.clear();
     pendingByBroker.clear();
     MetadataResponse first =
@@ -145,8 +160,9 @@ final class MetadataLookup {
         MetadataResponse metadata = pending.getResponse();
         if (Objects.equals(metadata.clusterId(), views.getFirst().metadata().clusterId()))
           addView(new View(broker, metadata));
-      } catch (IOException | JobHaltedException _) {
+      } catch (IOException | JobHaltedException exception) {
         // This broker confirms nothing. A caller that needs it gets the failure from its request.
+        failures.add(String.valueOf(exception.getMessage()));
       }
     }
   }

@@ -3,9 +3,14 @@ package dev.weir.connectors.kafka.source;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Tells which batches of one fetch response are aborted. The broker lists each aborted transaction
@@ -19,6 +24,22 @@ final class AbortedTransactions {
 
   AbortedTransactions(List<AbortedTransaction> transactions) {
     laterTransactions.addAll(transactions);
+  }
+
+  static AbortedTransactions listTransactions(PartitionData result) {
+    return new AbortedTransactions(
+        Objects.requireNonNullElse(result.abortedTransactions(), List.of()));
+  }
+
+  /** Takes the next batch, and returns false if it is a marker or aborted. */
+  boolean isVisible(RecordBatch batch) {
+    if (!batch.isControlBatch())
+      return !batch.isTransactional() || !isAborted(batch.producerId(), batch.nextOffset());
+    for (Record marker : batch) {
+      if (ControlRecordType.parse(marker.key()) == ControlRecordType.ABORT)
+        recordAbortMarker(batch.producerId(), batch.nextOffset());
+    }
+    return false;
   }
 
   /** Returns whether the transactional batch that ends before {@code nextOffset} is aborted. */

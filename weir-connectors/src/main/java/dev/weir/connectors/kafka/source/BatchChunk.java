@@ -36,7 +36,7 @@ final class BatchChunk implements RecordChunk {
   private int unreadRecordCount;
   private long baseOffset;
   private long batchNextOffset;
-  private int leaderEpoch;
+  private BatchId batchId = BatchId.UNKNOWN;
 
   /** Copies {@code length} bytes, which are complete batches, from the start of {@code source}. */
   BatchChunk(
@@ -112,8 +112,7 @@ final class BatchChunk implements RecordChunk {
     int groupStartIndex = recordIndex;
     int groupCount = locateRecords(position, readCount, group);
     int consumedCount = group.emitRecords(records, groupCount, consumer);
-    if (consumedCount > 0)
-      position.advanceOffset(group.getOffset(consumedCount - 1) + 1, leaderEpoch);
+    if (consumedCount > 0) position.advanceOffset(group.getOffset(consumedCount - 1) + 1, batchId);
     if (consumedCount < groupCount) {
       recordIndex = groupStartIndex; // The next read skips the consumed records by their offsets.
       return false;
@@ -192,7 +191,7 @@ final class BatchChunk implements RecordChunk {
     int endIndex = index + BatchHeader.getBatchBytes(batches, index);
     baseOffset = BatchHeader.getBaseOffset(batches, index);
     batchNextOffset = BatchHeader.getNextOffset(batches, index);
-    leaderEpoch = BatchHeader.getLeaderEpoch(batches, index);
+    batchId = BatchId.readHeader(batches, index);
     CRC32C crc = new CRC32C();
     int crcStartIndex = index + BatchHeader.ATTRIBUTES_INDEX;
     crc.update(batches.array(), crcStartIndex, endIndex - crcStartIndex);
@@ -241,7 +240,7 @@ final class BatchChunk implements RecordChunk {
           ? createCorrupt(position, "it has more records than its header says")
           : InputFailures.createCompacted(position, position.getOffset());
     }
-    position.advanceOffset(batchNextOffset, leaderEpoch);
+    position.advanceOffset(batchNextOffset, batchId);
   }
 
   private boolean isAborted(int index) {

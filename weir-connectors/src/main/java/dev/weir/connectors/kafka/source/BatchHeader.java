@@ -23,6 +23,7 @@ final class BatchHeader {
   private static final int COMPRESSION_MASK = 0x07;
   private static final int TRANSACTIONAL_FLAG = 0x10;
   private static final int CONTROL_FLAG = 0x20;
+  private static final int DELETE_HORIZON_FLAG = 0x40;
 
   private BatchHeader() {}
 
@@ -62,6 +63,10 @@ final class BatchHeader {
 
   static boolean isControl(ByteBuffer buffer, int index) {
     return (buffer.getShort(index + ATTRIBUTES_INDEX) & CONTROL_FLAG) != 0;
+  }
+
+  static boolean hasDeleteHorizon(ByteBuffer buffer, int index) {
+    return (buffer.getShort(index + ATTRIBUTES_INDEX) & DELETE_HORIZON_FLAG) != 0;
   }
 
   static long getProducerId(ByteBuffer buffer, int index) {

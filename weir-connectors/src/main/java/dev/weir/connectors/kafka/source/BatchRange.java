@@ -9,15 +9,15 @@ import java.nio.ByteBuffer;
  *
  * @param lengthBytes the size of the complete batches, which may be 0
  * @param nextOffset the offset after them
- * @param leaderEpoch the leader epoch of the last of them
+ * @param lastBatch the last of them
  * @param incompleteBatchBytes the full size of the incomplete batch, or 0 if it is unknown
  */
-record BatchRange(int lengthBytes, long nextOffset, int leaderEpoch, int incompleteBatchBytes) {
+record BatchRange(int lengthBytes, long nextOffset, BatchId lastBatch, int incompleteBatchBytes) {
   /** Scans the headers in {@code bytes}, which were fetched at {@code position}, up to its end. */
   static BatchRange scanBatches(ByteBuffer bytes, ReadPosition position) {
     int index = bytes.position();
     long nextOffset = position.getOffset();
-    int leaderEpoch = position.getLeaderEpoch();
+    BatchId lastBatch = position.getLastBatch();
     int incompleteBatchBytes = 0;
     while (bytes.limit() - index >= BatchHeader.PREFIX_BYTES
         && nextOffset < position.getEndOffset()) {
@@ -33,10 +33,10 @@ record BatchRange(int lengthBytes, long nextOffset, int leaderEpoch, int incompl
         throw createCorrupt(position, nextOffset, "its offsets are out of order");
       }
       nextOffset = BatchHeader.getNextOffset(bytes, index);
-      leaderEpoch = BatchHeader.getLeaderEpoch(bytes, index);
+      lastBatch = BatchId.readHeader(bytes, index);
       index += batchBytes;
     }
-    return new BatchRange(index - bytes.position(), nextOffset, leaderEpoch, incompleteBatchBytes);
+    return new BatchRange(index - bytes.position(), nextOffset, lastBatch, incompleteBatchBytes);
   }
 
   private static void checkPrefix(byte format, int batchBytes, ReadPosition position, long offset) {

@@ -13,10 +13,10 @@ final class ConsumerChunk implements RecordChunk {
   private static final int RECORD_OVERHEAD_BYTES = 96;
 
   private final long[] offsets;
-  private final int[] leaderEpochs;
+  private final BatchId[] batches;
   private final byte[][] values;
   private final long nextOffset;
-  private final int leaderEpoch;
+  private final BatchId lastBatch;
   private final int sizeBytes;
   private int recordIndex;
 
@@ -24,18 +24,23 @@ final class ConsumerChunk implements RecordChunk {
   ConsumerChunk(
       List<ConsumerRecord<byte[], byte[]>> records,
       long nextOffset,
-      int leaderEpoch,
+      BatchId lastBatch,
+      ConsumedBatches consumedBatches,
       boolean readsMessages) {
     this.nextOffset = nextOffset;
-    this.leaderEpoch = leaderEpoch;
+    this.lastBatch = lastBatch;
     offsets = new long[records.size()];
-    leaderEpochs = new int[records.size()];
+    batches = new BatchId[records.size()];
     values = new byte[records.size()][];
     long totalBytes = 0;
     for (int index = 0; index < records.size(); index++) {
       ConsumerRecord<byte[], byte[]> record = records.get(index);
       offsets[index] = record.offset();
-      leaderEpochs[index] = record.leaderEpoch().orElse(KafkaPosition.NO_EPOCH);
+      batches[index] =
+          consumedBatches.findBatch(
+              record.partition(),
+              record.offset(),
+              record.leaderEpoch().orElse(KafkaPosition.NO_EPOCH));
       values[index] = readsMessages ? KafkaMessage.encodeMessage(record) : record.value();
       totalBytes += RECORD_OVERHEAD_BYTES + (values[index] == null ? 0L : values[index].length);
     }
@@ -55,10 +60,10 @@ final class ConsumerChunk implements RecordChunk {
           return BLOCKED;
         }
       }
-      position.advanceOffset(offset + 1, leaderEpochs[recordIndex]);
+      position.advanceOffset(offset + 1, batches[recordIndex]);
     }
     if (isExhausted()) {
-      position.advanceOffset(nextOffset, leaderEpoch);
+      position.advanceOffset(nextOffset, lastBatch);
     }
     return recordCount;
   }

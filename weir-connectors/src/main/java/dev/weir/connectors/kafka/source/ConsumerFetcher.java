@@ -2,6 +2,7 @@ package dev.weir.connectors.kafka.source;
 
 import dev.weir.api.JobHaltedException;
 import dev.weir.connectors.kafka.BrokerClient;
+import dev.weir.connectors.kafka.ClientCredentials;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.LoginFailures;
@@ -29,6 +30,7 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.CorruptRecordException;
@@ -36,7 +38,6 @@ import org.apache.kafka.common.errors.RecordDeserializationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.WakeupException;
-import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +92,13 @@ final class ConsumerFetcher extends Fetcher {
   private final Set<TopicPartition> assignedPartitions = new HashSet<>();
   private final BoundedDeserializer valueDeserializer;
   private final int maxRecordBytes;
+  private final NativeCodecs codecs;
+  private final ConsumedBatches consumedBatches = new ConsumedBatches();
+
+  /** Counts the connections of the current consumer. */
+  private @Nullable Metric connectionMetric;
+
+  private long earlierConnectionCount;
   private final boolean readsMessages;
   private final StallDetector stallDetector = new StallDetector();
   private ConsumerRecords<byte[], byte[]> heldRecords = ConsumerRecords.empty();
@@ -108,6 +116,7 @@ final class ConsumerFetcher extends Fetcher {
   /** The addresses from which the consumer may have taken its metadata. */
   private final Set<String> consumerServers = new HashSet<>();
 
+  private @Nullable ClientCredentials consumerCredentials;
   private volatile KafkaConsumer<byte[], byte[]> consumer;
 
   ConsumerFetcher(
@@ -121,6 +130,7 @@ final class ConsumerFetcher extends Fetcher {
     super(positions, memory, PAUSED_PARTITION_BYTES, dataListener);
     this.readsMessages = readsMessages;
     maxRecordBytes = memory.maxBatchBytes;
+    codecs = memory.codecs;
     valueDeserializer = new BoundedDeserializer(partitionFetchBytes, maxRecordBytes);
     this.location = location;
     this.config = config;
@@ -169,6 +179,7 @@ final class ConsumerFetcher extends Fetcher {
     consumer.assign(assignedPartitions);
     for (PartitionQueue queue : addedQueues) {
       ReadPosition position = queue.getFetchPosition();
+      consumedBatches.forgetBatches(position.getPartition(), Long.MAX_VALUE);
       Optional<Integer> leaderEpoch =
           Optional.of(position.getLeaderEpoch()).filter(epoch -> epoch != KafkaPosition.NO_EPOCH);
       consumer.seek(
@@ -233,12 +244,26 @@ final class ConsumerFetcher extends Fetcher {
     properties.put("client.id", properties.get("client.id") + "-" + System.identityHashCode(this));
     // The other protocol only changes how a group is managed, and no group is used.
     properties.put("group.protocol", "classic");
+    ClientCredentials credentials = new ClientCredentials(properties);
     KafkaConsumer<byte[], byte[]> created =
         new KafkaConsumer<>(properties, new ListeningDeserializer(), valueDeserializer);
-    new DecompressionLimit(maxRecordBytes).limitConsumer(created);
+    new DecompressionLimit(maxRecordBytes, codecs, consumedBatches).limitConsumer(created);
+    consumerCredentials = credentials;
+    earlierConnectionCount = countConnections();
+    connectionMetric =
+        created.metrics().values().stream()
+            .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
+            .findFirst()
+            .orElseThrow();
     consumerServers.clear();
     consumerServers.addAll(liveServers);
     return created;
+  }
+
+  /** Returns how often the consumers have connected to a broker, which may have restarted. */
+  private long countConnections() {
+    return earlierConnectionCount
+        + (connectionMetric == null ? 0 : ((Number) connectionMetric.metricValue()).longValue());
   }
 
   private void pollConsumer() throws IOException {
@@ -320,8 +345,10 @@ final class ConsumerFetcher extends Fetcher {
   private boolean queueRecords(
       PartitionQueue queue, List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next)
       throws IOException {
+    KafkaPosition position = queue.getFetchPosition().toPosition();
     // The consumer accepts a longer log of an earlier epoch.
-    divergenceCheck.verifyPosition(getVerifiedMetadata(), queue.getFetchPosition().toPosition());
+    divergenceCheck.verifyPosition(getVerifiedMetadata(), position);
+    divergenceCheck.verifyChecksums(getVerifiedMetadata(), position, countConnections());
     Objects.requireNonNull(verifiersByQueue.get(queue))
         .verifyRecords(queue.getFetchPosition(), records, next.offset());
     stallDetector.recordFetch(queue.getFetchPosition().getPartition());
@@ -329,9 +356,13 @@ final class ConsumerFetcher extends Fetcher {
     unreadableQueues.remove(queue);
     queue.clearFailure();
     int leaderEpoch = next.leaderEpoch().orElse(KafkaPosition.NO_EPOCH);
-    ConsumerChunk chunk = new ConsumerChunk(records, next.offset(), leaderEpoch, readsMessages);
+    BatchId lastBatch =
+        consumedBatches.findBatch(position.partition(), next.offset() - 1, leaderEpoch);
+    ConsumerChunk chunk =
+        new ConsumerChunk(records, next.offset(), lastBatch, consumedBatches, readsMessages);
+    consumedBatches.forgetBatches(position.partition(), next.offset());
     if (!queue.reserveChunk(chunk.getSizeBytes())) return false;
-    queue.addChunk(chunk, next.offset(), leaderEpoch);
+    queue.addChunk(chunk, next.offset(), lastBatch);
     return true;
   }
 
@@ -350,6 +381,7 @@ final class ConsumerFetcher extends Fetcher {
       return;
     }
     TopicMetadata metadata = verifyTopic();
+    confirmation.recordLookup(metadata, nowMillis);
     List<Integer> partitions =
         idleQueues.stream().map(queue -> queue.getFetchPosition().getPartition()).toList();
     idleQueues.forEach(queue -> activityMillisByQueue.put(queue, nowMillis));
@@ -373,10 +405,8 @@ final class ConsumerFetcher extends Fetcher {
       KafkaPosition position = queue.getFetchPosition().toPosition();
       if (endOffsets.getOrDefault(position.partition(), 0L) > position.offset()
           && stallDetector.detectStall(position.partition(), nowMillis)) {
-        if (!FetchResponse.recordsOrFail(inspector.fetchBatches(metadata, position, 1))
-            .batches()
-            .iterator()
-            .hasNext()) {
+        if (TopicInspector.findFirstBatch(inspector.fetchBatches(metadata, position, 1))
+            .isEmpty()) {
           unreadableQueues.add(queue);
           recordFailure(queue, InputFailures.describeMissingBatch(position.offset()));
         }
@@ -420,6 +450,12 @@ final class ConsumerFetcher extends Fetcher {
     queues.forEach(this::recordActivity);
   }
 
+  private boolean renewCredentials() throws IOException {
+    if (!Objects.requireNonNull(consumerCredentials).isOutdated(location, config)) return false;
+    replaceConsumer();
+    return true;
+  }
+
   private JobHaltedException translateFailure(KafkaException failure) throws IOException {
     if (failure instanceof OffsetOutOfRangeException outOfRange) {
       TopicPartition partition = outOfRange.partitions().iterator().next();
@@ -430,7 +466,9 @@ final class ConsumerFetcher extends Fetcher {
           : inspector.diagnoseOutOfRange(position);
     }
     if (failure instanceof AuthenticationException cause) {
-      Exception translated = LoginFailures.translateFailure(location.getBootstrapServers(), cause);
+      Exception translated =
+          LoginFailures.translateFailure(
+              location.getBootstrapServers(), cause, this::renewCredentials);
       if (translated instanceof JobHaltedException halt) return halt;
       throw (IOException) translated;
     }
@@ -440,6 +478,10 @@ final class ConsumerFetcher extends Fetcher {
     }
     if (failure.getCause() instanceof DecompressionLimit.OversizedRecordException refused) {
       return createOversized(refused.partition, refused.offset);
+    }
+    if (failure.getCause() instanceof DecompressionLimit.MissingCodecException missing) {
+      queues.forEach(this::unassignPartition);
+      throw new IOException(missing.getMessage(), missing);
     }
     if (failure instanceof RetriableException && !(failure instanceof CorruptRecordException)) {
       throw new IOException(failure.getMessage(), failure);

@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.source;
 
+import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -34,10 +35,23 @@ final class DecompressionLimit {
     }
   }
 
-  private final int maxRecordBytes;
+  /** The library that a batch needs cannot be loaded at present. */
+  static final class MissingCodecException extends KafkaException {
+    private static final long serialVersionUID = 1;
 
-  DecompressionLimit(int maxRecordBytes) {
+    MissingCodecException(IOException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
+  private final int maxRecordBytes;
+  private final NativeCodecs codecs;
+  private final ConsumedBatches consumedBatches;
+
+  DecompressionLimit(int maxRecordBytes, NativeCodecs codecs, ConsumedBatches consumedBatches) {
     this.maxRecordBytes = maxRecordBytes;
+    this.codecs = codecs;
+    this.consumedBatches = consumedBatches;
   }
 
   /** Limits a consumer of the classic protocol that has not fetched yet. */
@@ -80,6 +94,7 @@ final class DecompressionLimit {
     @Override
     public Object next() {
       RecordBatch batch = (RecordBatch) batches.next();
+      consumedBatches.recordBatch(partition, batch);
       if (!batch.isCompressed()) return batch;
       return Proxy.newProxyInstance(
           RecordBatch.class.getClassLoader(),
@@ -103,6 +118,11 @@ final class DecompressionLimit {
 
     LimitedRecords(RecordBatch batch, BufferSupplier buffers, int partition) {
       this.partition = partition;
+      try {
+        codecs.loadCodec(batch.compressionType().id);
+      } catch (IOException exception) {
+        throw new MissingCodecException(exception);
+      }
       records = batch.streamingIterator(buffers, maxRecordBytes);
       nextOffset =
           batch.magic() < RecordBatch.MAGIC_VALUE_V2 ? batch.lastOffset() : batch.baseOffset();

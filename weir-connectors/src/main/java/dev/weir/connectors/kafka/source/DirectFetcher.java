@@ -202,6 +202,7 @@ final class DirectFetcher extends Fetcher {
       divergenceCheck.verifyEndOffsets(entry.metadata(), positions);
       leadersByPartition = entry.metadata().leadersByPartition();
       fetchedMillis = entry.fetchedMillis();
+      if (hasIdlePartition()) confirmation.recordLookup(entry.metadata(), getNowMillis());
     } catch (IOException exception) {
       failure = exception.getMessage();
       fetchedMillis = getNowMillis();
@@ -287,17 +288,7 @@ final class DirectFetcher extends Fetcher {
       for (FetchResponseData.PartitionData result : topic.partitions()) {
         PartitionFetchState partition = broker.removeRequestedPartition(result.partitionIndex());
         if (partition != null && checkResult(broker, partition, result)) {
-          long offset = partition.position.getOffset();
-          if (partition.queueBatches(result, memory.arrays)) {
-            servedPartitions.add(partition);
-            partition.queue.clearFailure();
-          } else if (offset < result.lastStableOffset() && !hasEarlierRecords) {
-            // The first partition with records gets a whole batch, whatever the size limits are.
-            partition.queue.recordFailure(InputFailures.describeMissingBatch(offset));
-          } else {
-            partition.queue.clearFailure();
-          }
-          partition.isSuspended = false;
+          if (queueBatches(partition, result, hasEarlierRecords)) servedPartitions.add(partition);
           partition.queue.recordEndOffset(result.lastStableOffset());
           isBacklogChanged |=
               partition.queue.updateBacklog(
@@ -309,6 +300,34 @@ final class DirectFetcher extends Fetcher {
     broker.recordResponse(servedPartitions);
     if (isBacklogChanged || !servedPartitions.isEmpty()) {
       notifyListener();
+    }
+  }
+
+  /** Returns whether {@code result} has batches, and updates the partition's failure. */
+  private boolean queueBatches(
+      PartitionFetchState partition,
+      FetchResponseData.PartitionData result,
+      boolean hasEarlierRecords) {
+    long offset = partition.position.getOffset();
+    partition.isSuspended = false;
+    try {
+      if (FetchResponse.recordsSize(result) > 0) {
+        divergenceCheck.verifyChecksums(
+            describeLeader(partition),
+            partition.position.toPosition(),
+            client.countConnections(Objects.requireNonNull(partition.leader).node));
+      }
+      boolean hasBatches = partition.queueBatches(result, memory);
+      // The first partition with records gets a whole batch, whatever the size limits are.
+      if (!hasBatches && !hasEarlierRecords && offset < result.lastStableOffset()) {
+        partition.queue.recordFailure(InputFailures.describeMissingBatch(offset));
+      } else {
+        partition.queue.clearFailure();
+      }
+      return hasBatches;
+    } catch (IOException exception) {
+      partition.queue.recordFailure(String.valueOf(exception.getMessage()));
+      return false;
     }
   }
 
@@ -355,17 +374,28 @@ final class DirectFetcher extends Fetcher {
   private void handleDivergingEpoch(
       PartitionFetchState partition, FetchResponseData.EpochEndOffset end) {
     KafkaPosition position = partition.position.toPosition();
-    Leader leader =
-        new Leader(Objects.requireNonNull(partition.leader).node, partition.currentLeaderEpoch);
     try {
       divergenceCheck.verifyEpochEnd(
-          new TopicMetadata(position.topic(), 0, List.of(), Map.of(position.partition(), leader)),
+          describeLeader(partition),
           position,
           new TopicInspector.EpochEnd(end.epoch(), end.endOffset()));
       partition.replaceCompactedEpoch(end.epoch());
     } catch (IOException exception) {
       suspendPartition(partition, exception.getMessage());
     }
+  }
+
+  /** Returns metadata with only the leader that has answered for {@code partition}. */
+  private static TopicMetadata describeLeader(PartitionFetchState partition) {
+    KafkaPosition position = partition.position.toPosition();
+    Leader leader =
+        new Leader(Objects.requireNonNull(partition.leader).node, partition.currentLeaderEpoch);
+    return new TopicMetadata(
+        position.topic(),
+        position.partition() + 1,
+        List.of(),
+        Map.of(position.partition(), leader),
+        null);
   }
 
   private static long getNowMillis() {

@@ -6,12 +6,8 @@ import dev.weir.connectors.kafka.source.TopicInspector.EpochEnd;
 import dev.weir.connectors.kafka.source.TopicMetadata.Leader;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /**
@@ -19,64 +15,50 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
  *
  * <p>Two logs are equal below an offset if the record before it has the same leader epoch in both.
  * A leader that is asked for the end of an epoch that it never had answers for an earlier one, so
- * both the epoch and the offset of its answer are compared.
+ * both the epoch and the offset of its answer are compared. A broker before Kafka 4 may lose the
+ * end of its log in a crash and keep its epoch, so the checksum of that record's batch is compared
+ * too.
  */
 final class DivergenceCheck {
   /** The log of the leader of {@code leaderEpoch} has {@code recordEpoch} up to an offset. */
   private record Match(int leaderEpoch, int recordEpoch, long endOffset) {}
 
-  /** The epochs from {@code low} to before {@code high} that a search has not decided on. */
-  private record EpochRange(int low, int high) {
-    int getMiddle() {
-      return (low + high) >>> 1;
-    }
-  }
+  /** Changes whenever a partition's log may have been replaced. */
+  private record Session(int leaderEpoch, long connectionCount) {}
 
   private final TopicInspector inspector;
   private final Map<Integer, Integer> endLeaderEpochsByPartition = new HashMap<>();
   private final Map<Integer, Match> matchesByPartition = new HashMap<>();
+
+  private final Map<Integer, Session> verifiedSessionsByPartition = new HashMap<>();
 
   DivergenceCheck(TopicInspector inspector) {
     this.inspector = inspector;
   }
 
   /**
-   * Returns the leader epoch of the record before each offset, if the log has that record. It is
-   * the lowest epoch that ends at or after the offset. The leader's own epoch would not do, because
-   * other replicas never learn of an epoch without records.
+   * Halts if the batch before {@code position}, or before its end, was replaced. It is called after
+   * records have arrived and before they are queued, and asks once for each connection.
+   *
+   * @param connectionCount differs from that of the last call if the reader has reconnected since
    */
-  Map<Integer, Integer> findRecordEpochs(TopicMetadata metadata, Map<Integer, Long> offsets)
+  void verifyChecksums(TopicMetadata metadata, KafkaPosition position, long connectionCount)
       throws IOException {
-    Map<Integer, EpochRange> ranges = new HashMap<>();
-    for (int partition : offsets.keySet()) {
-      int leaderEpoch = inspector.getLeader(metadata, partition).epoch();
-      if (offsets.getOrDefault(partition, 0L) > 0 && leaderEpoch != NO_EPOCH)
-        ranges.put(partition, new EpochRange(0, leaderEpoch + 1));
-    }
-    Map<Integer, Integer> recordEpochs = new HashMap<>();
-    while (!ranges.isEmpty()) {
-      Map<Integer, Integer> queries = new HashMap<>();
-      ranges.forEach((partition, range) -> queries.put(partition, range.getMiddle()));
-      Map<Integer, EpochEnd> ends = inspector.fetchEpochEnds(metadata, queries);
-      ranges.replaceAll(
-          (partition, range) -> {
-            if (Objects.requireNonNull(ends.get(partition)).offset()
-                < offsets.getOrDefault(partition, 0L))
-              return new EpochRange(range.getMiddle() + 1, range.high());
-            recordEpochs.put(partition, range.getMiddle());
-            return new EpochRange(range.low(), range.getMiddle());
-          });
-      ranges.values().removeIf(range -> range.low() == range.high());
-    }
-    // Listed last, because a leader forgets the epochs of the records that it deletes.
-    inspector
-        .listOffsets(metadata, recordEpochs.keySet(), ListOffsetsRequest.EARLIEST_TIMESTAMP)
-        .forEach(
-            (partition, firstOffset) -> {
-              if (firstOffset >= offsets.getOrDefault(partition, 0L))
-                recordEpochs.remove(partition);
-            });
-    return recordEpochs;
+    int partition = position.partition();
+    Session session =
+        new Session(inspector.getLeader(metadata, partition).epoch(), connectionCount);
+    if (session.equals(verifiedSessionsByPartition.get(partition))) return;
+    verifyChecksum(metadata, partition, position.offset(), position.lastBatch());
+    verifyChecksum(metadata, partition, position.endOffset(), position.endBatch());
+    verifiedSessionsByPartition.put(partition, session);
+  }
+
+  private void verifyChecksum(TopicMetadata metadata, int partition, long offset, BatchId expected)
+      throws IOException {
+    if (expected.checksum() == BatchId.NO_CHECKSUM) return;
+    long checksum = inspector.identifyPrecedingBatch(metadata, partition, offset).checksum();
+    if (checksum != BatchId.NO_CHECKSUM && checksum != expected.checksum())
+      throw InputFailures.createTruncated(metadata.identity().topicName(), partition, offset);
   }
 
   /** Halts if a new leader lacks a record below the end offset of a bounded position. */
@@ -89,9 +71,9 @@ final class DivergenceCheck {
           || leader.epoch()
               <= endLeaderEpochsByPartition.getOrDefault(partition, position.endLeaderEpoch()))
         continue;
-      int recordEpoch = position.endRecordEpoch();
+      int recordEpoch = position.endBatch().leaderEpoch();
       EpochEnd end =
-          fetchEpochEnd(
+          inspector.fetchEpochEnd(
               metadata,
               partition,
               recordEpoch == NO_EPOCH ? position.endLeaderEpoch() : recordEpoch);
@@ -115,7 +97,7 @@ final class DivergenceCheck {
             && match.leaderEpoch() == leaderEpoch
             && match.recordEpoch() == recordEpoch
             && match.endOffset() >= position.offset())) return;
-    EpochEnd end = fetchEpochEnd(metadata, partition, recordEpoch);
+    EpochEnd end = inspector.fetchEpochEnd(metadata, partition, recordEpoch);
     verifyEpochEnd(metadata, position, end);
     matchesByPartition.put(
         partition,
@@ -149,18 +131,9 @@ final class DivergenceCheck {
                 metadata, List.of(position.partition()), ListOffsetsRequest.EARLIEST_TIMESTAMP)
             .getOrDefault(position.partition(), 0L);
     long offset = Math.max(firstOffset, position.offset() - 1);
-    Iterator<? extends RecordBatch> batches =
-        FetchResponse.recordsOrFail(
-                inspector.fetchBatches(metadata, position.withOffset(offset, NO_EPOCH), 1))
-            .batches()
-            .iterator();
-    if (!batches.hasNext()) throw new IOException(InputFailures.describeMissingBatch(offset));
-    return batches.next().partitionLeaderEpoch();
-  }
-
-  private EpochEnd fetchEpochEnd(TopicMetadata metadata, int partition, int epoch)
-      throws IOException {
-    return Objects.requireNonNull(
-        inspector.fetchEpochEnds(metadata, Map.of(partition, epoch)).get(partition));
+    return TopicInspector.findFirstBatch(
+            inspector.fetchBatches(metadata, position.withOffset(offset, BatchId.UNKNOWN), 1))
+        .orElseThrow(() -> new IOException(InputFailures.describeMissingBatch(offset)))
+        .partitionLeaderEpoch();
   }
 }

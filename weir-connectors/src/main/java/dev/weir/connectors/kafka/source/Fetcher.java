@@ -24,6 +24,7 @@ abstract class Fetcher {
 
   final List<PartitionQueue> queues;
   final FetchSchedule schedule = new FetchSchedule();
+  final LeaderConfirmation confirmation = new LeaderConfirmation();
 
   private final Runnable dataListener;
   private final Thread thread;

@@ -3,12 +3,9 @@ package dev.weir.connectors.kafka.source;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 
@@ -74,21 +71,10 @@ final class GapVerifier {
     explainedRanges.clear();
     scannedOffset = offset;
     PartitionData result =
-        source.fetchBatches(position.toPosition().withOffset(offset, KafkaPosition.NO_EPOCH));
-    AbortedTransactions transactions =
-        new AbortedTransactions(
-            Objects.requireNonNullElse(result.abortedTransactions(), List.of()));
+        source.fetchBatches(position.toPosition().withOffset(offset, BatchId.UNKNOWN));
+    AbortedTransactions transactions = AbortedTransactions.listTransactions(result);
     for (RecordBatch batch : FetchResponse.recordsOrFail(result).batches()) {
-      if (batch.isControlBatch()) {
-        for (Record marker : batch) {
-          if (ControlRecordType.parse(marker.key()) == ControlRecordType.ABORT) {
-            transactions.recordAbortMarker(batch.producerId(), batch.nextOffset());
-          }
-        }
-      }
-      if (batch.isControlBatch()
-          || (batch.isTransactional()
-              && transactions.isAborted(batch.producerId(), batch.nextOffset()))) {
+      if (!transactions.isVisible(batch)) {
         explainedRanges.add(new OffsetRange(batch.baseOffset(), batch.nextOffset()));
       }
       scannedOffset = batch.nextOffset();

@@ -1,6 +1,7 @@
 package dev.weir.connectors.kafka.source;
 
 import dev.weir.api.internal.HeapBudget;
+import java.io.File;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -21,8 +22,14 @@ final class InputMemory {
   final MemoryBudget queueBudget;
   final MemoryBudget decompressionBudget;
   final ArrayPool arrays;
+  final NativeCodecs codecs;
 
   InputMemory(int maxBatchBytes) {
+    this(maxBatchBytes, new NativeCodecs(File::getUsableSpace));
+  }
+
+  InputMemory(int maxBatchBytes, NativeCodecs codecs) {
+    this.codecs = codecs;
     this.maxBatchBytes = maxBatchBytes;
     queueBudget = new MemoryBudget(maxBatchBytes);
     decompressionBudget = new MemoryBudget(maxBatchBytes);

@@ -123,7 +123,9 @@ final class KafkaReader<T> implements SourceReader<T> {
         return outage;
       }
     }
-    return registryOutage.get();
+    return registryOutage
+        .get()
+        .or(() -> fetcher.confirmation.findOutage(MonotonicTime.INSTANCE.milliseconds()));
   }
 
   @Override

@@ -120,17 +120,18 @@ public final class KafkaSource<T> implements Source<T> {
     return groupCommitter;
   }
 
-  /** Asks each partition's leader, and the Schema Registry if the format needs it. */
+  /** Asks each partition's leader, and checks what else a reader of this process may wait for. */
   @Override
   public void checkReachable(List<PartitionPosition> savedPositions) throws IOException {
     try (BrokerClient client = new BrokerClient(location, config)) {
       TopicInspector inspector = new TopicInspector(client, location);
       inspector.listOffsets(
-          inspector.describeTopic(decodePositions(savedPositions)),
+          inspector.describeConfirmedTopic(decodePositions(savedPositions)),
           savedPositions.stream().map(PartitionPosition::partition).toList(),
           ListOffsetsRequest.EARLIEST_TIMESTAMP);
     }
     decoding.checkRegistryReachable();
+    InputMemory.PROCESS.codecs.loadAwaitedCodecs();
   }
 
   @Override
@@ -190,25 +191,28 @@ public final class KafkaSource<T> implements Source<T> {
       TopicInspector inspector, TopicMetadata metadata) throws IOException {
     List<Integer> partitions = IntStream.range(0, metadata.partitionCount()).boxed().toList();
     Map<Integer, Long> firstOffsets =
-        start.resolveOffsets(timestamp -> inspector.listOffsets(metadata, partitions, timestamp));
+        start.resolveOffsets(new StartPosition.OffsetLookup(inspector, metadata, partitions));
     Map<Integer, Long> endOffsets =
         isBounded
             ? inspector.listOffsets(metadata, partitions, ListOffsetsRequest.LATEST_TIMESTAMP)
             : Map.of();
-    DivergenceCheck check = new DivergenceCheck(inspector);
-    Map<Integer, Integer> firstEpochs = check.findRecordEpochs(metadata, firstOffsets);
-    Map<Integer, Integer> endEpochs = check.findRecordEpochs(metadata, endOffsets);
     List<PartitionPosition> positions = new ArrayList<>();
     for (int partition : partitions) {
+      long offset = getOffset(firstOffsets, partition);
+      long endOffset = isBounded ? getOffset(endOffsets, partition) : NO_END;
       KafkaPosition position =
           new KafkaPosition(
               metadata.identity(),
               partition,
-              getOffset(firstOffsets, partition),
-              firstEpochs.getOrDefault(partition, NO_EPOCH),
-              isBounded ? getOffset(endOffsets, partition) : NO_END,
+              offset,
+              start instanceof StartPosition.Earliest
+                  ? BatchId.UNKNOWN
+                  : inspector.identifyPrecedingBatch(metadata, partition, offset),
+              endOffset,
               isBounded ? inspector.getLeader(metadata, partition).epoch() : NO_EPOCH,
-              endEpochs.getOrDefault(partition, NO_EPOCH));
+              isBounded
+                  ? inspector.identifyPrecedingBatch(metadata, partition, endOffset)
+                  : BatchId.UNKNOWN);
       positions.add(position.encodePosition(false).markAsStart());
     }
     return positions;

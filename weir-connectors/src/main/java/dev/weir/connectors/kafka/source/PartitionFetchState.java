@@ -1,6 +1,7 @@
 package dev.weir.connectors.kafka.source;
 
 import dev.weir.connectors.kafka.MonotonicTime;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.apache.kafka.common.Uuid;
@@ -66,7 +67,8 @@ final class PartitionFetchState {
   }
 
   /** Queues or discards the complete batches of {@code result}. Returns whether there were any. */
-  boolean queueBatches(FetchResponseData.PartitionData result, ArrayPool arrays) {
+  boolean queueBatches(FetchResponseData.PartitionData result, InputMemory memory)
+      throws IOException {
     if (!(result.records() instanceof MemoryRecords records) || records.sizeInBytes() == 0) {
       return false;
     }
@@ -76,17 +78,22 @@ final class PartitionFetchState {
     if (range.lengthBytes() == 0) {
       return false;
     }
+    for (int index = bytes.position();
+        index < bytes.position() + range.lengthBytes();
+        index += BatchHeader.getBatchBytes(bytes, index)) {
+      memory.codecs.loadCodec(BatchHeader.getCompressionId(bytes, index));
+    }
     lastBatchMillis = MonotonicTime.INSTANCE.milliseconds();
-    if (queue.reserveChunk(arrays.computeLength(range.lengthBytes()))) {
+    if (queue.reserveChunk(memory.arrays.computeLength(range.lengthBytes()))) {
       queue.addChunk(
           new BatchChunk(
               bytes,
               range.lengthBytes(),
               result.abortedTransactions(),
-              arrays,
+              memory.arrays,
               queue.decompressionBuffer),
           range.nextOffset(),
-          range.leaderEpoch());
+          range.lastBatch());
     }
     return true;
   }

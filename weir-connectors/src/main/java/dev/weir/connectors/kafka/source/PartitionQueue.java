@@ -129,12 +129,12 @@ final class PartitionQueue {
     return true;
   }
 
-  /** Queues a chunk that ends before {@code nextOffset}, in a batch of {@code leaderEpoch}. */
-  synchronized void addChunk(RecordChunk chunk, long nextOffset, int leaderEpoch) {
+  /** Queues a chunk that ends before {@code nextOffset}, with {@code lastBatch}. */
+  synchronized void addChunk(RecordChunk chunk, long nextOffset, BatchId lastBatch) {
     if (rewindPosition != null || isClosed) return; // The reservation was released.
     if (chunks.isEmpty()) lease.recordUse(MonotonicTime.INSTANCE.milliseconds());
     chunks.add(chunk);
-    fetchPosition.advanceOffset(nextOffset, leaderEpoch);
+    fetchPosition.advanceOffset(nextOffset, lastBatch);
   }
 
   /** Records whether the log has, or may have, more. Returns whether that has changed. */

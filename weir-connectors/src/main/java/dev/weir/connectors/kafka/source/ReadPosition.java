@@ -4,20 +4,20 @@ package dev.weir.connectors.kafka.source;
 final class ReadPosition {
   private final KafkaPosition start;
   private long offset;
-  private int leaderEpoch;
+  private BatchId lastBatch;
   private GapPolicy gapPolicy = GapPolicy.NO_GAPS;
 
   ReadPosition(KafkaPosition start) {
     this.start = start;
     this.offset = start.offset();
-    this.leaderEpoch = start.leaderEpoch();
+    this.lastBatch = start.lastBatch();
   }
 
-  /** Moves forward only. {@code newLeaderEpoch} is that of the batch with {@code newOffset - 1}. */
-  void advanceOffset(long newOffset, int newLeaderEpoch) {
+  /** Moves forward only. {@code newLastBatch} is the batch with {@code newOffset - 1}. */
+  void advanceOffset(long newOffset, BatchId newLastBatch) {
     if (newOffset > offset && !isFinished()) {
       offset = Math.min(newOffset, start.endOffset());
-      leaderEpoch = newLeaderEpoch;
+      lastBatch = newLastBatch;
     }
   }
 
@@ -36,7 +36,7 @@ final class ReadPosition {
 
   void rewindTo(KafkaPosition position) {
     offset = position.offset();
-    leaderEpoch = position.leaderEpoch();
+    lastBatch = position.lastBatch();
   }
 
   String getTopicName() {
@@ -52,7 +52,11 @@ final class ReadPosition {
   }
 
   int getLeaderEpoch() {
-    return leaderEpoch;
+    return lastBatch.leaderEpoch();
+  }
+
+  BatchId getLastBatch() {
+    return lastBatch;
   }
 
   long getEndOffset() {
@@ -64,6 +68,6 @@ final class ReadPosition {
   }
 
   KafkaPosition toPosition() {
-    return start.withOffset(offset, leaderEpoch);
+    return start.withOffset(offset, lastBatch);
   }
 }

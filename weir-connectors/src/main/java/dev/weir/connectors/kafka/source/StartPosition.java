@@ -6,15 +6,18 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** Where a new job starts to read. It is resolved once, and the offsets are saved with the job. */
 sealed interface StartPosition {
-  /** Returns an offset of each partition, as {@link TopicInspector#listOffsets} does. */
-  @FunctionalInterface
-  interface OffsetLookup {
-    Map<Integer, Long> listOffsets(long timestamp) throws IOException;
+  /** The searches of one topic. */
+  record OffsetLookup(TopicInspector inspector, TopicMetadata metadata, List<Integer> partitions) {
+    /** Returns an offset of each partition, as {@link TopicInspector#listOffsets} does. */
+    Map<Integer, Long> listOffsets(long timestamp) throws IOException {
+      return inspector.listOffsets(metadata, partitions, timestamp);
+    }
   }
 
   /** Returns the first offset to read of each partition. */
@@ -67,12 +70,15 @@ sealed interface StartPosition {
       }
       // The ends come first: a record that is appended between the two requests lies after them.
       Map<Integer, Long> offsets = new HashMap<>(new Latest().resolveOffsets(lookup));
-      lookup
-          .listOffsets(time.toEpochMilli())
-          .forEach(
-              (partition, offset) -> {
-                if (offset >= 0) offsets.put(partition, offset);
-              });
+      long timeMillis = time.plusNanos(999_999).toEpochMilli(); // Rounds up.
+      TimestampSearch search = new TimestampSearch(lookup.inspector(), lookup.metadata());
+      for (Map.Entry<Integer, Long> match : lookup.listOffsets(timeMillis).entrySet()) {
+        int partition = match.getKey();
+        Long endOffset = offsets.get(partition);
+        if (match.getValue() >= 0 && endOffset != null)
+          offsets.put(
+              partition, search.findOffset(partition, timeMillis, match.getValue(), endOffset));
+      }
       return offsets;
     }
   }

@@ -3,6 +3,7 @@ package dev.weir.connectors.kafka.source;
 import dev.weir.api.JobHaltedException;
 import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.MetadataLookup;
 import dev.weir.connectors.kafka.MonotonicTime;
 import dev.weir.connectors.kafka.source.TopicMetadata.Leader;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +37,7 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetFor
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -66,6 +69,7 @@ final class TopicInspector {
   private final KafkaLocation location;
   private final String topicName;
   private MetadataCache.@Nullable Entry usedEntry;
+  private boolean wasThrottled;
 
   TopicInspector(BrokerClient client, KafkaLocation location) {
     this.client = client;
@@ -78,8 +82,10 @@ final class TopicInspector {
    * topic. It halts only on {@link #describeConfirmedTopic confirmed} metadata.
    */
   TopicMetadata describeTopic(List<KafkaPosition> positions) throws IOException {
+    MetadataLookup lookup = new MetadataLookup(client, List.of(topicName), REQUEST_TIMEOUT);
+    MetadataResponse response = lookup.fetchNewest();
     TopicMetadata metadata =
-        parseMetadata(client.fetchMetadata(List.of(topicName), REQUEST_TIMEOUT), positions);
+        parseMetadata(response, positions, lookup.findUnconfirmedCause().orElse(null));
     return metadata != null && findMismatch(metadata, positions) == null
         ? metadata
         : describeConfirmedTopic(positions);
@@ -94,7 +100,7 @@ final class TopicInspector {
     while (true) {
       MetadataResponse response =
           client.fetchConfirmedMetadata(List.of(topicName), REQUEST_TIMEOUT);
-      TopicMetadata metadata = parseMetadata(response, positions);
+      TopicMetadata metadata = parseMetadata(response, positions, null);
       String mismatch =
           metadata == null ? describeMissingTopic(positions) : findMismatch(metadata, positions);
       if (metadata != null && mismatch == null) {
@@ -228,16 +234,71 @@ final class TopicInspector {
   /**
    * Returns the batches from {@code position} on, as the leader stores them. It waits while a quota
    * throttles the client, because a caller that fetched anything else first would use it up again.
+   * From then on it returns a single batch, which leaves the quota to the caller's own fetches.
    */
   FetchResponseData.PartitionData fetchBatches(
       TopicMetadata metadata, KafkaPosition position, int maxBytes) throws IOException {
+    FetchResponseData.PartitionData result = fetchResult(metadata, position, maxBytes);
+    if (result.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) throw diagnoseOutOfRange(position);
+    checkErrorCode(result.errorCode());
+    return result;
+  }
+
+  /** Returns the batch with the offset before {@code offset}, unless Kafka has cleaned it up. */
+  BatchId identifyPrecedingBatch(TopicMetadata metadata, int partition, long offset)
+      throws IOException {
+    if (offset == 0) return BatchId.UNKNOWN;
+    KafkaPosition position =
+        KafkaPosition.createUnbounded(
+            metadata.identity(), partition, offset - 1, KafkaPosition.NO_EPOCH);
+    FetchResponseData.PartitionData result = fetchResult(metadata, position, 1);
+    if (result.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+      long firstOffset =
+          listOffsets(metadata, List.of(partition), ListOffsetsRequest.EARLIEST_TIMESTAMP)
+              .getOrDefault(partition, 0L);
+      if (firstOffset >= offset) return BatchId.UNKNOWN;
+      throw diagnoseOutOfRange(position.withOffset(offset, BatchId.UNKNOWN));
+    }
+    checkErrorCode(result.errorCode());
+    RecordBatch batch =
+        findFirstBatch(result)
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "partition="
+                            + partition
+                            + ": "
+                            + InputFailures.describeMissingBatch(offset - 1)));
+    return batch.baseOffset() < offset ? BatchId.identifyBatch(batch) : BatchId.UNKNOWN;
+  }
+
+  static Optional<RecordBatch> findFirstBatch(FetchResponseData.PartitionData result) {
+    Iterator<? extends RecordBatch> batches =
+        FetchResponse.recordsOrFail(result).batches().iterator();
+    return batches.hasNext() ? Optional.of(batches.next()) : Optional.empty();
+  }
+
+  private FetchResponseData.PartitionData fetchResult(
+      TopicMetadata metadata, KafkaPosition position, int maxBytes) throws IOException {
     Leader leader = getLeader(metadata, position.partition());
+    FetchResponse response;
+    do {
+      response = executeFetch(leader, position, maxBytes);
+    } while (response.data().responses().isEmpty() && response.throttleTimeMs() > 0);
+    if (response.data().responses().isEmpty()) {
+      throw new IOException("the leader's response lacks the partition");
+    }
+    return response.data().responses().getFirst().partitions().getFirst();
+  }
+
+  private FetchResponse executeFetch(Leader leader, KafkaPosition position, int maxBytes)
+      throws IOException {
     FetchRequest.PartitionData query =
         new FetchRequest.PartitionData(
             Uuid.ZERO_UUID,
             position.offset(),
             FetchRequest.INVALID_LOG_START_OFFSET,
-            maxBytes,
+            wasThrottled ? 1 : maxBytes,
             Optional.of(leader.epoch()));
     FetchRequest.Builder request =
         FetchRequest.Builder.forConsumer(
@@ -246,20 +307,11 @@ final class TopicInspector {
                 /* minBytes= */ 0,
                 Map.of(new TopicPartition(topicName, position.partition()), query))
             .isolationLevel(IsolationLevel.READ_COMMITTED);
-    FetchResponse response;
-    do {
-      response =
-          client.executeRequest(leader.broker(), request, FetchResponse.class, REQUEST_TIMEOUT);
-      checkErrorCode(response.error().code());
-    } while (response.data().responses().isEmpty() && response.throttleTimeMs() > 0);
-    if (response.data().responses().isEmpty()) {
-      throw new IOException("the leader's response lacks the partition");
-    }
-    FetchResponseData.PartitionData result =
-        response.data().responses().getFirst().partitions().getFirst();
-    if (result.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) throw diagnoseOutOfRange(position);
-    checkErrorCode(result.errorCode());
-    return result;
+    FetchResponse response =
+        client.executeRequest(leader.broker(), request, FetchResponse.class, REQUEST_TIMEOUT);
+    checkErrorCode(response.error().code());
+    wasThrottled |= response.throttleTimeMs() > 0;
+    return response;
   }
 
   Leader getLeader(TopicMetadata metadata, int partition) throws IOException {
@@ -278,7 +330,8 @@ final class TopicInspector {
 
   /** Returns null if the topic does not exist. */
   private @Nullable TopicMetadata parseMetadata(
-      MetadataResponse response, List<KafkaPosition> positions) throws IOException {
+      MetadataResponse response, List<KafkaPosition> positions, @Nullable String unconfirmedCause)
+      throws IOException {
     if (response.brokers().isEmpty()) { // A broker that is starting knows no topics either.
       throw new IOException("Kafka at %s has no live broker in its metadata".formatted(location));
     }
@@ -311,7 +364,8 @@ final class TopicInspector {
         new TopicIdentity(clusterId, topicName, topic.topicId()),
         topic.partitions().size(),
         List.copyOf(response.brokers()),
-        leadersByPartition);
+        leadersByPartition,
+        unconfirmedCause);
   }
 
   private String describeMissingTopic(List<KafkaPosition> positions) {
@@ -336,37 +390,25 @@ final class TopicInspector {
     return null;
   }
 
-  /** Returns the end of an epoch of each partition. Both of its fields are -1 if it is unknown. */
-  Map<Integer, EpochEnd> fetchEpochEnds(
-      TopicMetadata metadata, Map<Integer, Integer> epochsByPartition) throws IOException {
-    Map<Node, List<OffsetForLeaderPartition>> queriesByBroker = new HashMap<>();
-    for (Map.Entry<Integer, Integer> entry : epochsByPartition.entrySet()) {
-      Leader leader = getLeader(metadata, entry.getKey());
-      queriesByBroker
-          .computeIfAbsent(leader.broker(), _ -> new ArrayList<>())
-          .add(
-              new OffsetForLeaderPartition()
-                  .setPartition(entry.getKey())
-                  .setCurrentLeaderEpoch(leader.epoch())
-                  .setLeaderEpoch(entry.getValue()));
-    }
-    Map<Integer, EpochEnd> endsByPartition = new HashMap<>();
-    for (Map.Entry<Node, List<OffsetForLeaderPartition>> entry : queriesByBroker.entrySet()) {
-      OffsetForLeaderTopicCollection queries = new OffsetForLeaderTopicCollection();
-      queries.add(new OffsetForLeaderTopic().setTopic(topicName).setPartitions(entry.getValue()));
-      OffsetsForLeaderEpochResponse response =
-          client.executeRequest(
-              entry.getKey(),
-              OffsetsForLeaderEpochRequest.Builder.forConsumer(queries),
-              OffsetsForLeaderEpochResponse.class,
-              REQUEST_TIMEOUT);
-      for (EpochEndOffset result : response.data().topics().iterator().next().partitions()) {
-        checkErrorCode(result.errorCode());
-        endsByPartition.put(
-            result.partition(), new EpochEnd(result.leaderEpoch(), result.endOffset()));
-      }
-    }
-    return endsByPartition;
+  /** Returns the end of {@code epoch}. Both of its fields are -1 if the leader does not know it. */
+  EpochEnd fetchEpochEnd(TopicMetadata metadata, int partition, int epoch) throws IOException {
+    Leader leader = getLeader(metadata, partition);
+    OffsetForLeaderPartition query =
+        new OffsetForLeaderPartition()
+            .setPartition(partition)
+            .setCurrentLeaderEpoch(leader.epoch())
+            .setLeaderEpoch(epoch);
+    OffsetForLeaderTopicCollection queries = new OffsetForLeaderTopicCollection();
+    queries.add(new OffsetForLeaderTopic().setTopic(topicName).setPartitions(List.of(query)));
+    OffsetsForLeaderEpochResponse response =
+        client.executeRequest(
+            leader.broker(),
+            OffsetsForLeaderEpochRequest.Builder.forConsumer(queries),
+            OffsetsForLeaderEpochResponse.class,
+            REQUEST_TIMEOUT);
+    EpochEndOffset result = response.data().topics().iterator().next().partitions().getFirst();
+    checkErrorCode(result.errorCode());
+    return new EpochEnd(result.leaderEpoch(), result.endOffset());
   }
 
   private void checkErrorCode(short errorCode) throws IOException {

@@ -3,12 +3,18 @@ package dev.weir.connectors.kafka.source;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Node;
+import org.jspecify.annotations.Nullable;
 
-/** The newest view of a topic. A partition without a leader is not in the map. */
+/**
+ * The newest view of a topic. A partition without a leader is not in the map.
+ *
+ * @param unconfirmedCause why the leaders may have been replaced, or null if they are confirmed
+ */
 record TopicMetadata(
     TopicIdentity identity,
     int partitionCount,
     List<Node> brokers,
-    Map<Integer, Leader> leadersByPartition) {
+    Map<Integer, Leader> leadersByPartition,
+    @Nullable String unconfirmedCause) {
   record Leader(Node broker, int epoch) {}
 }

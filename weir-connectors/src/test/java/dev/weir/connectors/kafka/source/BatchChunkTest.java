@@ -385,6 +385,6 @@ final class BatchChunkTest {
   private static ReadPosition createPosition(long offset, long endOffset) {
     return new ReadPosition(
         new KafkaPosition(
-            TOPIC, 0, offset, KafkaPosition.NO_EPOCH, endOffset, LEADER_EPOCH, LEADER_EPOCH));
+            TOPIC, 0, offset, BatchId.UNKNOWN, endOffset, LEADER_EPOCH, BatchId.UNKNOWN));
   }
 }

@@ -19,13 +19,17 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The first server of the location has led the topic for 10 records, is fenced, and still answers.
  * The new leader has 10 more records.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class FencedBrokerInputTest {
   private static final Map<String, ReaderDriver> RUNNING_DRIVERS = new HashMap<>();
   private static final List<String> RECORDS = new ArrayList<>();
@@ -96,6 +100,21 @@ final class FencedBrokerInputTest {
     }
   }
 
+  /** The position is at the end of the fenced broker's log, which is no catch-up. */
+  @Test
+  void keepsTombstoneWindowOfTableThatIsBehindCurrentLeader() throws Exception {
+    Source<String> table = TestTopic.createTable(getLocation(topic), "direct");
+    PartitionPosition position;
+    try (ReaderDriver driver = new ReaderDriver(table)) {
+      driver.readRecords(0, 10);
+      position = TombstoneWindow.unwrapPosition(driver.reader.getPosition(0));
+    }
+    PartitionPosition expired = new TombstoneWindow(1_000, 0).wrapPosition(position, false);
+    try (ReaderDriver driver = new ReaderDriver(table, List.of(expired))) {
+      assertThat(driver.reader.getPosition(0)).isEqualTo(expired);
+    }
+  }
+
   @Test
   void movesRunningReadersToCurrentLeader() throws Exception {
     for (ReaderDriver driver : RUNNING_DRIVERS.values()) {
@@ -109,13 +128,26 @@ final class FencedBrokerInputTest {
     assertThat(discoverPartitions(getLocation(recreatedTopic))).hasSize(1);
   }
 
+  /** The readers are at the end of the fenced broker's log, and get no error from it. */
   @Test
-  void storesNoOffsetWhileOnlyFencedBrokerAnswers() {
+  @Order(Integer.MAX_VALUE) // The pause outlasts the session of broker 0.
+  void storesNoOffsetAndReportsOutageWhileOnlyFencedBrokerAnswers() throws Exception {
+    List<PartitionPosition> positions = discoverPartitions(getLocation(topic) + "?start=0:10");
+    String location = "kafka://" + cluster.getAddress(1) + "/" + topic.name;
+    Source<String> source = TestTopic.createSource(location, "direct");
     cluster.getCluster().getBroker(0).pause();
-    try {
-      assertThatThrownBy(() -> discoverPartitions(getLocation(topic) + "?start=latest"))
+    try (ReaderDriver direct = new ReaderDriver(source, positions);
+        ReaderDriver consumer =
+            new ReaderDriver(TestTopic.createSource(location, "consumer"), positions)) {
+      assertThatThrownBy(() -> discoverPartitions(location + "?start=latest"))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("Cannot confirm that the metadata");
+      assertThatThrownBy(() -> source.checkReachable(positions)).isInstanceOf(IOException.class);
+      for (ReaderDriver driver : List.of(direct, consumer)) {
+        ReaderDriver.waitUntil(
+            "the outage is reported",
+            () -> driver.reader.findOutage().orElse("").contains("Cannot confirm"));
+      }
     } finally {
       cluster.getCluster().getBroker(0).resume();
     }

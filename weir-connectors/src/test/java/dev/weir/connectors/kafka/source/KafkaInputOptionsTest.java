@@ -4,6 +4,7 @@ import static dev.weir.connectors.kafka.source.TestTopic.generateValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobArguments;
@@ -373,6 +374,30 @@ final class KafkaInputOptionsTest {
       assertThat(driver.readToOffset(0, 8)).isEqualTo(expectedRecords);
       assertThat(driver.readToOffset(1, 2)).isEqualTo(addedRecords);
     }
+  }
+
+  /** Each marker has the broker's time, which is after the start time. */
+  @Test
+  void startsAtTheFirstCommittedRecordOfATime() throws Exception {
+    topic.createTopic(2);
+    long startMillis = System.currentTimeMillis() - 60_000;
+    try (var producer = topic.createProducer(Map.of("transactional.id", topic.name))) {
+      producer.initTransactions();
+      for (long delayMillis : List.of(-2L, 5L, -1L, 0L, 1L)) {
+        producer.beginTransaction();
+        for (long timestamp : List.of(startMillis - 9, startMillis + delayMillis))
+          producer.send(new ProducerRecord<>(topic.name, 0, timestamp, "k", "v")).get();
+        producer.send(new ProducerRecord<>(topic.name, 1, startMillis - 9, "k", "v")).get();
+        if (delayMillis == 5) producer.abortTransaction();
+        else producer.commitTransaction();
+      }
+    }
+    ReaderDriver.waitUntil(
+        "the last markers are written",
+        () -> catchThrowable(() -> resolveStart("0:15,1:10")) == null);
+    Instant start = Instant.ofEpochMilli(startMillis);
+    assertThat(resolveStart(start.toString())).containsExactly(10L, 10L);
+    assertThat(resolveStart(start.plusNanos(1).toString())).containsExactly(13L, 10L);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobArguments;
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.Source;
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
@@ -143,6 +144,43 @@ final class KafkaOAuthTest {
       assertThat(direct.readToOffset(0, 2)).containsExactly("0=before", "1=after");
       assertThat(consumer.readToOffset(0, 2)).containsExactly("0=before", "1=after");
     }
+  }
+
+  @Test
+  void haltsRunningReadersWhenTheEndpointRefusesTheClient() throws Exception {
+    topic.appendValues(0, List.of("before"));
+    try (ReaderDriver direct = new ReaderDriver(createSource("direct"));
+        ReaderDriver consumer = new ReaderDriver(createSource("consumer"))) {
+      direct.readToOffset(0, 1);
+      consumer.readToOffset(0, 1);
+      endpoint.statusCode = 401;
+      for (ReaderDriver driver : List.of(direct, consumer)) {
+        assertThatThrownBy(() -> driver.readUntilFailure(0))
+            .isInstanceOf(JobHaltedException.class)
+            .hasMessageContaining("response code 401")
+            .hasMessageNotContaining("client-secret-text");
+      }
+    }
+    // The library shares a login, here with an expired token, until its last client has closed.
+    waitUntil(
+        "the fetchers have ended",
+        () ->
+            Thread.getAllStackTraces().keySet().stream()
+                .noneMatch(thread -> thread.getName().equals("weir-kafka-fetcher")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"weir:url-secret", "weir:url-secret/x y"})
+  void hidesUserInformationOfTheEndpointUrl(String userInfo) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("user-info.properties"),
+            Files.readString(configFile).replace("http://", "http://" + userInfo + "@"));
+    Source<String> source =
+        TestTopic.createSource(location, "direct", "kafka-config", file.toString());
+    assertThatThrownBy(() -> source.discoverPartitions(List.of()))
+        .hasMessageContaining("[hidden]@127.0.0.1")
+        .hasMessageNotContaining("url-secret");
   }
 
   private static boolean isTokenRefused(ReaderDriver driver) {

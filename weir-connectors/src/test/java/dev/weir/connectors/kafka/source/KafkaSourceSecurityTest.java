@@ -5,10 +5,15 @@ import static dev.weir.connectors.kafka.source.ReaderDriver.waitUntil;
 import static dev.weir.connectors.kafka.source.TestTopic.generateValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.weir.api.JobArguments;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
+import dev.weir.connectors.kafka.ClientCredentials;
+import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ScramCredentialInfo;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -40,6 +48,8 @@ final class KafkaSourceSecurityTest {
   private static final String STORE_PASSWORD = "store-password";
   private static final String LOGIN_MODULE =
       "org.apache.kafka.common.security.plain.PlainLoginModule required ";
+  private static final String SCRAM_MODULE =
+      "org.apache.kafka.common.security.scram.ScramLoginModule required ";
   private static final int REAUTHENTICATION_MILLIS = 500;
 
   @TempDir private static Path directory;
@@ -68,8 +78,6 @@ final class KafkaSourceSecurityTest {
                     STORE_PASSWORD,
                     "listener.name.tls.ssl.client.auth",
                     "required",
-                    "sasl.enabled.mechanisms",
-                    "PLAIN",
                     "listener.name.login.plain.sasl.jaas.config",
                     LOGIN_MODULE + "user_reader=\"reader-secret\" user_guest=\"guest-secret\";",
                     "connections.max.reauth.ms",
@@ -78,6 +86,12 @@ final class KafkaSourceSecurityTest {
                     "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
                     "super.users",
                     "User:ANONYMOUS;User:CN=test"))
+            .addProperties(
+                Map.of(
+                    "sasl.enabled.mechanisms",
+                    "PLAIN,SCRAM-SHA-256",
+                    "listener.name.login.scram-sha-256.sasl.jaas.config",
+                    SCRAM_MODULE + ";"))
             .start();
     admin = TestTopic.createAdmin(cluster.getBootstrapServers());
     topic = new TestTopic(cluster.getBootstrapServers(), admin);
@@ -148,6 +162,38 @@ final class KafkaSourceSecurityTest {
     }
   }
 
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void continuesWithPasswordThatWasReplacedInTheFile(String readerName) throws Exception {
+    Path file = Files.createTempFile(directory, "client", "");
+    Source<String> source = createSource(readerName, "LOGIN", file);
+    replacePassword(file, source, "first-secret");
+    try (ReaderDriver driver = new ReaderDriver(source)) {
+      assertThat(driver.readToOffset(0, expectedRecords.size())).isEqualTo(expectedRecords);
+      replacePassword(file, source, "second-secret");
+      for (int round = 0; round < 2; round++) {
+        Thread.sleep(2 * REAUTHENTICATION_MILLIS);
+        expectedRecords.addAll(topic.appendValues(0, List.of("live")));
+        assertThat(driver.readToOffset(0, expectedRecords.size())).isEqualTo(expectedRecords);
+      }
+    }
+  }
+
+  @Test
+  void noticesKeyStoreThatWasReplacedAtItsPath() throws IOException {
+    Path store = Files.writeString(directory.resolve("renewed.p12"), "first");
+    Path file =
+        Files.writeString(
+            directory.resolve("renewed.properties"), "ssl.keystore.location=" + store);
+    KafkaClientConfig config =
+        KafkaClientConfig.createForInput(new JobArguments(Map.of("kafka-config", file.toString())));
+    KafkaLocation location = KafkaLocation.parseLocation(topic.getLocation());
+    ClientCredentials credentials = config.createClient(location, ClientCredentials::new);
+    assertThat(credentials.isOutdated(location, config)).isFalse();
+    Files.writeString(store, "other");
+    assertThat(credentials.isOutdated(location, config)).isTrue();
+  }
+
   @Test
   void plaintextClientOfTlsListenerGetsOneLine() throws IOException {
     Source<String> source = createSource("direct", "TLS", "");
@@ -159,6 +205,32 @@ final class KafkaSourceSecurityTest {
   private static Source<String> createSource(
       String readerName, String listenerName, String properties) throws IOException {
     Path file = Files.writeString(Files.createTempFile(directory, "client", ""), properties);
+    return createSource(readerName, listenerName, file);
+  }
+
+  /** Writes the password to {@code file} and then to the broker, and waits until it is in force. */
+  private static void replacePassword(Path file, Source<String> source, String password)
+      throws Exception {
+    String properties =
+        """
+        security.protocol=SASL_SSL
+        sasl.mechanism=SCRAM-SHA-256
+        sasl.jaas.config=%susername="reader" password="%s";
+        """
+            .formatted(SCRAM_MODULE, password);
+    Files.writeString(file, properties + formatStore("truststore"));
+    ScramCredentialInfo info = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 4096);
+    admin
+        .alterUserScramCredentials(
+            List.of(new UserScramCredentialUpsertion("reader", info, password)))
+        .all()
+        .get();
+    waitUntil(
+        "the broker accepts the password",
+        () -> catchThrowable(() -> source.discoverPartitions(List.of())) == null);
+  }
+
+  private static Source<String> createSource(String readerName, String listenerName, Path file) {
     String location = "kafka://" + cluster.getBootstrapServers(listenerName) + "/" + topic.name;
     return TestTopic.createSource(location, readerName, "kafka-config", file.toString());
   }

@@ -2,6 +2,7 @@ package dev.weir.connectors.kafka.source;
 
 import static dev.weir.connectors.kafka.source.TestTopic.createSource;
 import static dev.weir.connectors.kafka.source.TestTopic.generateValues;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +24,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -33,9 +35,12 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -43,6 +48,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /** Both readers against one healthy broker. */
@@ -124,6 +130,69 @@ final class KafkaSourceTest {
           .startsWith(expectedRecords.get(0), expectedRecords.get(1));
     } finally {
       setFetchQuota(ClientQuotaEntity.USER, "ANONYMOUS", null);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"direct,zstd", "direct,snappy", "consumer,zstd"})
+  void waitsForSpaceToUnpackCodec(String readerName, String codecName) throws Exception {
+    topic.createTopic(1);
+    List<String> expectedRecords;
+    try (var producer = topic.createProducer(Map.of("compression.type", codecName))) {
+      expectedRecords = topic.appendValues(producer, 0, generateValues("value", 10));
+    }
+    AtomicLong freeBytes = new AtomicLong();
+    InputMemory memory = new InputMemory(12 << 20, new NativeCodecs(_ -> freeBytes.get()));
+    try (ReaderDriver driver =
+        new ReaderDriver((KafkaSource<String>) topic.createUnboundedSource(readerName), memory)) {
+      ReaderDriver.waitUntil(
+          "the full disk is reported",
+          () -> {
+            assertThat(driver.pollRecords(0)).isEmpty();
+            return driver.reader.findOutage().orElse("").contains("library cannot be unpacked");
+          });
+      assertThatThrownBy(memory.codecs::loadAwaitedCodecs).hasMessageContaining(codecName);
+      freeBytes.set(Long.MAX_VALUE);
+      assertThat(driver.readToOffset(0, 10)).isEqualTo(expectedRecords);
+    }
+  }
+
+  /**
+   * A broker before Kafka 4 may lose records in a crash and append others in the same epoch. Here
+   * the batch is replaced in the file, because this broker would begin a new epoch.
+   */
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void haltsOnBatchThatWasReplacedWithinItsEpoch(String readerName) throws Exception {
+    topic.createTopic(1).appendValues(0, List.of("old"));
+    Source<String> source = topic.createUnboundedSource(readerName);
+    Source<String> boundedSource = topic.createBoundedSource(readerName);
+    List<PartitionPosition> boundedPositions = boundedSource.discoverPartitions(List.of());
+    List<PartitionPosition> latestPositions =
+        TestTopic.createSource(topic.getLocation() + "?start=latest", readerName)
+            .discoverPartitions(List.of());
+    List<PartitionPosition> readPositions;
+    try (ReaderDriver driver = new ReaderDriver(source)) {
+      driver.readToOffset(0, 1);
+      readPositions = List.of(driver.reader.getPosition(0));
+    }
+    MemoryRecords replacement =
+        MemoryRecords.withRecords(
+            0,
+            Compression.NONE,
+            0,
+            new SimpleRecord(1, "key".getBytes(UTF_8), "new".getBytes(UTF_8)));
+    try (FileChannel channel = FileChannel.open(getLogFile(), StandardOpenOption.WRITE)) {
+      assertThat(channel.size()).isEqualTo(replacement.sizeInBytes());
+      channel.write(replacement.buffer(), 0);
+    }
+    topic.appendValues(0, List.of("later"));
+
+    try (ReaderDriver resumed = new ReaderDriver(source, readPositions);
+        ReaderDriver latest = new ReaderDriver(source, latestPositions);
+        ReaderDriver bounded = new ReaderDriver(boundedSource, boundedPositions)) {
+      for (ReaderDriver driver : List.of(resumed, latest, bounded))
+        assertHalts(() -> driver.readRecords(0, 1), "truncated below offset=1");
     }
   }
 

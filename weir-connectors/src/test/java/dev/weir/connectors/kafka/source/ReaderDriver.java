@@ -35,6 +35,16 @@ final class ReaderDriver implements AutoCloseable {
     reader = source.openReader(positions, notifications::release);
   }
 
+  /** Opens all partitions with other shared resources than those of the process. */
+  ReaderDriver(KafkaSource<String> source, InputMemory memory) throws IOException {
+    reader =
+        source.openReader(
+            source.discoverPartitions(List.of()),
+            memory,
+            GapPolicy.NO_GAPS,
+            notifications::release);
+  }
+
   RecordCollector getCollector(int partition) {
     return collectorsByPartition.computeIfAbsent(partition, _ -> new RecordCollector());
   }

@@ -1,0 +1,46 @@
+package dev.weir.connectors.kafka;
+
+import dev.weir.api.JobArguments;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.SslConfigs;
+
+/**
+ * The security properties of a client, and the content of its key and trust stores, at the time of
+ * its creation. A refusal of credentials that were replaced since says nothing about the new ones.
+ */
+public final class ClientCredentials {
+  private final Map<String, Object> valuesByName = new HashMap<>();
+
+  /** Must precede the creation of the client from {@code properties}. */
+  public ClientCredentials(Map<String, Object> properties) {
+    // This resolves the references to config.providers.
+    valuesByName.putAll(new AbstractConfig(new ConfigDef(), properties, false).originals());
+    valuesByName.keySet().removeIf(name -> !name.matches("(security|ssl|sasl)\\..*"));
+    for (String name :
+        List.of(
+            SslConfigs.SSL_KEYSTORE_LOCATION_CONFIG, SslConfigs.SSL_TRUSTSTORE_LOCATION_CONFIG)) {
+      valuesByName.computeIfPresent(name, (_, path) -> readStore(path.toString().strip()));
+    }
+  }
+
+  /** Returns whether {@code config} now has other credentials. */
+  public boolean isOutdated(KafkaLocation location, KafkaClientConfig config) throws IOException {
+    return !valuesByName.equals(config.createClient(location, ClientCredentials::new).valuesByName);
+  }
+
+  private static Object readStore(String path) {
+    try {
+      return ByteBuffer.wrap(JobArguments.readLocalFile(Path.of(path)));
+    } catch (IOException | InvalidPathException _) {
+      return path; // The client reports the failure.
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package dev.weir.connectors.kafka.source;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/** The checksums of the batches that the stock consumer has parsed, which its records lack. */
+final class ConsumedBatches {
+  private final Map<Integer, NavigableMap<Long, BatchId>> batchesByPartition = new HashMap<>();
+
+  void recordBatch(int partition, RecordBatch batch) {
+    getBatchesByLastOffset(partition).put(batch.lastOffset(), BatchId.identifyBatch(batch));
+  }
+
+  /**
+   * Returns the batch with {@code offset}, for which the consumer has named {@code leaderEpoch}.
+   */
+  BatchId findBatch(int partition, long offset, int leaderEpoch) {
+    Map.Entry<Long, BatchId> entry = getBatchesByLastOffset(partition).ceilingEntry(offset);
+    return entry != null && entry.getValue().leaderEpoch() == leaderEpoch
+        ? entry.getValue()
+        : new BatchId(leaderEpoch, BatchId.NO_CHECKSUM);
+  }
+
+  /** Forgets the batches that end before {@code offset}. */
+  void forgetBatches(int partition, long offset) {
+    getBatchesByLastOffset(partition).headMap(offset).clear();
+  }
+
+  private NavigableMap<Long, BatchId> getBatchesByLastOffset(int partition) {
+    return batchesByPartition.computeIfAbsent(partition, _ -> new TreeMap<>());
+  }
+}
