@@ -14,6 +14,7 @@ import dev.weir.servers.Ports;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -224,11 +225,18 @@ class NettyTransportTest {
   void keepsDirectMemoryFreeOfIncompleteTlsRecords(@TempDir Path directory) throws Exception {
     ProcessBuilder builder =
         JavaProcesses.createBuilder(FloodMain.class, directory.resolve("credentials").toString());
-    builder.command().add(1, "-XX:MaxDirectMemorySize=32m");
+    builder
+        .command()
+        .addAll(
+            1,
+            List.of(
+                "-XX:MaxDirectMemorySize=24m",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow"));
     Process process = builder.redirectErrorStream(true).start();
     try {
       assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
-          .contains("echoed")
+          .contains("last peer: -1", "echoed")
           .doesNotContain("Cannot reserve");
     } finally {
       process.destroyForcibly();
@@ -240,9 +248,10 @@ class NettyTransportTest {
     public static void main(String[] arguments) throws Exception {
       RecordingListener events = new RecordingListener(false);
       try (Transport server =
-          NettyTransport.startTransport(
+          new NettyTransport(
               TransportSettings.LOOPBACK,
-              ClusterCredentials.createCredentials(Path.of(arguments[0])))) {
+              ClusterCredentials.createCredentials(Path.of(arguments[0])),
+              Duration.ofMinutes(10))) {
         server.acceptConnections(new RecordingListener(true));
         Connection connection = server.openConnection(server.getAddress(), events);
         connection.sendFrame(new byte[1]);
@@ -256,6 +265,11 @@ class NettyTransportTest {
           } catch (IOException _) {
             // The server has closed the connection.
           }
+        }
+        try {
+          System.out.println("last peer: " + sockets.getLast().getInputStream().read());
+        } catch (SocketException _) {
+          System.out.println("last peer: -1");
         }
         connection.sendFrame(new byte[4 << 20]);
         if (events.frames.poll(90, TimeUnit.SECONDS) != null) System.out.println("echoed");
