@@ -23,7 +23,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * so it can be fenced without learning of that, while it still answers clients.
  */
 public final class FenceableCluster implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final ServerSocket proxy = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
   private final Queue<Socket> proxySockets = new ConcurrentLinkedQueue<>();
