@@ -6,8 +6,8 @@
 
 **Cause.** The rule never took a missing commit record as evidence, since that record might have been lost.
 
-**Fix.** `CommitLog.hasAllRecordsAfter` accepts that evidence in two cases. The leader epoch of the commits topic is still that of the last record, so nothing was truncated.
-Or the topic was [synced](bug-K4-lost-marker-then-retention.md) then and is now, and the next entry is an abort marker. Each commit record says whether the topics were synced.
+**Fix.** `CommitLog.hasAllRecordsAfter` accepts that evidence if the commits topic was [synced](bug-K4-lost-marker-then-retention.md) at its last record and is now; each commit record says whether it was.
+Besides, its leader epoch must still be that of the last record, or the next entry must be an abort marker.
 
 Trusting every synced topic would be simpler, but would repeat rows after a disk or an unclean election has lost the record. So the job still halts if the leader has changed and no such marker exists,
 as with `--kafka-writer producer`, whose transaction reaches the commits topic only with its record. It also halts at an output's first checkpoint.

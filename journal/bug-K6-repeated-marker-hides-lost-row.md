@@ -6,9 +6,9 @@
 
 **Cause.** The check before a commit counted offsets, and the second marker had the offset of the row.
 
-**Fix.** Offsets count as rows only while the partition's leader epoch is unchanged, because a log is truncated only when that changes. Otherwise `WrittenRowCheck` reads the first and the last batch, and compares their sequence numbers with the row count.
+**Fix.** Offsets count as rows only while the topic is synced and the partition's leader epoch is unchanged. Otherwise `WrittenRowCheck` reads the first and the last batch, and compares their sequence numbers with the row count.
 If the partition has other records too, it counts the rows of the transaction's producer id. Likewise, a marker confirms rows without a read only if it has their leader epoch.
 
-**Cost.** Two reads for each partition whose leader has changed during a checkpoint. An ordinary commit sends no further request.
+**Cost.** Two reads for each partition whose leader has changed during a checkpoint, and for each written partition with `--kafka-sync off`. An ordinary commit sends no further request.
 
 **Test.** `PublicationVisibilityTest.refusesCommitWhenRepeatedMarkerHasTheOffsetOfLostRow`.

@@ -14,10 +14,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -53,6 +55,34 @@ class KafkaOutputChangeTest extends FaultTest {
 
     assertThat(collectPartitions(topic, partitionsByKey)).isPositive();
     assertThat(partitionsByKey.values()).allMatch(partitions -> partitions.size() == 1);
+  }
+
+  @Test
+  void refusesResumeWhileRecreatedTopicHasFewerPartitions() throws Exception {
+    MeterJob job = fixture.startMeterJob("narrowed", OutputKind.KAFKA);
+    fixture.getClient().stopJob(job.name);
+    KafkaLocation topic = getBillingTopic(job);
+    int partitionCount = topic.countPartitions();
+    try (Admin admin = fixture.connectAdmin()) {
+      admin.deleteTopics(List.of(topic.topic())).all().get();
+      admin
+          .createTopics(List.of(new NewTopic(topic.topic(), Optional.of(1), Optional.empty())))
+          .all()
+          .get();
+      FaultTestCluster.waitUntil(
+          () -> admin.listTopics().names().get(), names -> names.contains(topic.topic()));
+    }
+    FaultTestCluster.waitUntil(topic::countPartitions, count -> count == 1);
+
+    CommandResult result =
+        cluster.runClientCommand(
+            List.of(
+                "resume",
+                job.name,
+                "--accept-lost-rows=" + job.readCommits().getLast().checkpoint()));
+
+    assertThat(result.exitCode()).as(result.output()).isNotZero();
+    assertThat(result.output()).contains("Add partitions until it has " + partitionCount);
   }
 
   @Test

@@ -247,7 +247,17 @@ final class JobPreparer {
     streams.stream()
         .filter(stream -> stream.keyColumns().isEmpty())
         .forEach(stream -> keptCounts.remove(stream.name()));
-    keptCounts.forEach((stream, count) -> shardCounts.merge(stream, count, Math::min));
+    boolean hasOutput = command.job().checkpoints().findLastCheckpoint().isPresent();
+    keptCounts.forEach(
+        (stream, count) -> {
+          int actualCount = shardCounts.getOrDefault(stream, count);
+          if (hasOutput && actualCount < count) {
+            throw new ConfigurationException(
+                "The stream %s has %d partitions in %s, but the job assigns its keys to %d. Add partitions until it has %d, and resume the job."
+                    .formatted(stream, actualCount, sink.describeLocation(), count, count));
+          }
+          shardCounts.put(stream, Math.min(actualCount, count));
+        });
     return shardCounts;
   }
 

@@ -113,7 +113,8 @@ public final class KafkaSink implements Sink {
       OutputState state =
           new OutputInspector(
                   client, new CommitLog(client, settings.getCommitsTopicName()), rowPartitions)
-              .readState(jobId, settings, new RowLossDetector(client, rowPartitions));
+              .readState(
+                  jobId, settings, new RowLossDetector(client, rowPartitions, settings.isSynced()));
       state.checkComplete();
       return state.lastCommit().map(CommitEntry::commit);
     }

@@ -93,7 +93,7 @@ final class KafkaSinkSession implements SinkSession {
     this.context = context;
     List<TopicPartition> rowPartitions = OutputTopics.listRowPartitions(topicsByStream);
     commitLog = new CommitLog(client, settings.getCommitsTopicName());
-    lossDetector = new RowLossDetector(client, rowPartitions);
+    lossDetector = new RowLossDetector(client, rowPartitions, settings.isSynced());
     inspector = new OutputInspector(client, commitLog, rowPartitions);
     state = inspector.readState(context.getJobId(), settings, lossDetector);
     lastCommitAtOpening = state.lastCommit().map(CommitEntry::commit);

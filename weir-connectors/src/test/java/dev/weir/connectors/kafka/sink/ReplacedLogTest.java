@@ -1,16 +1,26 @@
 package dev.weir.connectors.kafka.sink;
 
+import static dev.weir.connectors.kafka.sink.BrokerLogs.computeTruncatedSize;
 import static dev.weir.connectors.kafka.sink.TestOutput.SHARD_COUNT;
 import static dev.weir.connectors.kafka.sink.TestOutput.createCommit;
 import static dev.weir.connectors.kafka.sink.TestOutput.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.JobArguments;
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.SinkSession;
+import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.sink.client.RetryingClient;
+import dev.weir.connectors.kafka.sink.client.SinkSettings;
+import dev.weir.connectors.kafka.sink.transaction.TransactionRecovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -100,6 +110,54 @@ class ReplacedLogTest extends TransactionLogFixture {
     }
     output.publishInNewSession(4);
     assertThat(countFirstShardRows(output)).isEqualTo(2 * SHARD_ROW_COUNT);
+  }
+
+  @Test
+  void restoresLostCommitMarkerOfEarlierCheckpoint() throws Exception {
+    TestOutput output = createOutput("earlier", "direct");
+    try (SinkSession session = output.openSession(1)) {
+      output.publishCheckpoint(session, 1);
+      output.publishCheckpoint(session, 2);
+    }
+    try (SinkSession session = output.openSession(1)) {
+      Map<Shard, Long> rowCounts = new HashMap<>(TestOutput.ROW_COUNTS);
+      rowCounts.remove(TestOutput.SHARDS.getLast());
+      SinkTransaction transaction = session.beginTransaction(createCommit(3), rowCounts);
+      output.writeShards(transaction, 3, 0, SHARD_COUNT - 1);
+      transaction.commitTransaction();
+    }
+    Path segment = listSegments(output).get(SHARD_COUNT - 1);
+    logs.restartWithLogSizes(Map.of(segment, computeTruncatedSize(segment, 1)));
+    settleTransactions(output);
+    assertThat(output.readTopic("rows")).hasSize((3 * SHARD_COUNT - 1) * (int) SHARD_ROW_COUNT);
+  }
+
+  /** The later rows join the transaction that has lost its marker, and an abort would hide both. */
+  @Test
+  void abortsNoTransactionThatStartsBeforeLastCommit() throws Exception {
+    TestOutput output = createOutput("joined", "direct");
+    try (SinkSession session = output.openSession(1)) {
+      output.publishCheckpoint(session, 1);
+      Path segment = listSegments(output).getFirst();
+      logs.restartWithLogSizes(Map.of(segment, computeTruncatedSize(segment, 1)));
+      output.writeCheckpoint(session, 2, 1);
+    }
+    assertThatThrownBy(() -> settleTransactions(output))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContainingAll("partition=0 was truncated", "--accept-lost-rows 1");
+  }
+
+  /** Leaves out the comparison of leader epochs, which shows nothing before Kafka 4. */
+  private static void settleTransactions(TestOutput output) throws IOException {
+    KafkaLocation location =
+        KafkaLocation.parseLocation(
+            "kafka://" + cluster.getBootstrapServers() + "/" + output.prefix);
+    SinkSettings settings =
+        SinkSettings.parseSettings(location, KafkaClientConfig.EMPTY, new JobArguments(Map.of()));
+    try (RetryingClient client = new RetryingClient(location, KafkaClientConfig.EMPTY)) {
+      var _ =
+          new TransactionRecovery(client, settings, listPartitions(output)).settleTransactions();
+    }
   }
 
   private static void recreateTopic(TestOutput output, int partitionCount) throws Exception {

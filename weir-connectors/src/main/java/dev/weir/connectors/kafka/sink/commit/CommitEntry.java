@@ -57,6 +57,13 @@ public record CommitEntry(
     return Optional.ofNullable(positions.get(partition.toString()));
   }
 
+  /** Returns whether {@code partition} had a record at {@code rowOffset} before this commit. */
+  public boolean isAfterOffset(TopicPartition partition, long rowOffset) {
+    return findPosition(partition)
+        .filter(position -> position.rowEndOffset() > rowOffset)
+        .isPresent();
+  }
+
   public CommitEntry withPositions(Map<String, RowPosition> newPositions) {
     return new CommitEntry(commit, newPositions, producer, offset, isSynced);
   }

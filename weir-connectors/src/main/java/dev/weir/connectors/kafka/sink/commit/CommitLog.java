@@ -83,35 +83,46 @@ public final class CommitLog {
    * Returns whether the log cannot have lost a record after {@code lastEntry}. A transaction
    * commits only after its record was accepted, so one without a record has then committed nowhere.
    *
-   * <p>A log loses records only when its leader epoch changes. After a change, the topic must have
-   * been synced throughout, and must show that the next transaction was aborted before its record.
+   * <p>The topic must have been synced throughout. If its leader has changed, it must also show
+   * that the next transaction was aborted before its record.
    */
   public boolean hasAllRecordsAfter(CommitEntry lastEntry, long endOffset, boolean isSynced)
       throws IOException {
+    if (!isSynced || !lastEntry.isSynced()) return false;
     int leaderEpoch =
         Objects.requireNonNull(reader.readLogEnds(List.of(partition)).get(partition)).leaderEpoch();
     if (reader.readUncommittedBatch(partition, lastEntry.offset()).partitionLeaderEpoch()
         == leaderEpoch) {
       return true;
     }
-    return isSynced
-        && lastEntry.isSynced()
-        && reader
-            .findBatch(
-                partition,
-                lastEntry.offset() + 1,
-                endOffset,
-                IsolationLevel.READ_UNCOMMITTED,
-                (batch, _) -> !CommittedRecordReader.isMarker(batch, ControlRecordType.COMMIT))
-            .filter(RecordBatch::isControlBatch)
-            .isPresent();
+    return reader
+        .findBatch(
+            partition,
+            lastEntry.offset() + 1,
+            endOffset,
+            IsolationLevel.READ_UNCOMMITTED,
+            (batch, _) -> !CommittedRecordReader.isMarker(batch, ControlRecordType.COMMIT))
+        .filter(RecordBatch::isControlBatch)
+        .isPresent();
   }
 
-  /** Returns whether a transaction of {@code producer}'s id has written the last commit record. */
-  public boolean hasLastRecordOf(ProducerIdentity producer) throws IOException {
-    return findLastCommit(readEndOffset(IsolationLevel.READ_COMMITTED))
-        .filter(entry -> entry.producer().id() == producer.id())
-        .isPresent();
+  /** Returns the last commit record that precedes all open transactions. */
+  public Optional<CommitEntry> findLastStableCommit() throws IOException {
+    return findLastCommit(readEndOffset(IsolationLevel.READ_COMMITTED));
+  }
+
+  /**
+   * Returns whether {@code producer} has a committed record, given that its transaction has a row
+   * at {@code rowOffset} of {@code rowPartition}.
+   */
+  public boolean hasCommitOf(ProducerIdentity producer, TopicPartition rowPartition, long rowOffset)
+      throws IOException {
+    Optional<CommitEntry> entry = findLastStableCommit();
+    while (entry.isPresent() && entry.get().isAfterOffset(rowPartition, rowOffset)) {
+      if (entry.get().producer().equals(producer)) return true;
+      entry = findLastCommit(entry.get().offset());
+    }
+    return false;
   }
 
   /**

@@ -43,6 +43,7 @@ public final class RowLossDetector {
   private final LogIdentityReader identityReader;
   private final List<TopicPartition> partitions;
   private final Set<String> partitionNames;
+  private final boolean isSynced;
   private long checkpoint;
   private Map<String, RowPosition> positions = Map.of();
 
@@ -58,7 +59,8 @@ public final class RowLossDetector {
   public record PreparedCommit(
       Map<String, RowPosition> positions, Map<TopicPartition, Long> sharedEndOffsets) {}
 
-  public RowLossDetector(RetryingClient client, List<TopicPartition> partitions) {
+  public RowLossDetector(RetryingClient client, List<TopicPartition> partitions, boolean isSynced) {
+    this.isSynced = isSynced;
     this.reader = new CommittedRecordReader(client);
     this.identityReader = new LogIdentityReader(client);
     this.partitions = partitions;
@@ -141,7 +143,9 @@ public final class RowLossDetector {
               new OffsetRange(previous.endOffset(), end.offset()),
               checkpoint,
               rowCounts.getOrDefault(partition, 0L));
-      if (check.hasOnlyRows(end.leaderEpoch() == getValue(previousEnds, partition).leaderEpoch())) {
+      // A broker before Kafka 4 can lose unsynced records and keep its leader epoch.
+      if (check.hasOnlyRows(
+          isSynced && end.leaderEpoch() == getValue(previousEnds, partition).leaderEpoch())) {
         continue;
       }
       if (rowCounts.containsKey(partition))

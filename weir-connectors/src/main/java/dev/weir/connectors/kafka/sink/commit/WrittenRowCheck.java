@@ -27,15 +27,15 @@ record WrittenRowCheck(
   /**
    * Returns whether the range has exactly the transaction's rows, and no other record.
    *
-   * @param isSameLeader whether the leader epoch is unchanged, so that the log was not truncated
+   * @param isLogIntact whether the log is known not to have been truncated
    * @throws IOException if the range is too short for the rows
    */
-  boolean hasOnlyRows(boolean isSameLeader) throws IOException {
+  boolean hasOnlyRows(boolean isLogIntact) throws IOException {
     long offsetCount = range.endOffset() - range.startOffset();
     checkRowCount(offsetCount);
     if (offsetCount > rowCount) return false;
     // A repeated marker or a foreign record may have the offset of a lost row.
-    return isSameLeader
+    return isLogIntact
         || rowCount == 0
         || (hasRowBatch(range.startOffset(), batch -> batch.baseSequence() == 0)
             && hasRowBatch(range.endOffset() - 1, batch -> batch.lastSequence() + 1L == rowCount));

@@ -3,13 +3,16 @@ package dev.weir.connectors.kafka.sink.transaction;
 import dev.weir.api.JobHaltedException;
 import dev.weir.connectors.kafka.sink.chunk.RecordEncoder;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
+import dev.weir.connectors.kafka.sink.client.LogIdentityReader;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.commit.CommitEntry;
 import dev.weir.connectors.kafka.sink.commit.CommitLog;
+import dev.weir.connectors.kafka.sink.commit.RowPosition;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.IsolationLevel;
@@ -32,6 +35,7 @@ final class OpenTransaction {
 
   private final RetryingClient client;
   private final CommittedRecordReader reader;
+  private final CommitLog commitLog;
   private final ProducerIdentity producer;
   private final List<PartitionProducer> openPartitions;
 
@@ -40,10 +44,12 @@ final class OpenTransaction {
 
   OpenTransaction(
       RetryingClient client,
+      CommitLog commitLog,
       ProducerIdentity producer,
       List<TopicPartition> partitions,
       List<PartitionProducer> producers) {
     this.client = client;
+    this.commitLog = commitLog;
     this.producer = producer;
     reader = new CommittedRecordReader(client);
     List<PartitionProducer> entries =
@@ -71,7 +77,7 @@ final class OpenTransaction {
    * Returns whether its first remaining record in a partition is one of Weir's rows or commit
    * records. If retention has deleted all, its producer id must be that of the last commit record.
    */
-  boolean isWrittenByWeir(CommitLog commitLog) throws IOException {
+  boolean isWrittenByWeir() throws IOException {
     for (PartitionProducer entry : openPartitions) {
       TopicPartition partition = entry.partition();
       Optional<RecordBatch> batch =
@@ -87,7 +93,10 @@ final class OpenTransaction {
                 || CommitEntry.tryDecodeBatch(batch.get()).isPresent());
       }
     }
-    return commitLog.hasLastRecordOf(producer);
+    return commitLog
+        .findLastStableCommit()
+        .filter(last -> last.producer().id() == producer.id())
+        .isPresent();
   }
 
   /** Returns whether another partition has committed it, so that consumers may have read rows. */
@@ -100,7 +109,45 @@ final class OpenTransaction {
         return true;
       }
     }
+    // The other partitions may have committed later transactions since.
+    for (PartitionProducer entry : openPartitions) {
+      if (commitLog.hasCommitOf(
+          producer, entry.partition(), entry.state().currentTxnStartOffset())) {
+        return true;
+      }
+    }
     return false;
+  }
+
+  /**
+   * Describes the published rows that an abort could hide. No transaction was open before the
+   * positions of {@code last}, so one that is open there now has lost its marker.
+   */
+  Optional<String> findLostMarker(CommitEntry last) throws IOException {
+    for (PartitionProducer entry : openPartitions) {
+      TopicPartition partition = entry.partition();
+      long startOffset = entry.state().currentTxnStartOffset();
+      if (!last.isAfterOffset(partition, startOffset)
+          || startOffset < reader.readStartOffset(partition)) {
+        continue;
+      }
+      RowPosition position = last.findPosition(partition).orElseThrow();
+      String topicId =
+          new LogIdentityReader(client).readTopicIds(List.of(partition)).get(partition.topic());
+      if ((position.topicId() == null || Objects.equals(position.topicId(), topicId))
+          && isWrittenByWeir()
+          && !isPartlyCommitted()) {
+        return Optional.of(
+            "topic %s partition=%d was truncated, because it has an open transaction from offset=%d, but reached offset=%d at checkpoint %d"
+                .formatted(
+                    partition.topic(),
+                    partition.partition(),
+                    startOffset,
+                    position.rowEndOffset(),
+                    last.commit().checkpoint()));
+      }
+    }
+    return Optional.empty();
   }
 
   /**

@@ -1,8 +1,11 @@
 package dev.weir.connectors.kafka.sink.transaction;
 
+import dev.weir.api.JobHaltedException;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.client.SinkSettings;
+import dev.weir.connectors.kafka.sink.commit.CommitEntry;
 import dev.weir.connectors.kafka.sink.commit.CommitLog;
+import dev.weir.connectors.kafka.sink.commit.RowLossDetector;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -23,28 +26,30 @@ public final class TransactionRecovery {
   private final SinkSettings settings;
   private final List<TopicPartition> partitions;
   private final TransactionalIds ids;
+  private final CommitLog commitLog;
 
   public TransactionRecovery(
       RetryingClient client, SinkSettings settings, List<TopicPartition> partitions) {
     this.client = client;
     this.settings = settings;
     this.partitions = partitions;
+    commitLog = new CommitLog(client, settings.getCommitsTopicName());
     ids = new TransactionalIds(client, settings.getTransactionalId());
   }
 
   /** Returns a client with an unused epoch, above all that the partitions have seen. */
   public TransactionCoordinatorClient settleTransactions() throws IOException {
     List<PartitionProducer> producers = describeProducers();
+    if (producers.stream().anyMatch(PartitionProducer::hasOpenTransaction)) checkNoLostMarker();
     TransactionState state = ids.chooseId(producers);
     // Fencing aborts an ongoing transaction.
     if (TransactionalIds.isOngoing(state)) completeCommits(producers, state.producerId());
     TransactionCoordinatorClient coordinator = fenceWriters(state.transactionalId());
     producers = describeProducers();
     endOwnTransactions(coordinator, producers);
-    CommitLog commitLog = new CommitLog(client, settings.getCommitsTopicName());
     for (OpenTransaction transaction : listTransactions(producers)) {
       long producerId = transaction.getProducerId();
-      if (producerId == coordinator.getProducer().id() || !transaction.isWrittenByWeir(commitLog)) {
+      if (producerId == coordinator.getProducer().id() || !transaction.isWrittenByWeir()) {
         continue;
       }
       Optional<String> owner = ids.findOwner(producerId, producers);
@@ -58,6 +63,24 @@ public final class TransactionRecovery {
     return coordinator;
   }
 
+  /**
+   * An abort marker would take the lost marker's offset. Nothing would then show the loss, because
+   * a broker before Kafka 4 can restart without a new leader epoch.
+   */
+  private void checkNoLostMarker() throws IOException {
+    Optional<CommitEntry> last = commitLog.findLastStableCommit();
+    if (last.isEmpty()) return;
+    long checkpoint = last.get().commit().checkpoint();
+    if (checkpoint == settings.acceptedLossCheckpoint()) return;
+    // A transaction that was open before the commit record was read may have ended since.
+    for (OpenTransaction transaction : listTransactions(describeProducers())) {
+      Optional<String> loss = transaction.findLostMarker(last.get());
+      if (loss.isPresent()) {
+        throw new JobHaltedException(RowLossDetector.formatHaltMessage(loss.get(), checkpoint));
+      }
+    }
+  }
+
   private List<PartitionProducer> describeProducers() throws IOException {
     return PartitionProducer.describeProducers(client, partitions);
   }
@@ -67,7 +90,7 @@ public final class TransactionRecovery {
         .filter(PartitionProducer::hasOpenTransaction)
         .map(PartitionProducer::getIdentity)
         .distinct()
-        .map(producer -> new OpenTransaction(client, producer, partitions, producers))
+        .map(producer -> new OpenTransaction(client, commitLog, producer, partitions, producers))
         .toList();
   }
 
