@@ -13,7 +13,6 @@ import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -55,7 +54,7 @@ class JarJobLoaderTest {
     Files.writeString(directory.resolve(jar.getObjectName()), "damaged");
     loadClass(createLoader(jar.getContent()));
     assertThat(fetchCount).isEqualTo(2);
-    Reference.reachabilityFence(classes);
+    assertThat(classes).doesNotHaveDuplicates();
   }
 
   @Test

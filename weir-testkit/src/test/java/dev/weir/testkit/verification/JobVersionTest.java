@@ -281,14 +281,9 @@ final class JobVersionTest {
   @Test
   void resumesPreviousVersionUntilTheNewOneHasSavedACheckpoint() {
     int first = addSumVersion("total", new VersionedCodec(1));
-    int failing = addFailingVersion();
     runScript(
         () -> {
-          submitJob(first);
-          stopJob();
-          addPartition(source);
-          submitJob(JOB_NAME, failing, Map.of("new-rate", "2"), null);
-          assertHalted("Wrong version");
+          failUpgradeFrom(first);
 
           submitJob(first);
           assertTotals("totals", 1, 2);
@@ -298,14 +293,9 @@ final class JobVersionTest {
   @Test
   void keepsTheSavepointOfThePreviousVersionWhenAFailedOneIsStopped() {
     int first = addSumVersion("total", new VersionedCodec(1));
-    int failing = addFailingVersion();
     runScript(
         () -> {
-          submitJob(first);
-          stopJob();
-          addPartition(source);
-          submitJob(failing);
-          assertHalted("Wrong version");
+          failUpgradeFrom(first);
           long savepoint = stopJob();
 
           sink = otherSink;
@@ -374,6 +364,14 @@ final class JobVersionTest {
           loop.sleepFor(TIMEOUT.toNanos());
           assertThat(countReachableDefinitions()).isZero();
         });
+  }
+
+  private void failUpgradeFrom(int version) {
+    submitJob(version);
+    stopJob();
+    addPartition(source);
+    submitJob(JOB_NAME, addFailingVersion(), Map.of("new-rate", "2"), null);
+    assertHalted("Wrong version");
   }
 
   private long countReachableDefinitions() {
