@@ -92,6 +92,11 @@ public record MessageFormat<V, T>(InputFormat<V> valueFormat, Message.Mapper<V, 
     }
 
     @Override
+    public String getKeyText() throws InvalidRecordException {
+      return message.getKeyText();
+    }
+
+    @Override
     public <K> K decodeKey(InputFormat<K> keyFormat) throws InvalidRecordException {
       return message.decodeKey(keyFormat);
     }

@@ -37,7 +37,7 @@ class FileTableTest {
             directory.resolve("contracts.jsonl"),
             """
             {"meter":1,"tariff":"free","discount":5}
-            {"meter":1,"tariff":null}
+            {"meter":1}
             {"meter":2,"discount":5}
             {"tariff":"free","discount":5}
             """);
@@ -50,6 +50,19 @@ class FileTableTest {
               INVALID,
               INVALID);
     }
+  }
+
+  @Test
+  void rejectsRecordWithNullField(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("contracts.jsonl"),
+            """
+            {"meter":1,"tariff":null}
+            {"meter":1,"tariff" :null,"discount":null}
+            """);
+
+    assertThat(readChanges(file, Long.class, Contract.class)).containsExactly(INVALID, INVALID);
   }
 
   /** The space before a colon selects the full parser. */

@@ -267,6 +267,25 @@ final class TableLifecycleTest {
         });
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void haltsAtRowWhoseDeletionCameFirstFromAnotherPartition(Kind tableKind) {
+    runScript(
+        tableKind,
+        () -> {
+          addPartition(changes, List.of(TableChange.createDeletion(2L)));
+          addPartition(changes, List.of(TableChange.createDeletion(2L)));
+          addPartition(keys, List.of(2L));
+          assertThat(readRows("first")).containsExactly(10L, NO_ROW);
+
+          addPartition(changes, createChanges(2, 1));
+
+          assertThat(getStatus().state()).isEqualTo(JobState.HALTED);
+          assertThat(getStatus().message())
+              .contains("partition=prices/3 offset=0: the key 2 has a deletion from another");
+        });
+  }
+
   @Test
   void haltsBeforeItsStreamAtInvalidTableRecord() {
     runScript(

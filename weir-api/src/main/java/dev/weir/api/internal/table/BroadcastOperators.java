@@ -97,7 +97,9 @@ public final class BroadcastOperators {
       if (workerKeys.isEmpty()) {
         workerKeys = Objects.requireNonNull(runtime).listWorkerKeys();
         rows.forEachEntry(
-            (key, stored) -> sendChange(new TableChange<>(key, stored.row()), context));
+            (key, stored) -> {
+              if (stored.row() != null) sendChange(new TableChange<>(key, stored.row()), context);
+            });
       }
       if (record instanceof TableChange<?, ?> change)
         applyChange((TableChange<K, V>) change, context);
@@ -106,12 +108,9 @@ public final class BroadcastOperators {
     private void applyChange(TableChange<K, V> change, KeyedContext<Long, Delivery<K, V>> context) {
       StoredRow<V> previous = rows.getValue(change.key());
       StoredRow<V> next = schema.computeStoredRow(previous, change, context);
-      if (previous != null) byteCount -= schema.measureEntry(change.key(), previous.row());
-      if (next == null) {
-        rows.removeValue(change.key());
-      } else {
-        rows.putValue(change.key(), next);
-      }
+      if (previous != null && previous.row() != null)
+        byteCount -= schema.measureEntry(change.key(), previous.row());
+      rows.putValue(change.key(), next);
       sendChange(change, context);
     }
 

@@ -39,11 +39,7 @@ final class KeyedRows<K, V> {
     StoredRow<V> next = schema.computeStoredRow(previous, change, context);
     if (!runtime.isLoading())
       retainRow(change.key(), previous == null ? null : previous.row(), runtime);
-    if (next == null) {
-      state.clearValue();
-    } else {
-      state.setValue(next);
-    }
+    state.setValue(next);
   }
 
   private void retainRow(K key, @Nullable V row, TableRuntime runtime) {

@@ -5,6 +5,8 @@ import dev.weir.api.TableChange;
 import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
+import dev.weir.api.source.Message;
+import dev.weir.api.source.MessageFormat;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,12 +18,27 @@ public final class TableFormats {
   public static <K, V> InputFormat<TableChange<K, V>> createMessageFormat(
       Class<K> keyType, InputFormat<V> rowFormat) {
     checkKeyType(keyType);
-    return rowFormat.mapMessages(
-        message -> {
-          String text = message.getKeyText();
-          K key = keyType.cast(keyType == Long.class ? parseLongKey(text) : text);
-          return new TableChange<>(key, message.hasValue() ? message.getValue() : null);
-        });
+    return rowFormat.mapMessages(new ChangeMapper<>(keyType, /* isKeyText= */ true));
+  }
+
+  /**
+   * Returns {@code format} for messages whose keys have the format {@code keyFormatName}. A job's
+   * own format stays as it is, because it decides how to read a key.
+   *
+   * @throws IllegalArgumentException if that format cannot hold the key
+   */
+  @SuppressWarnings("unchecked") // The new mapper has the types of the old one.
+  public static <T> InputFormat<T> applyKeyFormat(InputFormat<T> format, String keyFormatName) {
+    if (!(format instanceof MessageFormat<?, T> messages
+        && messages.mapper() instanceof ChangeMapper<?, ?> mapper)) return format;
+    // A JSON integer is its own text.
+    if (keyFormatName.equals("json") && mapper.keyType() == Long.class) return format;
+    if (!keyFormatName.equals("confluent-avro")) {
+      throw new IllegalArgumentException(
+          "expected confluent-avro, or no such option for keys that are text; for another key, pass an InputFormat of TableChange to createTableSource");
+    }
+    return (InputFormat<T>)
+        messages.valueFormat().mapMessages(new ChangeMapper<>(mapper.keyType(), false));
   }
 
   /** Returns a format for records that have the key in the field {@code keyField}. */
@@ -53,6 +70,39 @@ public final class TableFormats {
         "the record key is not a decimal integer as text, without a plus sign or leading zeros");
   }
 
+  private static <K> K readKey(FieldValues fields, int index, Class<K> keyType)
+      throws InvalidRecordException {
+    Object value = keyType == Long.class ? fields.getLong(index) : fields.getString(index);
+    return keyType.cast(value);
+  }
+
+  private record ChangeMapper<K, V>(Class<K> keyType, boolean isKeyText)
+      implements Message.Mapper<V, TableChange<K, V>> {
+    @Override
+    public TableChange<K, V> mapMessage(Message<V> message) throws InvalidRecordException {
+      K key =
+          isKeyText ? parseKey(message.getKeyText()) : message.decodeKey(new KeyFormat<>(keyType));
+      return new TableChange<>(key, message.hasValue() ? message.getValue() : null);
+    }
+
+    private K parseKey(String text) throws InvalidRecordException {
+      return keyType.cast(keyType == Long.class ? parseLongKey(text) : text);
+    }
+  }
+
+  /** An Avro key that is no record fills a format of one field. */
+  private record KeyFormat<K>(Class<K> keyType) implements InputFormat<K> {
+    @Override
+    public List<String> getFieldNames() {
+      return List.of("key");
+    }
+
+    @Override
+    public K decodeFields(FieldValues fields) throws InvalidRecordException {
+      return readKey(fields, 0, keyType);
+    }
+  }
+
   private record FieldFormat<K, V>(
       List<String> names, int keyIndex, Class<K> keyType, InputFormat<V> rowFormat)
       implements InputFormat<TableChange<K, V>> {
@@ -64,15 +114,13 @@ public final class TableFormats {
     /** A record that has only a key, and is no valid row, is a deletion. */
     @Override
     public TableChange<K, V> decodeFields(FieldValues fields) throws InvalidRecordException {
-      Object value = keyType == Long.class ? fields.getLong(keyIndex) : fields.getString(keyIndex);
-      K key = keyType.cast(value);
+      K key = readKey(fields, keyIndex, keyType);
       try {
         return new TableChange<>(key, rowFormat.decodeFields(fields));
       } catch (InvalidRecordException exception) {
         if (fields.hasUnknownJsonField()) throw exception;
         for (int index = 0; index < names.size(); index++) {
-          if (index != keyIndex && fields.isPresent(index) && !fields.isNull(index))
-            throw exception;
+          if (index != keyIndex && fields.isPresent(index)) throw exception;
         }
         return TableChange.createDeletion(key);
       }

@@ -20,8 +20,17 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
   /** What an entry of a hash map adds to the size of its key and row. */
   private static final int ENTRY_BYTES = 64;
 
-  /** A row in state, with the partition that it came from. */
-  record StoredRow<V>(int partition, V row) {}
+  /** The partition of a key that has deletions in several partitions, and no row in any. */
+  private static final int SEVERAL_PARTITIONS = -1;
+
+  /** A stored row starts with one number, whose low 32 bits are its partition. */
+  private static final long DELETION_FLAG = 1L << Integer.SIZE;
+
+  /**
+   * A key's last change, with the partition that it came from. A deletion is stored too, because a
+   * row of another partition may be read after it although it was written before.
+   */
+  record StoredRow<V>(int partition, @Nullable V row) {}
 
   public TableSchema {
     Codecs.checkKeyCodec(keyCodec);
@@ -38,27 +47,41 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
   Codec<StoredRow<V>> createStateCodec() {
     return Codecs.createCodec(
         "table-row/1<%s|%s>".formatted(keyCodec.getSchema(), rowCodec.getSchema()),
-        (stored, output) -> {
-          output.writeVarLong(stored.partition());
-          rowCodec.writeValue(stored.row(), output);
-        },
-        input -> new StoredRow<>((int) input.readVarLong(), rowCodec.readValue(input)));
+        this::writeStoredRow,
+        this::readStoredRow);
+  }
+
+  private void writeStoredRow(StoredRow<V> stored, BinaryOutput output) {
+    V row = stored.row();
+    output.writeVarLong(
+        Integer.toUnsignedLong(stored.partition()) | (row == null ? DELETION_FLAG : 0));
+    if (row != null) rowCodec.writeValue(row, output);
+  }
+
+  private StoredRow<V> readStoredRow(BinaryInput input) {
+    long header = input.readVarLong();
+    return new StoredRow<>(
+        (int) header, (header & DELETION_FLAG) != 0 ? null : rowCodec.readValue(input));
   }
 
   /**
    * Returns what replaces {@code previous} after {@code change}, which is the current record of
    * {@code context}. Halts the job if the result would depend on the order between two partitions.
    */
-  @Nullable StoredRow<V> computeStoredRow(
+  StoredRow<V> computeStoredRow(
       @Nullable StoredRow<V> previous, TableChange<K, V> change, RecordContext<?> context) {
     int partition = context.getPartition();
-    if (previous != null && previous.partition() != partition) {
-      throw new JobHaltedException(
-          "Job halted before partition=%s/%d offset=%d: the key %s has a row from partition %d, and the order between partitions is unknown. Copy the table to an input in which each key has one partition, and resume with a job that reads it under a new table name."
-              .formatted(name, partition, context.getOffset(), change.key(), previous.partition()));
-    }
-    V row = change.row();
-    return row == null ? null : new StoredRow<>(partition, row);
+    if (previous == null || previous.partition() == partition)
+      return new StoredRow<>(partition, change.row());
+    if (previous.row() == null && change.row() == null)
+      return new StoredRow<>(SEVERAL_PARTITIONS, null);
+    String conflict =
+        previous.row() == null
+            ? "a deletion from another partition"
+            : "a row from partition " + previous.partition();
+    throw new JobHaltedException(
+        "Job halted before partition=%s/%d offset=%d: the key %s has %s, and the order between partitions is unknown. Copy the table to an input in which each key has one partition, and resume with a job that reads it under a new table name."
+            .formatted(name, partition, context.getOffset(), change.key(), conflict));
   }
 
   void writeChange(TableChange<K, V> change, BinaryOutput output) {

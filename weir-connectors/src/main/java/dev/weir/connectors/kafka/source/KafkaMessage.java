@@ -6,6 +6,7 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.Message;
+import dev.weir.connectors.registry.Framing;
 import dev.weir.connectors.registry.SchemaPendingException;
 import dev.weir.connectors.registry.UnknownSchemaException;
 import dev.weir.connectors.text.RecordDecoder;
@@ -119,6 +120,19 @@ final class KafkaMessage<V> implements Message<V> {
   @Override
   public byte @Nullable [] getKey() {
     return copyField(key);
+  }
+
+  /** The prefix of a small schema id is valid UTF-8, but is no part of the key. */
+  @Override
+  public String getKeyText() throws InvalidRecordException {
+    if (Framing.findSchemaId(bytes, key.index(), key.length()) == 0)
+      return Message.super.getKeyText();
+    throw new InvalidRecordException(
+        RecordDecoding.describeUnexpectedPrefix(
+            "the record key is not text, so it needs the option key-format",
+            bytes,
+            key.index(),
+            key.length()));
   }
 
   @Override

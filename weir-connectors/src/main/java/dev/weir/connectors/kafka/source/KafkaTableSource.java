@@ -1,6 +1,7 @@
 package dev.weir.connectors.kafka.source;
 
 import dev.weir.api.JobArguments;
+import dev.weir.api.internal.table.TableFormats;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.OffsetListener;
 import dev.weir.api.source.PartitionPosition;
@@ -34,7 +35,11 @@ public final class KafkaTableSource<T> implements Source<T> {
     location = options.getLocation();
     this.config = config;
     isBounded = arguments.getBoolean("bounded");
-    topic = new KafkaSource<>(options, config, format, arguments, /* isTable= */ true);
+    InputFormat<T> changeFormat =
+        options
+            .findOption("key-format", name -> TableFormats.applyKeyFormat(format, name))
+            .orElse(format);
+    topic = new KafkaSource<>(options, config, changeFormat, arguments, /* isTable= */ true);
   }
 
   @Override

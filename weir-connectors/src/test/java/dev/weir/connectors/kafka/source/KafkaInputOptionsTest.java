@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.Connectors;
 import dev.weir.api.JobArguments;
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.TableChange;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.Message;
@@ -16,6 +18,7 @@ import dev.weir.api.source.OffsetListener;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ProtobufSchema;
 import dev.weir.api.source.ReadStatus;
+import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.Source;
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
 import dev.weir.connectors.registry.MockRegistry;
@@ -469,6 +472,66 @@ final class KafkaInputOptionsTest {
         assertThat(driver.reader.findOutage()).isEmpty();
       }
     }
+  }
+
+  record Price(long cents) {}
+
+  @Test
+  void decodesTableKeyWithItsKeyFormat(@TempDir Path directory) throws Exception {
+    topic.createTopic(1);
+    try (var producer = topic.createProducer(Map.of())) {
+      sendRecords(producer, "\0\0\0\0\3\12night", "{\"cents\":18}");
+    }
+    try (MockRegistry registry = new MockRegistry("a:b")) {
+      registry.addDocument("/schemas/ids/3", Map.of("schema", "\"string\""));
+      Path configFile = Files.writeString(directory.resolve("config"), "basic.auth.user.info=a:b");
+      String query = "?key-format=confluent-avro&registry=" + registry.getUrl();
+      assertThat(readFirstChange(createPriceTable(query, configFile)))
+          .isEqualTo(new TableChange<>("night", new Price(18)));
+      assertThat(readFirstChange(createPriceTable("", configFile)))
+          .asString()
+          .contains("the record key is not text", "Schema Registry prefix (schema id 3)");
+      assertThatThrownBy(() -> createPriceTable("?key-format=json", configFile))
+          .isInstanceOf(ConfigurationException.class)
+          .hasMessageContaining("Invalid option key-format");
+    }
+  }
+
+  /** Returns the first record, or the cause for which it is invalid. */
+  private static <T> Object readFirstChange(Source<T> source) throws Exception {
+    List<Object> changes = new ArrayList<>();
+    RecordConsumer<T> consumer =
+        new RecordConsumer<>() {
+          @Override
+          public boolean acceptRecord(long offset, T change) {
+            return changes.add(change);
+          }
+
+          @Override
+          public boolean acceptInvalidRecord(long offset, String detail) {
+            return changes.add(detail);
+          }
+        };
+    try (var reader = source.openReader(source.discoverPartitions(List.of()), () -> {})) {
+      ReaderDriver.waitUntil(
+          "a record is read",
+          () -> {
+            try {
+              var _ = reader.readRecords(0, 1, consumer);
+            } catch (IOException exception) {
+              throw new UncheckedIOException(exception);
+            }
+            return !changes.isEmpty();
+          });
+    }
+    return changes.getFirst();
+  }
+
+  private Source<TableChange<String, Price>> createPriceTable(String query, Path configFile) {
+    Map<String, String> flags =
+        Map.of("prices", topic.getLocation() + query, "kafka-config", configFile.toString());
+    return Connectors.createTableSource(
+        new JobArguments(flags), "prices", "tariff", String.class, Price.class);
   }
 
   @Test
