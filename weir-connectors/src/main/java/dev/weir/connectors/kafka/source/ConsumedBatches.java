@@ -9,8 +9,11 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 /** The checksums of the batches that the stock consumer has parsed, which its records lack. */
 final class ConsumedBatches {
   private final Map<Integer, NavigableMap<Long, BatchId>> batchesByPartition = new HashMap<>();
+  private final Map<Integer, Long> connectionCountsByPartition = new HashMap<>();
 
-  void recordBatch(int partition, RecordBatch batch) {
+  /** {@code connectionCount} is that at the arrival of the batch, which may have been buffered. */
+  void recordBatch(int partition, RecordBatch batch, long connectionCount) {
+    connectionCountsByPartition.put(partition, connectionCount);
     getBatchesByLastOffset(partition).put(batch.lastOffset(), BatchId.identifyBatch(batch));
   }
 
@@ -22,6 +25,11 @@ final class ConsumedBatches {
     return entry != null && entry.getValue().leaderEpoch() == leaderEpoch
         ? entry.getValue()
         : new BatchId(leaderEpoch, BatchId.NO_CHECKSUM);
+  }
+
+  /** Returns the number of connections that preceded the partition's last batch. */
+  long getConnectionCount(int partition) {
+    return connectionCountsByPartition.getOrDefault(partition, 0L);
   }
 
   /** Forgets the batches that end before {@code offset}. */

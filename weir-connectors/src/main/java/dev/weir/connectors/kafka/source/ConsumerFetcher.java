@@ -247,7 +247,8 @@ final class ConsumerFetcher extends Fetcher {
     ClientCredentials credentials = new ClientCredentials(properties);
     KafkaConsumer<byte[], byte[]> created =
         new KafkaConsumer<>(properties, new ListeningDeserializer(), valueDeserializer);
-    new DecompressionLimit(maxRecordBytes, codecs, consumedBatches).limitConsumer(created);
+    new DecompressionLimit(maxRecordBytes, codecs, consumedBatches, this::countConnections)
+        .limitConsumer(created);
     consumerCredentials = credentials;
     earlierConnectionCount = countConnections();
     connectionMetric =
@@ -348,7 +349,8 @@ final class ConsumerFetcher extends Fetcher {
     KafkaPosition position = queue.getFetchPosition().toPosition();
     // The consumer accepts a longer log of an earlier epoch.
     divergenceCheck.verifyPosition(getVerifiedMetadata(), position);
-    divergenceCheck.verifyChecksums(getVerifiedMetadata(), position, countConnections());
+    divergenceCheck.verifyChecksums(
+        getVerifiedMetadata(), position, consumedBatches.getConnectionCount(position.partition()));
     Objects.requireNonNull(verifiersByQueue.get(queue))
         .verifyRecords(queue.getFetchPosition(), records, next.offset());
     stallDetector.recordFetch(queue.getFetchPosition().getPartition());

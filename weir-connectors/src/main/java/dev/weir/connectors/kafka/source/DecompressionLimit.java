@@ -7,6 +7,7 @@ import java.lang.reflect.Proxy;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
@@ -47,10 +48,16 @@ final class DecompressionLimit {
   private final int maxRecordBytes;
   private final NativeCodecs codecs;
   private final ConsumedBatches consumedBatches;
+  private final LongSupplier connectionCounter;
 
-  DecompressionLimit(int maxRecordBytes, NativeCodecs codecs, ConsumedBatches consumedBatches) {
+  DecompressionLimit(
+      int maxRecordBytes,
+      NativeCodecs codecs,
+      ConsumedBatches consumedBatches,
+      LongSupplier connectionCounter) {
     this.maxRecordBytes = maxRecordBytes;
     this.codecs = codecs;
+    this.connectionCounter = connectionCounter;
     this.consumedBatches = consumedBatches;
   }
 
@@ -78,6 +85,7 @@ final class DecompressionLimit {
   }
 
   private final class LimitedBatches implements Iterator<Object> {
+    private final long connectionCount = connectionCounter.getAsLong();
     private final Iterator<?> batches;
     private final int partition;
 
@@ -94,7 +102,7 @@ final class DecompressionLimit {
     @Override
     public Object next() {
       RecordBatch batch = (RecordBatch) batches.next();
-      consumedBatches.recordBatch(partition, batch);
+      consumedBatches.recordBatch(partition, batch, connectionCount);
       if (!batch.isCompressed()) return batch;
       return Proxy.newProxyInstance(
           RecordBatch.class.getClassLoader(),
