@@ -11,8 +11,11 @@ import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.Sink;
+import dev.weir.api.source.PartitionPosition;
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.publish.OutputRepair;
 import dev.weir.runtime.storage.DirectoryObjectStore;
@@ -93,7 +96,9 @@ class OutputRepairTest {
   }
 
   private static CheckpointManifest createManifest(String checkpointId, StagedPart part) {
-    return new CheckpointManifest(
-        "job", 1, checkpointId, null, List.of(), List.of(), List.of(part));
+    PartitionState partition =
+        new PartitionState(new PartitionPosition(0, 1, false, ""), 0, 0, null, null);
+    List<SourceSnapshot> sources = List.of(new SourceSnapshot("input", List.of(partition)));
+    return new CheckpointManifest("job", 1, checkpointId, null, sources, List.of(), List.of(part));
   }
 }

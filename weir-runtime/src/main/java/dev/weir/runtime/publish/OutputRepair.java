@@ -65,6 +65,7 @@ public final class OutputRepair {
               .filter(commit -> commit.jobId().equals(manifest.jobId()))
               .filter(commit -> commit.checkpoint() == manifest.checkpoint())
               .filter(commit -> Objects.equals(commit.checkpointId(), manifest.checkpointId()))
+              .filter(commit -> OutputCheck.hasSameOffsets(commit, manifest))
               .orElseThrow(() -> incomplete);
       try (SinkSession session = sink.openSession(new RepairContext(last, streams))) {
         if (session.getLastCommit().equals(Optional.of(last)) && session.isLastCommitPartial()) {

@@ -8,6 +8,7 @@ import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.publish.OutputCheck;
+import dev.weir.runtime.publish.OutputRepair;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
@@ -121,7 +122,7 @@ final class OldOutputCheck {
   /** A version with other streams cannot confirm the end, but may show a later one. */
   private Optional<CommitRecord> readEnd(JobGraph graph) throws IOException {
     return hasSavedStreams(graph)
-        ? graph.sink().readFinalCommit(manifest.jobId(), graph.getOutputSchemas())
+        ? OutputRepair.completeOutput(graph.sink(), graph.getOutputSchemas(), manifest, oldObjects)
         : graph.sink().readLastCommit();
   }
 
