@@ -6,8 +6,8 @@
 
 **Cause.** A client read its credentials once, and the first refusal was final.
 
-**Fix.** A client remembers the security properties and the content of the stores with which it made each connection. After a refusal it reads them again, and if they differ, it reconnects with the new ones. The consumer reader replaces its consumer likewise. Asking whether the client had ever authenticated was rejected, because a client may first connect long after its creation.
+**Fix.** A client remembers the security properties and the content of the stores with which it made each connection. After a refusal it reads them again, and if they differ, it reconnects with the new ones. The consumer reader replaces its consumer likewise, and the producer writer fails its transaction, so that a new session begins. Asking whether the client had ever authenticated was rejected, because a client may first connect long after its creation.
 
 **Cost.** The stores are read once more for each client.
 
-**Test.** `KafkaSourceSecurityTest.continuesWithPasswordThatWasReplacedInTheFile` and `noticesKeyStoreThatWasReplacedAtItsPath`.
+**Test.** `KafkaSourceSecurityTest.continuesWithPasswordThatWasReplacedInTheFile` and `noticesKeyStoreThatWasReplacedAtItsPath`; `KafkaSinkSecurityTest.producerDoesNotHaltOnPasswordThatWasReplacedInTheFile`.

@@ -5,6 +5,7 @@ import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.SessionContext;
 import dev.weir.api.sink.Shard;
 import dev.weir.connectors.kafka.BrokerClient;
+import dev.weir.connectors.kafka.ClientCredentials;
 import dev.weir.connectors.kafka.sink.chunk.BatchFormat;
 import dev.weir.connectors.kafka.sink.chunk.BatchIterator;
 import dev.weir.connectors.kafka.sink.client.KafkaErrors;
@@ -61,6 +62,7 @@ public final class ProducerWriter implements TransactionalWriter {
   private final Map<String, OutputTopic> topicsByStream;
   private final SessionContext context;
   private final UnacknowledgedRecords unacknowledgedRecords = new UnacknowledgedRecords();
+  private volatile @Nullable ClientCredentials credentials;
   private volatile KafkaProducer<byte[], byte[]> producer;
 
   public ProducerWriter(
@@ -83,7 +85,7 @@ public final class ProducerWriter implements TransactionalWriter {
     try {
       producer.beginTransaction();
     } catch (KafkaException | IllegalStateException exception) {
-      throw KafkaErrors.translateFailure(
+      throw translateFailure(
           "begin a transaction of " + coordinator.getTransactionalId(), exception);
     }
   }
@@ -141,7 +143,7 @@ public final class ProducerWriter implements TransactionalWriter {
                 .formatted(topic.name(), failure.getMessage()),
             failure);
       }
-      throw KafkaErrors.translateFailure("write to " + partition, failure);
+      throw translateFailure("write to " + partition, failure);
     }
   }
 
@@ -160,7 +162,7 @@ public final class ProducerWriter implements TransactionalWriter {
     try {
       producer.commitTransaction();
     } catch (KafkaException | IllegalStateException exception) {
-      throw KafkaErrors.translateFailure(
+      throw translateFailure(
           "commit a transaction of " + coordinator.getTransactionalId(), exception);
     }
   }
@@ -176,6 +178,19 @@ public final class ProducerWriter implements TransactionalWriter {
   @Override
   public void close() {
     closeProducer(producer);
+  }
+
+  /** A refusal of credentials that were replaced since must not halt the job. */
+  private IOException translateFailure(String action, Throwable failure) throws IOException {
+    try {
+      return KafkaErrors.translateFailure(action, failure);
+    } catch (JobHaltedException halt) {
+      ClientCredentials used = credentials;
+      if (used == null || !used.isOutdated(settings.location(), settings.clientConfig()))
+        throw halt;
+      return new IOException(
+          "Cannot %s with credentials that were replaced since".formatted(action), failure);
+    }
   }
 
   /** Returns the result of the last of {@code records}, of which there is at least one. */
@@ -259,6 +274,7 @@ public final class ProducerWriter implements TransactionalWriter {
                   properties.putIfAbsent(ProducerConfig.BUFFER_MEMORY_CONFIG, BUFFER_BYTES);
                   properties.putIfAbsent(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, BUFFER_BYTES);
                   properties.putIfAbsent(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, 10);
+                  credentials = new ClientCredentials(properties);
                   return new KafkaProducer<>(
                       properties, new ByteArraySerializer(), new ByteArraySerializer());
                 });
@@ -267,7 +283,7 @@ public final class ProducerWriter implements TransactionalWriter {
       return newProducer;
     } catch (KafkaException exception) {
       closeProducer(newProducer);
-      throw KafkaErrors.translateFailure(
+      throw translateFailure(
           "initialize transactional id " + coordinator.getTransactionalId(), exception);
     }
   }
