@@ -9,6 +9,7 @@ so its readings were late and its feeder raised no alarm.
 
 **Fix.** `SavedClocks` gives a new partition the lowest clock of its source's unfinished partitions, as the corrected contract says. The same fault was suspected, and then shown, for the partitions
 after `--replace-input` and for those of an added source. The first follow the same rule. An added source's clock is at most the lowest of the other sources of the function whose watermark it takes.
+With a delay that was lowered as the partition joined, the old rule gave a clock that was too old, and a false halt; the new one covers that too.
 
 **Cost.** None. A clock that an earlier release has already saved cannot be told from an observed one, and stays.
 

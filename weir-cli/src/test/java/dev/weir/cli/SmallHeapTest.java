@@ -48,6 +48,12 @@ class SmallHeapTest extends ProcessTest {
     runJob(BurstJob.Emitter.DISTINCT_TIMERS, BurstJob.Target.APPENDS, ROW_COUNT / 32, 1);
   }
 
+  /** The rows are as large as the heap, and would fit into a full window for each shuffle. */
+  @Test
+  void dividesWindowsAmongManyShuffles() throws Exception {
+    runJob(BurstJob.Emitter.SOURCE, BurstJob.Target.MANY_SHUFFLES, 1, 14_000);
+  }
+
   private void runJob(
       BurstJob.Emitter emitter, BurstJob.Target target, int callCount, int rowsPerCall)
       throws Exception {

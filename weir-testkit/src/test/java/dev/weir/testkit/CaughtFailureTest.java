@@ -16,6 +16,7 @@ import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -185,6 +186,23 @@ final class CaughtFailureTest {
                     }),
         "operator keyed failed",
         "read-only");
+  }
+
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // As other JVM languages do.
+  private static <E extends Exception> void throwChecked(long value) throws E {
+    if (value == BAD_VALUE) throw (E) new IOException("bad payload");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void haltsAtCheckedIoExceptionOfFunction(boolean isKeyed) {
+    assertHalts(
+        input ->
+            isKeyed
+                ? applyKeyed(input, _ -> (value, _) -> throwChecked(value))
+                : input.applyFunction("parse", (value, _) -> throwChecked(value)),
+        "operator %s failed at partition=0 offset=1".formatted(isKeyed ? "keyed" : "parse"),
+        "bad payload");
   }
 
   @Test

@@ -9,10 +9,16 @@ import dev.weir.api.KeyedFunction;
 import dev.weir.api.Pipeline;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.RowFormat;
 import dev.weir.api.state.EncodedValue;
 import dev.weir.api.state.StateRegistry;
+import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -124,5 +130,56 @@ final class CheckpointCallbackTest {
                     .applyFunction("ignore", _ -> (_, _) -> {}));
 
     assertThatThrownBy(harness::runJob).hasMessageContaining("must not emit to a shuffle");
+  }
+
+  @Test
+  void readOnlyCallbackOfLastCheckpointSeesTimeMap() {
+    TestInput<Long> input = TestInput.fromRecords(List.of(1L));
+
+    JobResult result =
+        JobHarness.forPipeline(
+                connectors -> {
+                  Pipeline pipeline = new Pipeline(connectors.getSink());
+                  pipeline
+                      .readSource("input", connectors.getSource(input))
+                      .partitionByLongKey(_ -> 0, Codecs.LONG)
+                      .applyFunction("history", HistoryFunction::new)
+                      .writeAppends(
+                          "entries", new RowFormat<Long>().withLong("value", value -> value));
+                  return pipeline;
+                })
+            .runJob();
+
+    assertThat(result.getRows("entries")).containsExactly(Map.of("value", 7L));
+  }
+
+  /** Writes its entry in a timer, which fires in the last checkpoint. */
+  private static final class HistoryFunction implements KeyedFunction<Long, Long, Long> {
+    private final TimeMapState<Long> history;
+
+    HistoryFunction(StateRegistry registry) {
+      history = registry.declareTimeMapState("history", Codecs.LONG, Duration.ofDays(35));
+    }
+
+    @Override
+    public void processRecord(Long time, KeyedContext<Long, Long> context) {
+      context.registerTimer(time);
+    }
+
+    @Override
+    public void processTimer(long timestamp, KeyedContext<Long, Long> context) {
+      history.putValue(0, 7L);
+      context.requestCheckpointCallback();
+    }
+
+    @Override
+    public void processCheckpoint(KeyedContext<Long, Long> context) {
+      context.emitRecord(Objects.requireNonNullElse(history.getValue(0), 0L));
+    }
+
+    @Override
+    public boolean isCheckpointCallbackReadOnly() {
+      return true;
+    }
   }
 }

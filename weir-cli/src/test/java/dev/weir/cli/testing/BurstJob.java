@@ -13,6 +13,7 @@ import dev.weir.api.source.EventTime;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 
 /**
  * Turns each input record into {@code rowCount} wide rows that do not compress, with consecutive
@@ -20,6 +21,7 @@ import java.util.SplittableRandom;
  */
 public final class BurstJob implements Job {
   private static final int PAYLOAD_BYTES = 3000;
+  private static final int SHUFFLE_COUNT = 24;
   private static final int TIMERS_PER_KEY = 600;
 
   /** The call that emits the rows. */
@@ -37,6 +39,7 @@ public final class BurstJob implements Job {
     APPENDS,
     UPSERTS,
     SHUFFLE,
+    MANY_SHUFFLES,
     COMBINER
   }
 
@@ -76,6 +79,7 @@ public final class BurstJob implements Job {
       case APPENDS -> rows.writeAppends("rows", Row.class);
       case UPSERTS -> rows.writeUpserts("rows", Row.class, "id");
       case SHUFFLE -> writeThroughShuffle(rows);
+      case MANY_SHUFFLES -> writeThroughManyShuffles(rows);
       case COMBINER -> writeThroughShuffle(rows.combineRecords(new RowCombiner()));
     }
     return pipeline;
@@ -84,6 +88,19 @@ public final class BurstJob implements Job {
   private static void writeThroughShuffle(DataStream<Row> rows) {
     rows.partitionByKey(Row::id, Long.class, Row.class)
         .<Row>applyFunction("forward", _ -> (row, context) -> context.emitRecord(row))
+        .writeAppends("rows", Row.class);
+  }
+
+  private static void writeThroughManyShuffles(DataStream<Row> rows) {
+    LongStream.range(0, SHUFFLE_COUNT)
+        .<DataStream<Row>>mapToObj(
+            index ->
+                rows.filterRecords(row -> row.id() % SHUFFLE_COUNT == index)
+                    .partitionByKey(Row::id, Long.class, Row.class)
+                    .applyFunction(
+                        "forward-" + index, _ -> (row, context) -> context.emitRecord(row)))
+        .reduce(DataStream::unionWith)
+        .orElseThrow()
         .writeAppends("rows", Row.class);
   }
 

@@ -14,4 +14,8 @@ public record ExchangeLayout(
     Placement placement,
     int workerIndex,
     long firstCheckpoint,
-    List<List<Integer>> upstreamStages) {}
+    List<List<Integer>> upstreamStages) {
+  int countShuffles() {
+    return (int) upstreamStages.stream().filter(stages -> !stages.isEmpty()).count();
+  }
+}

@@ -12,6 +12,10 @@ import dev.weir.runtime.spill.BufferBudget;
  */
 final class SendAccount {
   private static final int WINDOWS_PER_HEAP_LIMIT = 4;
+
+  /** The heap has room for the windows of this many shuffles. More shuffles divide that room. */
+  private static final int MAX_FULL_WINDOW_COUNT = 2;
+
   private static final long MAX_WORKER_BYTES = 128 << 20;
   private static final long MIN_PEER_BYTES = 16 << 10;
   private static final long MAX_PEER_BYTES = 16 << 20;
@@ -21,6 +25,7 @@ final class SendAccount {
   private final BufferBudget budget;
   private final int workerCount;
   private final int senderCount;
+  private final int shuffleCount;
 
   /** Tasks whose next barrier is at least this one must stop. */
   private volatile long firstBlockedCheckpoint = Long.MAX_VALUE;
@@ -32,7 +37,13 @@ final class SendAccount {
   private volatile int slowestTask;
 
   SendAccount(
-      Junction junction, SendWindow window, BufferBudget budget, int workerCount, int senderCount) {
+      Junction junction,
+      SendWindow window,
+      BufferBudget budget,
+      int workerCount,
+      int senderCount,
+      int shuffleCount) {
+    this.shuffleCount = shuffleCount;
     this.junction = junction;
     this.window = window;
     this.budget = budget;
@@ -76,6 +87,8 @@ final class SendAccount {
     long peerBytes =
         Math.clamp(
             Math.min(MAX_WORKER_BYTES, budget.getLimitBytes() / WINDOWS_PER_HEAP_LIMIT)
+                * MAX_FULL_WINDOW_COUNT
+                / Math.max(MAX_FULL_WINDOW_COUNT, shuffleCount)
                 / workerCount,
             MIN_PEER_BYTES,
             MAX_PEER_BYTES);

@@ -81,7 +81,13 @@ final class Shuffle {
             policy.getTargetQueueTime(),
             clock.getAsLong());
     account =
-        new SendAccount(junctions.getFirst(), window, budget, routes.workerCount(), countInputs(0));
+        new SendAccount(
+            junctions.getFirst(),
+            window,
+            budget,
+            routes.workerCount(),
+            countInputs(0),
+            layout.countShuffles());
     account.updateLimits(clock.getAsLong());
   }
 

@@ -3,6 +3,7 @@ package dev.weir.runtime.operator;
 import dev.weir.api.Combiner;
 import dev.weir.api.graph.CombinerNode;
 import dev.weir.runtime.exchange.RecordPosition;
+import dev.weir.runtime.spill.BufferBudget;
 import dev.weir.state.KeyGroups;
 import java.util.Arrays;
 import java.util.Objects;
@@ -10,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Combiner} on a table of records. */
 public final class CombinerOperator<T> extends GroupingOperator<T> {
+  /**
+   * A reference, and a quarter of a group of four small objects. The sampler counts their content.
+   */
+  private static final int BYTES_PER_SLOT = 8 + 64;
+
   private final Combiner<T> combiner;
   private final @Nullable RecordSizeSampler<T> sampler;
   private final @Nullable Object[] run = new Object[RUN_LENGTH];
@@ -29,15 +35,21 @@ public final class CombinerOperator<T> extends GroupingOperator<T> {
       CombinerNode<T> node,
       RecordPosition position,
       Operator<Object> consumer,
+      BufferBudget budget,
       @Nullable RecordSizeSampler<T> sampler) {
-    super(node.name(), position, consumer);
+    super(node.name(), position, consumer, budget, BYTES_PER_SLOT);
     combiner = node.combiner();
     this.sampler = sampler;
   }
 
   @Override
   public void processRecord(T record) {
-    boolean isFull = sampler == null ? runLength == RUN_LENGTH - 1 : sampler.addRecord(record);
+    boolean isFull;
+    try {
+      isFull = sampler == null ? runLength == RUN_LENGTH - 1 : sampler.addRecord(record);
+    } catch (Exception exception) {
+      throw OperatorException.attributeTo(name, exception);
+    }
     run[runLength] = record;
     extendRun();
     if (isFull) flushGroups();

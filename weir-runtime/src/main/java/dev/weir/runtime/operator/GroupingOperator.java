@@ -1,6 +1,7 @@
 package dev.weir.runtime.operator;
 
 import dev.weir.runtime.exchange.RecordPosition;
+import dev.weir.runtime.spill.BufferBudget;
 
 /**
  * Merges records by group in a bounded hash table, which is flushed when it is full and before each
@@ -20,6 +21,8 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
   final String name;
   final Operator<Object> consumer;
   private final RecordPosition position;
+  private final BufferBudget budget;
+  private final int bytesPerSlot;
 
   /** The number of records that are not merged yet. */
   int runLength;
@@ -28,7 +31,16 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
   private int groupCount;
   private long lowestWatermark = Long.MAX_VALUE;
 
-  GroupingOperator(String name, RecordPosition position, Operator<Object> consumer) {
+  /** {@code bytesPerSlot} is the heap that a full table takes, divided by its slots. */
+  GroupingOperator(
+      String name,
+      RecordPosition position,
+      Operator<Object> consumer,
+      BufferBudget budget,
+      int bytesPerSlot) {
+    this.budget = budget;
+    this.bytesPerSlot = bytesPerSlot;
+    budget.registerBuffer();
     this.name = name;
     this.position = position;
     this.consumer = consumer;
@@ -52,7 +64,9 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
   /** May empty or replace the table. */
   final void countNewGroup() {
     if (++groupCount <= slotCount / SLOTS_PER_GROUP) return;
-    slotCount = Math.min(slotCount * 4, MAX_SLOT_COUNT);
+    long fittingCount = Long.highestOneBit(budget.getShareBytes() / bytesPerSlot);
+    slotCount =
+        Math.clamp(fittingCount, INITIAL_SLOT_COUNT, Math.min(slotCount * 4, MAX_SLOT_COUNT));
     emitGroups(slotCount);
     groupCount = 0;
   }
@@ -74,7 +88,7 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
         emitGroups(slotCount);
         groupCount = 0;
       }
-    } catch (RuntimeException exception) {
+    } catch (Exception exception) {
       throw OperatorException.attributeTo(name, exception);
     }
     position.moveTo(partition, offset, watermark);

@@ -6,7 +6,7 @@ public final class OperatorException extends RuntimeException {
 
   private final String operatorName;
 
-  private OperatorException(String operatorName, RuntimeException cause) {
+  private OperatorException(String operatorName, Exception cause) {
     super(null, cause, false, false);
     this.operatorName = operatorName;
   }
@@ -14,7 +14,7 @@ public final class OperatorException extends RuntimeException {
   /**
    * Attributes {@code exception} to an operator, unless an operator further downstream threw it.
    */
-  public static OperatorException attributeTo(String operatorName, RuntimeException exception) {
+  public static OperatorException attributeTo(String operatorName, Exception exception) {
     return exception instanceof OperatorException attributed
         ? attributed
         : new OperatorException(operatorName, exception);

@@ -1,7 +1,7 @@
 package dev.weir.runtime.operator;
 
 import dev.weir.api.codec.ByteArrayOutput;
-import dev.weir.api.codec.Codec;
+import dev.weir.api.graph.Partitioning;
 import dev.weir.runtime.spill.BufferBudget;
 
 /**
@@ -11,7 +11,7 @@ import dev.weir.runtime.spill.BufferBudget;
 public final class RecordSizeSampler<T> {
   private static final int STRIDE_BITS = 6;
 
-  private final Codec<T> codec;
+  private final Partitioning<?, T> partitioning;
   private final BufferBudget budget;
   private final ByteArrayOutput output = new ByteArrayOutput(0);
   private int strideSeed;
@@ -19,17 +19,16 @@ public final class RecordSizeSampler<T> {
   private int remainingCount = 1;
   private long byteCount;
 
-  public RecordSizeSampler(Codec<T> codec, BufferBudget budget) {
-    this.codec = codec;
+  public RecordSizeSampler(Partitioning<?, T> partitioning, BufferBudget budget) {
+    this.partitioning = partitioning;
     this.budget = budget;
-    budget.registerBuffer();
   }
 
   /** Counts {@code record}, and returns whether the records exceed the buffer's share. */
   boolean addRecord(T record) {
     if (--remainingCount > 0) return false;
     output.truncateTo(0);
-    codec.writeValue(record, output);
+    writeRecord(partitioning, record);
     byteCount += (long) stride * output.getLength();
     // The strides vary, so that large records at regular positions are sampled too.
     strideSeed += 0x9E37_79B9;
@@ -37,6 +36,12 @@ public final class RecordSizeSampler<T> {
     stride = 1 + Math.min(strideSeed >>> (Integer.SIZE - STRIDE_BITS), maxStride);
     remainingCount = stride;
     return byteCount > budget.getShareBytes();
+  }
+
+  /** A record codec may leave out the key, which a record retains all the same. */
+  private <K> void writeRecord(Partitioning<K, T> typed, T record) {
+    typed.keyCodec().writeValue(typed.keySelector().apply(record), output);
+    typed.recordCodec().writeValue(record, output);
   }
 
   void resetCount() {

@@ -3,6 +3,7 @@ package dev.weir.runtime.operator;
 import dev.weir.api.Summation;
 import dev.weir.api.graph.SummationNode;
 import dev.weir.runtime.exchange.RecordPosition;
+import dev.weir.runtime.spill.BufferBudget;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -25,8 +26,11 @@ public final class SummationOperator<T> extends GroupingOperator<T> {
   private int groupsEnd = FIELD_COUNT;
 
   public SummationOperator(
-      SummationNode<T> node, RecordPosition position, Operator<Object> consumer) {
-    super(node.name(), position, consumer);
+      SummationNode<T> node,
+      RecordPosition position,
+      Operator<Object> consumer,
+      BufferBudget budget) {
+    super(node.name(), position, consumer, budget, Integer.BYTES + Long.BYTES);
     summation = node.summation();
   }
 
@@ -37,7 +41,7 @@ public final class SummationOperator<T> extends GroupingOperator<T> {
       run[offset] = summation.getKey(record);
       run[offset + 1] = summation.getTime(record);
       run[offset + 2] = summation.getValue(record);
-    } catch (RuntimeException exception) {
+    } catch (Exception exception) {
       throw OperatorException.attributeTo(name, exception);
     }
     extendRun();

@@ -55,7 +55,7 @@ public record Failure(String message, int haltCount) {
             () ->
                 new Failure(
                     "%s: %s".formatted(location, thrown),
-                    thrown instanceof UncheckedIOException
+                    thrown instanceof UncheckedIOException || thrown instanceof IOException
                         ? RECORD_IO_HALT_COUNT
                         : CODE_HALT_COUNT));
   }

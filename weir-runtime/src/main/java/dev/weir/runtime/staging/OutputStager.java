@@ -37,7 +37,7 @@ public final class OutputStager<T> implements Operator<T> {
   public void processRecord(T row) {
     try {
       (position.isBehindBarrier ? Objects.requireNonNull(closedRows) : openRows).stageRow(row);
-    } catch (RuntimeException exception) {
+    } catch (Exception exception) {
       throw OperatorException.attributeTo(streamName, exception);
     }
   }

@@ -28,6 +28,10 @@ public final class FailureLatch {
     return cause;
   }
 
+  boolean hasFailure() {
+    return cause != null;
+  }
+
   /**
    * Throws if a failure is recorded. It runs wherever user code calls the engine or returns to it.
    */

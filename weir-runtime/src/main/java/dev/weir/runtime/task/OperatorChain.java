@@ -2,12 +2,12 @@ package dev.weir.runtime.task;
 
 import dev.weir.api.OutputTag;
 import dev.weir.api.RecordFunction;
-import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.CombinerNode;
 import dev.weir.api.graph.FunctionNode;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.OutputNode;
+import dev.weir.api.graph.Partitioning;
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.graph.SummationNode;
@@ -169,7 +169,10 @@ public final class OperatorChain {
                 case CombinerNode<?> node -> createCombinerOperator(node, nodeIndex);
                 case SummationNode<?> node ->
                     new SummationOperator<>(
-                        node, position, connectConsumers(new Port(nodeIndex, null)));
+                        node,
+                        position,
+                        connectConsumers(new Port(nodeIndex, null)),
+                        environment.spills().getBudget());
                 case KeyedNode<?, ?, ?> node -> createShuffleOperator(node, nodeIndex);
                 case OutputNode<?> node -> createOutputOperator(node);
                 case SourceNode<?> node ->
@@ -188,7 +191,7 @@ public final class OperatorChain {
     return record -> {
       try {
         function.processRecord(record, outputs);
-      } catch (RuntimeException exception) {
+      } catch (Exception exception) {
         throw OperatorException.attributeTo(node.name(), exception);
       }
       latch.checkNoFailure();
@@ -201,12 +204,14 @@ public final class OperatorChain {
     RecordSizeSampler<T> sampler = null;
     for (Node consumer : getNodes()) {
       if (consumer instanceof KeyedNode<?, ?, ?> keyed && keyed.inputs().contains(output)) {
-        Codec<T> codec = (Codec<T>) keyed.partitioning().recordCodec();
-        sampler = new RecordSizeSampler<>(codec, environment.spills().getBudget());
+        sampler =
+            new RecordSizeSampler<>(
+                (Partitioning<?, T>) keyed.partitioning(), environment.spills().getBudget());
         break;
       }
     }
-    return new CombinerOperator<>(node, position, connectConsumers(output), sampler);
+    return new CombinerOperator<>(
+        node, position, connectConsumers(output), environment.spills().getBudget(), sampler);
   }
 
   private <K, T> Operator<T> createShuffleOperator(KeyedNode<K, T, ?> node, int nodeIndex) {
@@ -224,7 +229,7 @@ public final class OperatorChain {
     return record -> {
       try {
         writer.writeRecord(record);
-      } catch (RuntimeException exception) {
+      } catch (Exception exception) {
         throw OperatorException.attributeTo(node.name(), exception);
       }
     };

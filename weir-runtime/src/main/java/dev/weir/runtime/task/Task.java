@@ -63,6 +63,11 @@ public abstract class Task {
    */
   protected abstract boolean runStep() throws IOException;
 
+  /** Returns whether the task calls a source's reader. */
+  protected boolean readsInput() {
+    return false;
+  }
+
   /** Sends buffered records and the current watermark. */
   protected abstract void flushProgress();
 
@@ -150,7 +155,10 @@ public abstract class Task {
       }
       return true;
     } catch (Throwable thrown) {
-      reportFailure(chain.getLatch().recordFailure(thrown));
+      // A function in another JVM language may throw an IOException too.
+      boolean isInputFailure =
+          thrown instanceof IOException && readsInput() && !chain.getLatch().hasFailure();
+      reportFailure(chain.getLatch().recordFailure(thrown), isInputFailure);
       stopTask();
       return false;
     } finally {
@@ -166,12 +174,12 @@ public abstract class Task {
     }
   }
 
-  private void reportFailure(FailureLatch.Cause first) {
+  private void reportFailure(FailureLatch.Cause first, boolean isInputFailure) {
     if (isCancelled) return;
     Throwable thrown = first.thrown();
     String stageName = environment.plan().getStageName(stage);
     Failure failure;
-    if (thrown instanceof IOException) {
+    if (isInputFailure) {
       failure = Failure.classifyFailure("read " + stageName, thrown);
     } else {
       String operatorName =

@@ -145,7 +145,13 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     checkLinks();
     loop.runBlocking(
         () -> retrier.callUntilSuccess("load the job", this::loadJob),
-        job -> scheduler.runAction(() -> restoreTasks(job)),
+        job -> {
+          try {
+            scheduler.runAction(() -> restoreTasks(job));
+          } catch (Throwable thrown) { // It calls the job's connectors, in the worker's event loop.
+            handleFailure(Failure.classifyFailure("start the job", thrown));
+          }
+        },
         thrown -> handleFailure(Failure.classifyFailure("load the job", thrown)));
   }
 

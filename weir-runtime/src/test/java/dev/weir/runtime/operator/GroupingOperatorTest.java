@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.api.Summation;
 import dev.weir.api.graph.SummationNode;
 import dev.weir.runtime.exchange.RecordPosition;
+import dev.weir.runtime.spill.BufferBudget;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,8 @@ class GroupingOperatorTest {
         new SummationOperator<>(
             new SummationNode<>("sum", List.of(), new KeySummation()),
             position,
-            _ -> watermarks.add(position.watermark));
+            _ -> watermarks.add(position.watermark),
+            new BufferBudget(1 << 20));
     position.moveTo(0, 0, 100);
     for (long index = 1; index < GroupingOperator.RUN_LENGTH; index++)
       operator.processRecord(index % 16);

@@ -123,14 +123,17 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
     }
   }
 
-  FrozenTree freezeChanges(int sequence, long newExpiredTime) {
+  void setExpiredTime(long newExpiredTime) {
+    expiredTime = newExpiredTime;
+  }
+
+  FrozenTree freezeChanges(int sequence) {
     releaseUploadedTable();
     writes.applyWrites(activeTable);
     RowTable table = activeTable;
     activeTable = new RowTable(account);
     frozenTable = table;
     frozenSequence = sequence;
-    expiredTime = newExpiredTime;
     table.getArena().tryAddReference();
     return new FrozenTree(treeId, table.getArena(), table.getDirtyBytes(), 0, 0);
   }

@@ -332,7 +332,7 @@ public final class TieredStore implements KeyedStore {
     timerTree.beginCopy(sequence);
     List<FrozenTree> trees = new ArrayList<>();
     for (StoredTimeMapState<?> timeMap : timeMaps) {
-      trees.add(timeMap.freezeChanges(sequence, catalog.getExpiredTime(timeMap.getName())));
+      trees.add(timeMap.freezeChanges(sequence));
     }
     boolean isResident = keyTree.isResident();
     frozenState =
@@ -354,6 +354,8 @@ public final class TieredStore implements KeyedStore {
     selection.forgetRow();
     if (!timerTree.continueCopy() || !keyTree.continueCopy()) return null;
     frozenState = null;
+    // Only now, because the callbacks of due marks read the state as it was at the barrier.
+    timeMaps.forEach(timeMap -> timeMap.setExpiredTime(catalog.getExpiredTime(timeMap.getName())));
     state.trees().addAll(0, List.of(keyTree.takeCopy(), timerTree.takeCopy()));
     timerTree.getTable().collectGarbage();
     return writer.createUpload(state);

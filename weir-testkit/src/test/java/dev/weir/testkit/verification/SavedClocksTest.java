@@ -102,6 +102,22 @@ final class SavedClocksTest {
   }
 
   @Test
+  void partitionThatJoinsUnderLoweredDelayHasTheClockOfTheOthers() {
+    delayMillis = 50_000;
+    runScript(
+        () -> {
+          addRecords(first, 100_000, 100_000);
+          submitJob(null);
+          stopJob();
+          delayMillis = 100;
+          addRecords(first, 100_010);
+          submitJob(null);
+
+          assertThat(readTimes("a-on-time")).containsExactly(100_000L, 100_010L);
+        });
+  }
+
+  @Test
   void addedSourceStartsAtWatermarkOfTheFunctionsThatItFeeds() {
     runScript(
         () -> {

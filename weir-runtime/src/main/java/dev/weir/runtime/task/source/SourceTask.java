@@ -11,6 +11,7 @@ import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.operator.Operator;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.CheckpointTimings;
+import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.task.OperatorOutputs;
 import dev.weir.runtime.task.Task;
 import dev.weir.runtime.task.TaskEnvironment;
@@ -42,6 +43,8 @@ public final class SourceTask<T> extends Task {
   private final List<PartitionCursor<T>> cursors = new ArrayList<>();
   private final CatchUpTracker catchUp;
   private volatile @Nullable SourceReader<T> reader;
+  private volatile @Nullable String outage;
+  private volatile boolean isOutageDue;
   private volatile boolean isCaughtUp;
   private volatile boolean isFinished;
   private volatile boolean isTableLoaded;
@@ -133,8 +136,10 @@ public final class SourceTask<T> extends Task {
     return isTableLoaded;
   }
 
+  /** Returns the reader's last answer. The task asks again, because only it may call the reader. */
   public Optional<String> findOutage() {
-    return Optional.ofNullable(reader).flatMap(SourceReader::findOutage);
+    isOutageDue = true;
+    return Optional.ofNullable(outage);
   }
 
   public String getSourceName() {
@@ -142,7 +147,18 @@ public final class SourceTask<T> extends Task {
   }
 
   public List<EndOffset> listEndOffsets() {
-    return Optional.ofNullable(reader).map(SourceReader::listEndOffsets).orElse(List.of());
+    try {
+      return Optional.ofNullable(reader).map(SourceReader::listEndOffsets).orElse(List.of());
+    } catch (Throwable thrown) { // The worker's event loop calls this, and must continue.
+      String action = "list the end offsets of " + getSourceName();
+      environment.listener().handleFailure(Failure.classifyFailure(action, thrown));
+      return List.of();
+    }
+  }
+
+  @Override
+  protected boolean readsInput() {
+    return true;
   }
 
   @Override
@@ -153,7 +169,12 @@ public final class SourceTask<T> extends Task {
     }
     if (environment.gate().isTriggered(checkpoint)) injectBarrier();
     SourceReader<T> openReader = reader;
-    if (openReader == null || isWaitingForTables()) return false;
+    if (openReader == null) return false;
+    if (isOutageDue) {
+      isOutageDue = false;
+      outage = openReader.findOutage().orElse(null);
+    }
+    if (isWaitingForTables()) return false;
     boolean hasProgress = !isBackPressured(false) && readNextPartition(openReader);
     if (catchUp.isCaughtUp(getNanos()) != isCaughtUp) updateIntake();
     return hasProgress;
