@@ -4,6 +4,7 @@ import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.console.Failures;
 import dev.weir.cli.console.Ranges;
+import dev.weir.runtime.concurrent.WriteMonitor;
 import dev.weir.runtime.metadata.ZooKeeperMetadataStore;
 import dev.weir.runtime.network.Hosts;
 import dev.weir.runtime.network.NettyTransport;
@@ -110,11 +111,12 @@ public final class NodeOptions {
         openWithRetries(() -> openMetadataStore(zookeeper, credentials, zookeeperEncryption));
     ObjectStore objects =
         openWithRetries(() -> SnapshotLocation.openStore(metadata, location, isStoreRelocatable));
+    ThreadScheduler scheduler = new ThreadScheduler(taskThreadCount);
     return new Platform(
-        new ThreadScheduler(taskThreadCount),
+        scheduler,
         transport,
         metadata,
-        objects,
+        new WriteMonitor(objects, scheduler),
         FaultTrigger.createObserver(faultTrigger));
   }
 

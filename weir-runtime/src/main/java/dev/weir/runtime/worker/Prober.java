@@ -42,7 +42,7 @@ final class Prober {
     runProbe(
         probe,
         () -> {
-          var _ = StoreProbe.probeStore(context.platform().objects());
+          var _ = StoreProbe.probeWrites(context.platform());
           return new Report.StoreProbePassed(probe.roundNumber());
         });
   }

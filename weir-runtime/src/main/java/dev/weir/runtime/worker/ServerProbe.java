@@ -20,7 +20,7 @@ final class ServerProbe {
   /** Blocks, and throws if a server does not answer. */
   static Report.ProbePassed probeServers(Platform platform, JobCatalog catalog, Command.Probe probe)
       throws IOException {
-    var _ = StoreProbe.probeStore(platform.objects());
+    var _ = StoreProbe.probeWrites(platform);
     var _ = platform.metadata().readEntry(JobRecord.getKey(probe.jobName()));
     JobCatalog.LoadedJob job = catalog.loadJob(probe.jobId(), probe.definitionObject(), null);
     return JobScheduler.callWithClassLoader(

@@ -1,9 +1,12 @@
 package dev.weir.testkit.simulation;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ public final class RemoteService {
   private final String name;
   private final EventLoop loop;
   private final Map<String, Long> outageEndNanosByNode = new HashMap<>();
+  private final Set<String> nodesWithoutWrites = new HashSet<>();
   private Consumer<String> callObserver = _ -> {};
   private double faultProbability;
   private long freezeEndNanos;
@@ -61,6 +65,17 @@ public final class RemoteService {
     outageEndNanosByNode.merge(nodeName, loop.getNanos() + durationNanos, Math::max);
   }
 
+  /** Makes the node's uploads hang for a minute and fail, until {@link #endOutage}. Reads pass. */
+  public void startWriteOutage(String nodeName) {
+    nodesWithoutWrites.add(nodeName);
+  }
+
+  void checkWritable() throws IOException {
+    if (!nodesWithoutWrites.contains(loop.getCurrentProcess().getNodeName())) return;
+    loop.sleepFor(Duration.ofMinutes(1).toNanos());
+    throw new IOException("Simulated timeout of an upload");
+  }
+
   /** Makes the server keep its connections, and answer nothing until {@code durationNanos} end. */
   public void freezeServer(long durationNanos) {
     freezeEndNanos = Math.max(freezeEndNanos, loop.getNanos() + durationNanos);
@@ -74,6 +89,7 @@ public final class RemoteService {
   /** Ends the node's outage now. Calls that are in progress still time out. */
   public void endOutage(String nodeName) {
     outageEndNanosByNode.remove(nodeName);
+    nodesWithoutWrites.remove(nodeName);
   }
 
   long getRemainingOutageNanos(SimulatedProcess process) {

@@ -1,5 +1,6 @@
 package dev.weir.testkit.simulation;
 
+import dev.weir.runtime.concurrent.WriteMonitor;
 import dev.weir.runtime.control.JobLoader;
 import dev.weir.runtime.coordinator.Coordinator;
 import dev.weir.runtime.coordinator.CoordinatorSettings;
@@ -279,7 +280,7 @@ public final class SimulatedCluster implements AutoCloseable {
             process,
             network.createTransport(process, address),
             metadata,
-            objects,
+            new WriteMonitor(objects, process),
             step -> {
               loop.getTrace().logEvent("reaches %s", step);
               observers.forEach(observer -> observer.observeStep(step));

@@ -20,6 +20,7 @@ record SimulatedObjectStore(RemoteService service, MemoryObjectStore content)
   @Override
   public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
     SPILL_KIND.matcher(name).results().forEach(kind -> service.countEvent(kind.group(), name));
+    service.checkWritable();
     byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
     callServer(
         "put",

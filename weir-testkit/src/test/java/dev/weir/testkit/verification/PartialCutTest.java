@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -189,6 +190,49 @@ final class PartialCutTest {
           long epoch = run.getJobStatus().epoch();
           run.cluster.getService("objects").startOutage(run.getLeaderName(), PERMANENT_NANOS);
           run.waitForOutputAfterEpoch(epoch);
+        });
+  }
+
+  @Test
+  void replacesLeaderWhoseWritesAloneFail() {
+    runSeeds(
+        1,
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          run.cluster.getService("objects").startWriteOutage(run.getLeaderName());
+          assertThat(
+                  run.loop.waitUntil(
+                      () -> run.getJobStatus().epoch() > epoch, Duration.ofSeconds(45)))
+              .isTrue();
+          run.waitForOutputAfterEpoch(epoch);
+        });
+  }
+
+  @Test
+  void movesTasksOffWorkerWhoseWritesAloneFail() {
+    runSeeds(
+        1,
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          run.cluster.getService("objects").startWriteOutage("worker1");
+          run.waitForOutputAfterEpoch(epoch);
+          run.assertExcluded("worker1");
+          run.loop.sleepFor(OBSERVATION_TIME.toNanos());
+          assertThat(run.countTasks("worker1")).isZero();
+        });
+  }
+
+  @Test
+  void keepsEpochAndLeaderWhileWritesFailForAll() {
+    runSeeds(
+        1,
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          List<String> nodes = Stream.concat(COORDINATORS.stream(), WORKERS.stream()).toList();
+          nodes.forEach(run.cluster.getService("objects")::startWriteOutage);
+          run.loop.sleepFor(Duration.ofSeconds(30).toNanos());
+          assertThat(run.getJobStatus().message()).contains("has confirmed no write");
+          assertThat(run.getJobStatus().epoch()).isEqualTo(epoch);
         });
   }
 

@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
 public final class LeaderStoreCheck {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderStoreCheck.class);
 
+  /** Each probe holds a thread, which a hung mount never releases. */
+  private static final int MAX_ACTIVE_PROBE_COUNT = 64;
+
   private final LeaderContext context;
 
   /** The workers that have passed each round since the leader's last success. */
@@ -30,6 +33,7 @@ public final class LeaderStoreCheck {
   private boolean hasPassed = true;
   private long roundNumber;
   private int failedRoundCount;
+  private int activeProbeCount;
   private int tickCount;
 
   public LeaderStoreCheck(LeaderContext context) {
@@ -54,15 +58,26 @@ public final class LeaderStoreCheck {
       controls.addAll(context.workers().selectControls(List.of(), roundNumber));
     Command probe = new Command.ProbeStore(++roundNumber);
     controls.forEach(worker -> worker.sendCommand(probe));
+    // A write costs more, so it is probed only while the leader's own requests do not succeed.
+    boolean probesWrites = !hasPassed || context.platform().objects().findOutage().isPresent();
     hasPassed = false;
+    if (activeProbeCount >= MAX_ACTIVE_PROBE_COUNT) return;
+    activeProbeCount++;
     context
         .loop()
         .runBlocking(
-            () -> StoreProbe.probeStore(context.platform().objects()),
+            () ->
+                probesWrites
+                    ? StoreProbe.probeWrites(context.platform())
+                    : StoreProbe.probeStore(context.platform().objects()),
             _ -> {
+              activeProbeCount--;
               hasPassed = true;
               failedRoundCount = 0;
             },
-            failure -> LOG.debug("Cannot reach the snapshot store", failure));
+            failure -> {
+              activeProbeCount--;
+              LOG.debug("Cannot reach the snapshot store", failure);
+            });
   }
 }
