@@ -21,18 +21,27 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * One connection to each other worker, shared by all jobs and kept across recoveries. Thread-safe.
  * The worker with the lower instance id connects. Each side acknowledges the frames that it
- * received, so a link that loses frames in one direction is noticed and an idle link costs nothing.
+ * received, so a link that loses frames in one direction is noticed. A frame that is still arriving
+ * counts as progress at both ends.
  */
 public final class PeerLinks implements ConnectionListener {
   private static final byte HELLO = 1;
   private static final byte DATA = 2;
   private static final byte ACKNOWLEDGEMENT = 3;
   private static final byte OUTPUT = 4;
+
+  /** Needs an acknowledgement, and so shows whether the peer has closed an idle link unnoticed. */
+  private static final byte KEEPALIVE = 5;
+
+  /** An acknowledgement which also says that a part of the next frame has arrived. */
+  private static final byte PROGRESS = 6;
+
   private static final int HEADER_BYTES = 1 + Long.BYTES;
 
   /** Above a short checkpoint interval, so that the next barrier carries the acknowledgement. */
   private static final int ACKNOWLEDGEMENT_TICKS = Timeouts.countTicks(Duration.ofMillis(1250));
 
+  private static final int KEEPALIVE_TICKS = Timeouts.countTicks(Duration.ofSeconds(5));
   private static final int UNUSED_TICKS = Timeouts.countTicks(Duration.ofMinutes(10));
 
   /** Receives link events on network threads. */
@@ -120,7 +129,7 @@ public final class PeerLinks implements ConnectionListener {
       return;
     }
     Link link = linksByConnection.get(connection);
-    if (link == null || frame[0] < DATA || frame[0] > OUTPUT) {
+    if (link == null || frame[0] < DATA || frame[0] > PROGRESS) {
       throw new IllegalArgumentException("Unexpected frame type " + frame[0]);
     }
     link.recordFrame(frame);
@@ -183,6 +192,8 @@ public final class PeerLinks implements ConnectionListener {
     private long reportedCount;
     private int unreportedTickCount;
     private int stalledTickCount;
+    private int ticksSinceFrame;
+    private long receivedByteCount;
 
     Link(String peerId, Connection connection) {
       this.peerId = peerId;
@@ -198,18 +209,24 @@ public final class PeerLinks implements ConnectionListener {
               .putLong(receivedCount)
               .flip());
       parts.addAll(body);
-      if (type != ACKNOWLEDGEMENT) sentCount++;
+      if (isCounted(type)) sentCount++;
       reportedCount = receivedCount;
       unreportedTickCount = 0;
       connection.sendFrame(parts);
     }
 
     synchronized void recordFrame(byte[] frame) {
-      if (frame[0] != ACKNOWLEDGEMENT) receivedCount++;
+      if (isCounted(frame[0])) receivedCount++;
+      ticksSinceFrame = 0;
+      if (frame[0] == PROGRESS) stalledTickCount = 0;
       long peerReceivedCount = LittleEndian.getLong(frame, 1);
       // A HELLO acknowledges nothing, but the time of the TLS handshake before it is no stall.
       if (peerReceivedCount > acknowledgedCount || frame[0] == HELLO) stalledTickCount = 0;
       acknowledgedCount = peerReceivedCount;
+    }
+
+    private static boolean isCounted(byte type) {
+      return type != ACKNOWLEDGEMENT && type != PROGRESS;
     }
 
     synchronized boolean isStalled() {
@@ -218,6 +235,14 @@ public final class PeerLinks implements ConnectionListener {
 
     /** Counts one tick, and returns false if the link is dead. */
     synchronized boolean checkProgress() {
+      long previousByteCount = receivedByteCount;
+      receivedByteCount = connection.getReceivedByteCount();
+      if (++ticksSinceFrame > 1 && isUp && receivedByteCount > previousByteCount) {
+        stalledTickCount = 0; // The peer's acknowledgements are queued behind that frame.
+        sendFrame(PROGRESS, List.of());
+      } else if (ticksSinceFrame > KEEPALIVE_TICKS && acknowledgedCount == sentCount) {
+        sendFrame(KEEPALIVE, List.of());
+      }
       if (reportedCount < receivedCount && ++unreportedTickCount >= ACKNOWLEDGEMENT_TICKS)
         sendFrame(ACKNOWLEDGEMENT, List.of());
       return acknowledgedCount == sentCount || ++stalledTickCount <= Timeouts.CONNECTION_TICKS;

@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +49,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final FrameQueue outgoingFrames = new FrameQueue();
   private final FrameReader frameReader = new FrameReader();
   private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
+  private final AtomicLong receivedByteCount = new AtomicLong();
   private volatile boolean isClosed;
   private boolean isAuthenticated;
   private @Nullable Channel channel;
@@ -83,6 +85,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public boolean isLoopback() {
     return isLoopback;
+  }
+
+  @Override
+  public long getReceivedByteCount() {
+    return receivedByteCount.get();
   }
 
   @Override
@@ -162,6 +169,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
     ByteBuf input = (ByteBuf) message;
+    receivedByteCount.addAndGet(input.readableBytes());
     try {
       byte[] frame;
       while (isAuthenticated && !isClosed && (frame = frameReader.readFrame(input)) != null) {

@@ -23,6 +23,11 @@ public interface Connection {
     return false;
   }
 
+  /** Returns the bytes that have arrived, also those of an incomplete frame, or 0 if unknown. */
+  default long getReceivedByteCount() {
+    return 0;
+  }
+
   /** Closes the connection. Queued frames may be lost. Both listeners are told. */
   void close();
 }
