@@ -155,6 +155,20 @@ public record JobRecord(
         origin);
   }
 
+  public JobRecord withEpochsSkipped(int count) {
+    return new JobRecord(
+        name,
+        id,
+        term,
+        epoch + count,
+        workerCount,
+        configuration,
+        goal,
+        checkpoints,
+        shares,
+        origin);
+  }
+
   public JobRecord withWorkerCount(int newWorkerCount) {
     return new JobRecord(
         name, id, term, epoch, newWorkerCount, configuration, goal, checkpoints, shares, origin);

@@ -124,10 +124,12 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   private void handleLeaderRecord(LeaderRecord record) {
     leaderRecord = record;
     if (leader != null && leader.getTerm() != record.term()) endTerm();
+    if (leader != null) leader.recordConfirmation();
     if (!election.isSelf(record) || record.term() <= lastLedTerm) return;
     LOG.info("Coordinator {} is the leader of term {}", settings.name(), record.term());
     lastLedTerm = record.term();
     leader = new Leader(platform, settings, record.term(), loop, staleWrites, this::handleFenced);
+    leader.recordConfirmation();
     leader.start(
         Timeouts.TICK.multipliedBy(standbyConnection.getUnreachableTickCount()),
         election.isHandedOver(record.term()));
@@ -164,7 +166,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   public CompletableFuture<ClusterStatus> getStatus() {
     return CompletableFuture.supplyAsync(
         () -> {
-          if (leader != null && leader.awaitJobsLoaded().isDone())
+          if (leader != null && leader.awaitJobsLoaded().isDone() && !leader.mayBeReplaced())
             return leader.buildStatus(describeSelf(true), election.findOutage());
           List<ClusterStatus.CoordinatorStatus> coordinators =
               new ArrayList<>(List.of(describeSelf(false)));
@@ -255,7 +257,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
           var _ =
               current
                   .awaitJobsLoaded()
-                  .thenCompose(_ -> operation.apply(current))
+                  .thenCompose(_ -> runConfirmed(current, operation))
                   .whenComplete(
                       (value, failure) -> {
                         pendingRequests.remove(result);
@@ -276,6 +278,36 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                       });
         });
     return result;
+  }
+
+  /**
+   * Withholds the outcome until the metadata store has confirmed the term. A refusal, a read or a
+   * request that changes nothing is answered from memory, so no write would fence it.
+   */
+  private <T> CompletableFuture<T> runConfirmed(
+      Leader current, Function<Leader, CompletableFuture<T>> operation) {
+    CompletableFuture<T> outcome =
+        CompletableFuture.completedFuture(current).thenCompose(operation);
+    CompletableFuture<Void> confirmation = new CompletableFuture<>();
+    confirmTerm(current, confirmation);
+    return confirmation.thenCompose(_ -> outcome);
+  }
+
+  private void confirmTerm(Leader current, CompletableFuture<Void> confirmation) {
+    if (!current.equals(leader) || current.mayBeReplaced()) {
+      confirmation.completeExceptionally(createNotLeaderException());
+      return;
+    }
+    Runnable retry =
+        () -> loop.scheduleEvent(Timeouts.TICK, () -> confirmTerm(current, confirmation));
+    loop.runBlocking(
+        () -> LeaderRecord.readLeader(platform.metadata()).filter(election::isSelf),
+        record -> {
+          if (record.isPresent() && record.get().term() == current.getTerm())
+            confirmation.complete(null);
+          else retry.run();
+        },
+        _ -> retry.run());
   }
 
   private ClusterStatus.CoordinatorStatus describeSelf(boolean isLeader) {

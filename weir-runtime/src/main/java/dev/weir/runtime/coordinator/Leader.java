@@ -55,7 +55,13 @@ final class Leader {
   /** How long no further worker must have connected, before the leader counts as short of them. */
   private static final int SHORTAGE_TICKS = Timeouts.countTicks(Duration.ofSeconds(5));
 
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
+
+  /** For this long after the start of a term, a healthy worker may still be connecting. */
+  private static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(10);
+
   private final LeaderContext context;
+  private final long startNanos;
   private final Retrier retrier;
   private final LeaderStoreCheck storeCheck;
   private final ProcessHistory processHistory;
@@ -66,6 +72,8 @@ final class Leader {
   private final CompletableFuture<Void> jobsLoaded = new CompletableFuture<>();
   private final Map<String, Long> startEventNanos = new LinkedHashMap<>();
   private boolean isHandover;
+  private long confirmationNanos;
+  private long confirmedLossCount;
   private int shortageTickCount;
   private int workerCount;
 
@@ -81,17 +89,39 @@ final class Leader {
             platform.scheduler(),
             staleWrites,
             (worker, cause) ->
-                jobsByName.values().forEach(job -> job.handleWorkerLoss(worker, cause)));
+                jobsByName.values().forEach(job -> job.handleWorkerLoss(worker, cause)),
+            this::postReport);
     context =
         new LeaderContext(
             platform, settings, term, loop.createScope(), workers, staleWrites, fenceHandler);
+    startNanos = context.getNanos();
     retrier = new Retrier(platform.scheduler());
     storeCheck = new LeaderStoreCheck(context);
     processHistory = new ProcessHistory(context);
   }
 
+  private void postReport(Connection connection, Report report) {
+    context.loop().execute(() -> handleReport(connection, report));
+  }
+
   long getTerm() {
     return context.term();
+  }
+
+  /** Records that the metadata store has just named this term as the current one. */
+  void recordConfirmation() {
+    confirmationNanos = context.getNanos();
+    confirmedLossCount = context.workers().getLossCount();
+  }
+
+  /**
+   * Returns whether nothing confirms this term any more. Workers and standbys follow the highest
+   * term, so during an outage of the metadata store they confirm it for as long as all of them
+   * stay.
+   */
+  boolean mayBeReplaced() {
+    return context.getMillisSince(confirmationNanos) > CONFIRMATION_TIMEOUT.toMillis()
+        && context.workers().getLossCount() != confirmedLossCount;
   }
 
   /** Completes once every job that existed at the start of the term is claimed. */
@@ -240,6 +270,7 @@ final class Leader {
           context.workers().addStandby(connection, hello.coordinator());
       case Report.Pong _ -> {
         if (worker != null) context.workers().recordPong(worker);
+        else context.workers().recordStandbyPong(connection);
       }
       case Report.Heartbeat heartbeat when worker != null -> {
         boolean wasResponsive = worker.isResponsive();
@@ -361,7 +392,19 @@ final class Leader {
     return new JobOperations(job);
   }
 
+  /** Refuses only when the workers have had time to connect to this leader. */
   CompletableFuture<Void> drainWorker(String name) {
+    try {
+      return startDrain(name);
+    } catch (RequestException refusal) {
+      if (context.getMillisSince(startNanos) >= RECONNECTION_TIMEOUT.toMillis()) throw refusal;
+      CompletableFuture<Void> delay = new CompletableFuture<>();
+      context.loop().scheduleEvent(Timeouts.TICK, () -> delay.complete(null));
+      return delay.thenCompose(_ -> drainWorker(name));
+    }
+  }
+
+  private CompletableFuture<Void> startDrain(String name) {
     List<WorkerSession> workers = context.workers().listResponsive();
     WorkerSession worker =
         workers.stream()

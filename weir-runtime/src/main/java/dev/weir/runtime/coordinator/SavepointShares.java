@@ -5,6 +5,7 @@ import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.job.JobController;
 import dev.weir.runtime.coordinator.job.JobOperations;
+import dev.weir.runtime.coordinator.job.RecordLimit;
 import dev.weir.runtime.protocol.Command;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -42,6 +43,7 @@ final class SavepointShares {
     // A job with state never starts from a savepoint: the submission is a repetition, or refused.
     if (getRecord(fork).configuration() != null) return operations.submitJob(submission, origin);
     JobRecord.Share share = new JobRecord.Share(submission.name(), origin.manifests().getFirst());
+    RecordLimit.checkRequest(getRecord(parent).withShare(share));
     CompletableFuture<Void> written = new CompletableFuture<>();
     submittedForkNames.add(share.jobName());
     parent

@@ -36,9 +36,6 @@ import org.jspecify.annotations.Nullable;
  * fails. An ensemble restored from a backup would hand out epochs a second time.
  */
 public final class ZooKeeperMetadataStore implements MetadataStore {
-  /** Leaves room for the path within ZooKeeper's default packet limit of 1 MiB. */
-  public static final int MAX_VALUE_BYTES = 1_000_000;
-
   private static final String DEFAULT_ROOT = "/weir";
   private static final String VALUE_NODE = "@value";
   private static final String SERVER_PATTERN = "(?:[\\w.-]+|\\[[\\p{XDigit}:]+])(?::\\d{1,5})?";

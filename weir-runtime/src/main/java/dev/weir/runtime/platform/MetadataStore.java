@@ -13,6 +13,9 @@ public interface MetadataStore extends AutoCloseable {
   /** The {@code expectedVersion} that creates a key. */
   long ABSENT = -1;
 
+  /** The longest value. It leaves room for the path in ZooKeeper's default packet of 1 MiB. */
+  int MAX_VALUE_BYTES = 1_000_000;
+
   /** A value and its version. The first version is 0, and each write adds 1. */
   @SuppressWarnings("ArrayRecordComponent")
   record Entry(byte[] value, long version) {}

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param blockedChannel the channel that was last out of credit in the most back-pressured task, or
  *     empty
  * @param checkpointProgress a number that changes while the worker advances toward its
- *     acknowledgement of the triggered checkpoint
+ *     acknowledgement of the triggered checkpoint, or toward the end of its restore
  * @param input null until the worker has created its tasks
  */
 public record AttemptMetrics(

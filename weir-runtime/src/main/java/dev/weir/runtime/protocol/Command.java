@@ -153,8 +153,11 @@ public sealed interface Command {
   /** Checks that the output is not ahead of {@code checkpoints}. */
   record CheckOutput(AttemptId attempt, CheckpointLog checkpoints) implements AttemptCommand {}
 
-  /** Starts a checkpoint. Staged output up to {@code publishedCheckpoint} is no longer needed. */
-  record Trigger(AttemptId attempt, long checkpoint, long publishedCheckpoint)
+  /**
+   * Starts a checkpoint. Staged output up to {@code publishedCheckpoint} is no longer needed. If
+   * {@code isLast}, the sources read nothing after the barrier.
+   */
+  record Trigger(AttemptId attempt, long checkpoint, long publishedCheckpoint, boolean isLast)
       implements AttemptCommand {}
 
   /** Checks that the input is still that of {@code sources}, and looks for new partitions. */

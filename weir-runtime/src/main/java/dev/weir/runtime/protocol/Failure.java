@@ -9,14 +9,19 @@ import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Why an action failed.
  *
- * @param haltCount the job halts when the same message occurs this often with no checkpoint saved
- *     in between; 0 means never
+ * @param haltCount the job halts when the same message occurs this often before a saved checkpoint
+ *     has passed the failure; 0 means never
+ * @param position the record that was being processed, or null
  */
-public record Failure(String message, int haltCount) {
+public record Failure(String message, int haltCount, @Nullable Position position) {
+  /** An input record. The partition may be one of any source. */
+  public record Position(int partition, long offset) {}
+
   private static final int MAX_MESSAGE_LENGTH = 2000;
   private static final int CODE_HALT_COUNT = 3;
   private static final int RECORD_IO_HALT_COUNT = 12;
@@ -24,6 +29,14 @@ public record Failure(String message, int haltCount) {
   public Failure {
     message =
         message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)).replaceAll("\\R", " ");
+  }
+
+  public Failure(String message, int haltCount) {
+    this(message, haltCount, null);
+  }
+
+  public Failure withPosition(int partition, long offset) {
+    return new Failure(message, haltCount, new Position(partition, offset));
   }
 
   /**

@@ -81,7 +81,13 @@ public final class LeaderConnection {
 
   /** Sends {@code report}, or drops it if there is no leader. */
   public void sendReport(Report report) {
-    if (connection != null) connection.sendFrame(MessageCodec.REPORTS.encodeMessage(report));
+    if (connection == null) return;
+    try {
+      connection.sendFrame(MessageCodec.REPORTS.encodeMessage(report));
+    } catch (MessageTooLargeException exception) {
+      LOG.warn("{}", exception.getMessage());
+      exception.createFailureReport(report).ifPresent(this::sendReport);
+    }
   }
 
   /** Returns the ticks since the latest leader was last heard. Any thread may call it. */

@@ -2,7 +2,13 @@ package dev.weir.runtime.protocol;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.weir.runtime.checkpoint.RecordJson;
+import dev.weir.runtime.platform.Transport;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -13,6 +19,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 
 /**
  * Encodes the records of one sealed interface as the protocol version, the record's name and JSON.
@@ -20,6 +29,11 @@ import java.util.TreeSet;
 public final class MessageCodec<T> {
   /** Starts every message. It is a checksum of the names and types in all messages. */
   public static final String VERSION_PREFIX = computeVersion() + " ";
+
+  /** The limit before compression. Only a message that exceeds a frame is compressed. */
+  static final int MAX_MESSAGE_BYTES = 2 * Transport.MAX_FRAME_BYTES;
+
+  private static final String COMPRESSED_HEADER = VERSION_PREFIX + "deflate";
 
   /**
    * A stored document may lack components of later versions, but a message of this build may not.
@@ -86,14 +100,48 @@ public final class MessageCodec<T> {
     var _ = STRICT_MAPPER.readerFor(type);
   }
 
+  /** Throws {@link MessageTooLargeException} if no frame can hold {@code message}. */
   public byte[] encodeMessage(T message) {
-    return RecordJson.prependHeader(
-        VERSION_PREFIX + Objects.requireNonNull(message).getClass().getSimpleName(),
-        RecordJson.encodeRecord(message));
+    String type = Objects.requireNonNull(message).getClass().getSimpleName();
+    byte[] plain =
+        RecordJson.prependHeader(VERSION_PREFIX + type, RecordJson.encodeRecord(message));
+    if (plain.length <= Transport.MAX_FRAME_BYTES) return plain;
+    if (plain.length <= MAX_MESSAGE_BYTES) {
+      byte[] compressed = compressMessage(plain);
+      if (compressed.length <= Transport.MAX_FRAME_BYTES) return compressed;
+    }
+    throw new MessageTooLargeException(type, plain.length);
+  }
+
+  private static byte[] compressMessage(byte[] plain) {
+    ByteArrayOutputStream frame = new ByteArrayOutputStream();
+    frame.writeBytes(RecordJson.prependHeader(COMPRESSED_HEADER, new byte[0]));
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        OutputStream output = new DeflaterOutputStream(frame, deflater)) {
+      output.write(plain);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return frame.toByteArray();
+  }
+
+  private static byte[] decompressMessage(byte[] frame) {
+    try (InputStream input =
+        new InflaterInputStream(
+            new ByteArrayInputStream(frame, COMPRESSED_HEADER.length() + 1, frame.length))) {
+      return input.readNBytes(MAX_MESSAGE_BYTES);
+    } catch (IOException exception) {
+      throw new IllegalArgumentException(exception.getMessage(), exception);
+    }
   }
 
   /** Throws {@link IllegalArgumentException} for a malformed frame, or one of another version. */
   public T decodeMessage(byte[] frame) {
+    return decodePlainMessage(
+        RecordJson.readHeader(frame).equals(COMPRESSED_HEADER) ? decompressMessage(frame) : frame);
+  }
+
+  private T decodePlainMessage(byte[] frame) {
     String header = RecordJson.readHeader(frame);
     Class<? extends T> type = typesByHeader.get(header);
     if (type == null) {

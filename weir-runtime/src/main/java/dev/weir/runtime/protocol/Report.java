@@ -148,7 +148,12 @@ public sealed interface Report {
   /** The sink has the checkpoint, from this try or an earlier one. */
   record Published(AttemptId attempt, long tryNumber) implements PublicationReport {}
 
-  /** The try has failed, with an unknown outcome. */
-  record PublicationFailed(AttemptId attempt, long tryNumber, Failure failure)
+  /**
+   * The try has failed, with an unknown outcome.
+   *
+   * @param isEpochRefused whether the sink has refused a session to the job's current epoch
+   */
+  record PublicationFailed(
+      AttemptId attempt, long tryNumber, Failure failure, boolean isEpochRefused)
       implements PublicationReport {}
 }

@@ -52,6 +52,7 @@ public final class SinkPublisher implements SessionContext {
   private final OffsetReporter offsetReporter;
   private final EventLoop loop;
   private volatile boolean isClosed;
+  private boolean isEpochRefused;
   private @Nullable SinkSession session;
   private Optional<CommitRecord> lastCommit = Optional.empty();
   private @Nullable OpenTransaction open;
@@ -237,13 +238,17 @@ public final class SinkPublisher implements SessionContext {
           "Epoch %d was replaced by epoch %d".formatted(getEpoch(), currentEpoch));
   }
 
-  /** A sink that refuses the job's current epoch has been opened by a copy of the job's state. */
+  /**
+   * A sink that refuses the job's current epoch has been opened by a copy of the job's state, or by
+   * an epoch that the metadata store has lost.
+   */
   private SinkSession getOrOpenSession(CheckpointLog log) throws IOException {
     try {
       return getOrOpenSession();
     } catch (FencedException refusal) {
       checkEpoch();
       OutputCheck.checkNotAhead(graph.sink(), getJobId(), log);
+      isEpochRefused = true;
       throw refusal;
     }
   }
@@ -294,7 +299,9 @@ public final class SinkPublisher implements SessionContext {
         new Report.PublicationFailed(
             deployment.attempt(),
             tryNumber,
-            Failure.classifyFailure("publish to " + graph.sink().describeLocation(), thrown)));
+            Failure.classifyFailure("publish to " + graph.sink().describeLocation(), thrown),
+            isEpochRefused));
+    isEpochRefused = false;
   }
 
   private ShardWriter acquireWriter(byte[] sharedHandle) throws IOException {

@@ -20,6 +20,7 @@ public final class IntakeGate {
   private volatile long stagedLimitBytes;
   private volatile long triggerNanos;
   private volatile long triggeredCheckpoint;
+  private volatile long lastCheckpoint = Long.MAX_VALUE;
 
   public IntakeGate(long stagedLimitBytes, Runnable requestListener) {
     this.stagedLimitBytes = stagedLimitBytes;
@@ -34,6 +35,16 @@ public final class IntakeGate {
     stagedByteCounts.set((int) ((checkpoint + 1) & 1), 0);
     triggerNanos = nowNanos;
     triggeredCheckpoint = checkpoint;
+  }
+
+  /** Records, before its trigger, that the attempt ends with {@code checkpoint}. */
+  public void recordLastCheckpoint(long checkpoint) {
+    lastCheckpoint = Math.min(lastCheckpoint, checkpoint);
+  }
+
+  /** Returns whether the input ahead of the barrier of {@code checkpoint} is the next attempt's. */
+  public boolean isAfterLastCheckpoint(long checkpoint) {
+    return checkpoint > lastCheckpoint;
   }
 
   public long getRequestedCheckpoint() {

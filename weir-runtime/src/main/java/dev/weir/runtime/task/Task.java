@@ -193,6 +193,8 @@ public abstract class Task {
       failure =
           Failure.classifyOperatorFailure(
               "The operator %s failed %s".formatted(operatorName, location), cause);
+      if (first.partition() != RecordPosition.NONE)
+        failure = failure.withPosition(first.partition(), first.offset());
       if (!failure.isFatal()) LOG.warn("{}", failure.message(), cause);
     }
     environment.listener().handleFailure(failure);

@@ -16,6 +16,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.concurrent.Retrier;
@@ -53,6 +54,12 @@ import org.slf4j.LoggerFactory;
  * previous version can resume.
  */
 final class JobPreparer {
+  /**
+   * Every manifest, and some messages, hold the positions of all partitions. This is about one
+   * frame.
+   */
+  private static final int MAX_POSITION_BYTES = 34 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(JobPreparer.class);
 
   private final Platform platform;
@@ -135,6 +142,22 @@ final class JobPreparer {
     return JobScheduler.callWithClassLoader(job.classLoader(), this::createRestorePoint);
   }
 
+  /** Input that was accepted stays so, although its positions grow as it is read. */
+  private void checkInputSize(List<SourceSnapshot> sources) {
+    long partitionCount = sources.stream().mapToLong(source -> source.partitions().size()).sum();
+    if (restorePoint != null && partitionCount <= restorePoint.streamPositions().count()) return;
+    long byteCount =
+        sources.stream()
+            .flatMap(source -> source.partitions().stream())
+            .mapToLong(partition -> RecordJson.encodeRecord(partition).length)
+            .sum();
+    if (byteCount > MAX_POSITION_BYTES)
+      throw new ConfigurationException(
+          "The input has %d files or partitions, whose positions need %d MiB, and the limit is %d MiB. Combine the files, or divide them among several jobs."
+              .formatted(
+                  partitionCount, Math.ceilDiv(byteCount, 1 << 20), MAX_POSITION_BYTES >> 20));
+  }
+
   private CheckpointRef createRestorePoint() throws IOException {
     CheckpointLog log = command.job().checkpoints();
     Command.Origin origin = command.origin();
@@ -162,6 +185,7 @@ final class JobPreparer {
     List<SourceSnapshot> sources = new ArrayList<>();
     for (SourceNode<?> node : job.plan().listSources())
       sources.add(callServer(() -> discoverPartitions(node, clocks)));
+    checkInputSize(sources);
     checkNewRejections(sources, clocks);
     EventTimeUpgrade upgrade = new EventTimeUpgrade(job.plan(), clocks, sources);
     List<OperatorSnapshot> operators = new ArrayList<>();

@@ -58,6 +58,11 @@ final class RestoreMeter {
     if (--runningReadCount == 0) readMillis += getElapsedMillis() - readStartMillis;
   }
 
+  /** Returns a number that grows with each successful step. A failed read is none. */
+  synchronized long getProgress() {
+    return readByteCount + sourceMillis + stateMillis;
+  }
+
   synchronized RestoreTimings getTimings() {
     return new RestoreTimings(
         jobLoadMillis,

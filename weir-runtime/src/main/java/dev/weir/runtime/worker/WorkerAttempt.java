@@ -326,6 +326,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             trigger.checkpoint(),
             tasks.getExpectedCount(),
             this::sendReport);
+    if (trigger.isLast()) gate.recordLastCheckpoint(trigger.checkpoint());
     gate.recordTrigger(trigger.checkpoint(), context.platform().scheduler().getNanos());
     tasks.getTasks().forEach(Task::wakeUp);
   }
@@ -406,7 +407,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             outage.orElse(null),
             current.publisher().findWarning().orElse(null),
             gate.awaitsCheckpoint(),
-            objects.getStoredObjectCount());
+            phase == Phase.RESTORING ? restoreMeter.getProgress() : objects.getStoredObjectCount());
   }
 
   void cancel() {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -223,8 +224,10 @@ public final class AttemptController {
         new PendingCheckpoint(nextCheckpoint, workers.size(), job.leader().platform().scheduler());
     pendingTickCount = 0;
     trace.recordTrigger(nextCheckpoint);
+    boolean isLast = listener.isLastCheckpoint(nextCheckpoint);
     broadcastCommand(
-        new Command.Trigger(id, nextCheckpoint++, record.checkpoints().getPublishedNumber()));
+        new Command.Trigger(
+            id, nextCheckpoint++, record.checkpoints().getPublishedNumber(), isLast));
     loop.scheduleEvent(schedule.recordTrigger(job.leader().getNanos()), this::advanceProtocol);
     job.leader().observeStep(ProtocolStep.CHECKPOINT_TRIGGERED);
   }
@@ -277,20 +280,24 @@ public final class AttemptController {
                   new SavedChanges(
                       id.epoch(),
                       ref,
-                      checkpoint.listObjectChanges(job.objects().takeChanges(Set.of()))));
+                      checkpoint.listObjectChanges(job.objects().takeChanges(Set.of()))),
+                  manifest);
             });
   }
 
   public void handleTick() {
-    if (!isRunning()) return;
+    List<Long> progress = listMetrics().stream().map(AttemptMetrics::checkpointProgress).toList();
+    if (!progress.equals(checkpointProgress)) pendingTickCount = 0;
+    checkpointProgress = progress;
+    if (!isRunning()) {
+      if (savedManifest != null) pendingTickCount++;
+      return;
+    }
     advanceProtocol();
     if (++tickCount % INPUT_CHECK_TICKS == 0)
       workers
           .getFirst()
           .sendCommand(new Command.CheckInput(id, Objects.requireNonNull(savedManifest).sources()));
-    List<Long> progress = listMetrics().stream().map(AttemptMetrics::checkpointProgress).toList();
-    if (!progress.equals(checkpointProgress)) pendingTickCount = 0;
-    checkpointProgress = progress;
     if (pending != null && ++pendingTickCount > Timeouts.countTicks(CHECKPOINT_TIMEOUT)) {
       listener.handleFailure(
           new Failure(
@@ -298,6 +305,19 @@ public final class AttemptController {
                   .formatted(nextCheckpoint - 1, Durations.formatDuration(CHECKPOINT_TIMEOUT)),
               0));
     }
+  }
+
+  /** Returns the workers for whose restore the attempt waits. */
+  public List<WorkerSession> listRestoringWorkers() {
+    return IntStream.range(0, workers.size())
+        .filter(index -> !restoredWorkers.get(index))
+        .mapToObj(workers::get)
+        .toList();
+  }
+
+  /** Returns those workers if none has made progress for {@code timeout}, and otherwise none. */
+  public List<WorkerSession> listStalledRestores(Duration timeout) {
+    return pendingTickCount > Timeouts.countTicks(timeout) ? listRestoringWorkers() : List.of();
   }
 
   /** Returns the latest metrics of each worker that has sent any. */

@@ -24,11 +24,14 @@ public interface AttemptListener {
    */
   boolean isSubmissionUnsaved();
 
+  /** Returns whether a planned change will follow {@code checkpoint}, which is being triggered. */
+  boolean isLastCheckpoint(long checkpoint);
+
   /** Returns whether a planned change follows the publication of the latest checkpoint. */
   boolean isLastCheckpointSaved();
 
   /** The checkpoint is durably saved. The attempt may have ended meanwhile. */
-  void handleSaved(SavedChanges saved);
+  void handleSaved(SavedChanges saved, CheckpointManifest manifest);
 
   /** The checkpoint is durably recorded as published. The attempt may have ended meanwhile. */
   void handlePublished(long checkpoint);
@@ -37,6 +40,12 @@ public interface AttemptListener {
   void recordFailedWorker(WorkerSession worker);
 
   void handleFailure(Failure failure);
+
+  /**
+   * The output keeps refusing the job's current epoch, and is not ahead of the job. The metadata
+   * store has then lost a later epoch that had opened the output, as in a restore from a backup.
+   */
+  void handleRefusedEpoch(Failure failure);
 
   void handleBrokenLink(WorkerSession reporter, WorkerSession peer, String cause);
 

@@ -43,6 +43,9 @@ final class PublicationController {
 
   private static final Duration SLOW_PUBLICATION_TIME = Duration.ofSeconds(1);
 
+  /** A single refusal of the current epoch may be the result of a race with a stale session. */
+  private static final int MAX_REFUSAL_COUNT = 5;
+
   private enum Phase {
     IDLE,
     WAITING,
@@ -69,6 +72,7 @@ final class PublicationController {
   private long commitNanos;
   private int lastWriterIndex;
   private int failureCount;
+  private int refusalCount;
   private boolean hasPublished;
   private byte @Nullable [] sharedHandle;
   private @Nullable CheckpointManifest manifest;
@@ -167,7 +171,9 @@ final class PublicationController {
       case Report.Published _ -> recordPublished();
       case Report.PublicationFailed failed -> {
         listener.recordFailedWorker(workers.get(workerIndex));
-        scheduleRetry(failed.failure());
+        refusalCount = failed.isEpochRefused() ? refusalCount + 1 : 0;
+        if (refusalCount == MAX_REFUSAL_COUNT) listener.handleRefusedEpoch(failed.failure());
+        else scheduleRetry(failed.failure());
       }
     }
   }
@@ -231,6 +237,7 @@ final class PublicationController {
     phase = Phase.WAITING;
     hasPublished = true;
     failureCount = 0;
+    refusalCount = 0;
     outage = null;
     CheckpointRef published = job.getRecord().checkpoints().unpublished().getFirst();
     job.history().recordPublication(published.checkpoint());

@@ -72,6 +72,13 @@ final class CheckpointRequests {
         .anyMatch(request -> request.awaitsCheckpoint(checkpoint) && request.kind.takesSavepoint());
   }
 
+  /** Returns whether {@code checkpoint} will serve a request that ends the attempt. */
+  boolean awaitsLastCheckpoint(long checkpoint) {
+    return requests.stream()
+        .anyMatch(
+            request -> request.awaitsCheckpoint(checkpoint) && request.kind != Kind.SAVEPOINT);
+  }
+
   boolean awaitsCheckpoint() {
     return requests.stream().anyMatch(request -> request.checkpoint == 0);
   }

@@ -1,5 +1,6 @@
 package dev.weir.runtime.coordinator.job;
 
+import dev.weir.api.Durations;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobRecord.Goal;
@@ -27,6 +28,7 @@ import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
@@ -59,6 +61,9 @@ import org.slf4j.LoggerFactory;
 public final class JobController implements AttemptListener {
   private static final Logger LOG = LoggerFactory.getLogger(JobController.class);
 
+  private static final Duration RESTORE_TIMEOUT = Duration.ofMinutes(10);
+  private static final int MAX_EPOCH_STEP = 1024;
+
   private sealed interface Phase {}
 
   /** The record may ask for an attempt, but only a new submission continues the job. */
@@ -88,6 +93,10 @@ public final class JobController implements AttemptListener {
   private boolean isOutputChecked;
 
   private boolean isSubmissionUnsaved;
+  private Duration restoreTimeout = RESTORE_TIMEOUT;
+
+  /** The increase of the epoch at a restart. It exceeds 1 only while the output refuses epochs. */
+  private int epochStep = 1;
 
   /** Creates a controller. {@code taskCounter} gives a worker's task count over all jobs. */
   public JobController(
@@ -151,6 +160,7 @@ public final class JobController implements AttemptListener {
 
   /** Starts whatever the job's record and the cluster allow. It may be called at any time. */
   public void reconcileJob() {
+    placements.recordArrivals();
     switch (phase) {
       case Attempting(var attempt) -> attempt.advanceProtocol();
       case Preparing preparing -> {
@@ -169,10 +179,12 @@ public final class JobController implements AttemptListener {
         && isActive()
         && placements.findShortage().isEmpty()
         // Workers that fail together then cost one restore.
-        && !job.leader().workers().expectsLoss();
+        && !job.leader().workers().expectsLoss()
+        && RecordLimit.findAttemptExcess(job.getRecord()).isEmpty();
   }
 
   public void handleTick() {
+    restarts.handleTick();
     reconcileJob();
     collector.collectIfDue();
     monitor.handleTick(getAttempt().orElse(null));
@@ -195,6 +207,7 @@ public final class JobController implements AttemptListener {
     }
     getUpgrade().ifPresent(upgrade -> upgrade.advanceStep(attempt));
     attempt.handleTick();
+    getAttempt().ifPresent(this::checkRestoreProgress);
     getAttempt()
         .flatMap(supervisor::findCutLink)
         .ifPresent(
@@ -205,6 +218,20 @@ public final class JobController implements AttemptListener {
         .ifPresent(cause -> restartJob(cause, false, Duration.ZERO));
   }
 
+  /** The timeout doubles, since a worker reports no progress while it reads its local copies. */
+  private void checkRestoreProgress(AttemptController attempt) {
+    if (attempt.isRunning()) restoreTimeout = RESTORE_TIMEOUT;
+    List<WorkerSession> stalled = attempt.listStalledRestores(restoreTimeout);
+    if (stalled.isEmpty()) return;
+    String cause =
+        "The restore on worker %s has made no progress for %s"
+            .formatted(stalled.getFirst().getName(), Durations.formatDuration(restoreTimeout));
+    restoreTimeout = restoreTimeout.multipliedBy(2);
+    if (stalled.size() < job.leader().workers().listResponsive().size())
+      stalled.forEach(worker -> RestartPolicy.quarantineWorker(worker, "its restore has stalled"));
+    restartJob(cause, false, Duration.ZERO);
+  }
+
   /** Handles a report of the current attempt. */
   public void handleReport(WorkerSession worker, Report.AttemptReport report) {
     supervisor.recordReport(worker, report);
@@ -213,9 +240,10 @@ public final class JobController implements AttemptListener {
 
   private void raiseEpoch() {
     int workerCount = placements.countWorkers();
+    int skippedEpochCount = epochStep - 1;
     job.store()
         .updateRecord(
-            record -> record.withNextEpoch(workerCount),
+            record -> record.withNextEpoch(workerCount).withEpochsSkipped(skippedEpochCount),
             () -> {
               job.leader().observeStep(ProtocolStep.EPOCH_RAISED);
               if (canStartAttempt()) startAttempt();
@@ -360,10 +388,17 @@ public final class JobController implements AttemptListener {
   @Override
   public void handleFailure(Failure failure) {
     restarts
-        .recordFailure(failure)
+        .recordFailure(
+            failure, getAttempt().map(AttemptController::listSavedSources).orElse(List.of()))
         .ifPresentOrElse(
             message -> endJob(JobState.HALTED, message, () -> {}),
             () -> restartJob(failure.message(), false, restarts.countRestart()));
+  }
+
+  @Override
+  public void handleRefusedEpoch(Failure failure) {
+    epochStep = Math.min(2 * epochStep, MAX_EPOCH_STEP);
+    handleFailure(failure);
   }
 
   @Override
@@ -405,7 +440,8 @@ public final class JobController implements AttemptListener {
       return record.withGoal(new Goal(JobState.FINISHED, "All input is published.", true));
     if (kinds.contains(Kind.STOP)) return record.withGoal(createStoppedGoal(manifest.checkpoint()));
     return haltMessage.isPresent()
-        ? record.withGoal(new Goal(JobState.HALTED, haltMessage.get(), true))
+        ? record.withGoal(
+            new Goal(JobState.HALTED, RecordLimit.abbreviateMessage(haltMessage.get()), true))
         : record;
   }
 
@@ -420,6 +456,11 @@ public final class JobController implements AttemptListener {
   }
 
   @Override
+  public boolean isLastCheckpoint(long checkpoint) {
+    return requests.awaitsLastCheckpoint(checkpoint);
+  }
+
+  @Override
   public boolean isLastCheckpointSaved() {
     return requests.hasLastCheckpoint();
   }
@@ -429,11 +470,11 @@ public final class JobController implements AttemptListener {
   }
 
   @Override
-  public void handleSaved(SavedChanges saved) {
+  public void handleSaved(SavedChanges saved, CheckpointManifest manifest) {
     collector.recordSave(saved);
     isSubmissionUnsaved = false;
     isOutputChecked = true;
-    restarts.recordProgress();
+    restarts.recordSave(manifest.sources());
     requests.completeRequests(Kind.SAVEPOINT, saved.ref().checkpoint());
     if (requests.awaitsCheckpoint()) getAttempt().ifPresent(AttemptController::requestCheckpoint);
     reconcileJob();
@@ -442,6 +483,7 @@ public final class JobController implements AttemptListener {
   @Override
   public void handlePublished(long checkpoint) {
     supervisor.recordPublication();
+    epochStep = 1;
     job.manifests().evictUnneeded(job.getRecord().checkpoints());
     if (!job.getRecord().needsAttempt()) {
       endAttempt(job.getRecord().goal().state() == JobState.FINISHED);
@@ -474,9 +516,8 @@ public final class JobController implements AttemptListener {
   public JobStatus buildStatus(Optional<String> metadataOutage) {
     JobStatusBuilder builder =
         new JobStatusBuilder(job, getAttempt().orElse(null), collector, monitor);
-    if (phase instanceof Preparing)
-      return builder.buildStatus(
-          JobState.WAITING, Optional.of("A worker is checking the job's state, input and output."));
+    if (phase instanceof Preparing(var preparation, _))
+      return builder.buildStatus(JobState.WAITING, Optional.of(preparation.describeWait()));
     if (!isActive()) {
       return job.getRecord().needsAttempt()
           ? builder.buildStatus(
@@ -487,7 +528,10 @@ public final class JobController implements AttemptListener {
     if (phase instanceof Attempting(var attempt))
       return builder.buildStatus(
           attempt.isRunning() ? JobState.RUNNING : JobState.RESTORING, metadataOutage);
-    Optional<String> waitingReason = metadataOutage.or(placements::findShortage);
+    Optional<String> waitingReason =
+        metadataOutage
+            .or(placements::findShortage)
+            .or(() -> RecordLimit.findAttemptExcess(job.getRecord()));
     return builder.buildStatus(
         waitingReason.isPresent() ? JobState.WAITING : JobState.RESTORING,
         waitingReason

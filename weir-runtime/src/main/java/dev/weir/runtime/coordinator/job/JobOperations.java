@@ -64,9 +64,12 @@ public record JobOperations(JobController controller) {
   private CompletableFuture<JobRecord.Configuration> storeConfiguration(JobSubmission submission) {
     byte[] definition = JobRecord.DEFINITION_FORMAT.encodeDocument(submission.definition());
     String name = JobRecord.DEFINITION_PREFIX + ContentObjects.computeDigest(definition);
+    JobRecord.Configuration configuration =
+        new JobRecord.Configuration(name, submission.settings());
+    RecordLimit.checkRequest(getRecord().withConfiguration(configuration));
     return runBlocking(() -> storeDefinition(name, definition))
         .thenCompose(_ -> updateRecord(record -> record))
-        .thenApply(_ -> new JobRecord.Configuration(name, submission.settings()));
+        .thenApply(_ -> configuration);
   }
 
   private CompletableFuture<Void> startUpgrade(JobRecord.Configuration configuration) {
@@ -145,6 +148,7 @@ public record JobOperations(JobController controller) {
           "The job has %d savepoints, which is the limit; delete one first"
               .formatted(MAX_SAVEPOINT_COUNT));
     }
+    RecordLimit.checkRequest(getRecord());
     if (controller.isActive())
       return controller.requestCheckpoint(stopsJob ? Kind.STOP : Kind.SAVEPOINT, "");
     if (controller.getPreparation().isPresent()
@@ -205,6 +209,7 @@ public record JobOperations(JobController controller) {
     return result;
   }
 
+  /** A job that ends before its restart keeps the new parallelism, so that is no refusal. */
   public CompletableFuture<Void> rescaleJob(int parallelism) {
     JobSettings settings = getJob().getConfiguration().settings().withParallelism(parallelism);
     if (!controller.isActive())
@@ -216,12 +221,13 @@ public record JobOperations(JobController controller) {
                     new JobRecord.Configuration(
                         getJob().getConfiguration().definitionObject(), settings)))
         .thenCompose(
-            _ -> {
-              if (!controller.isActive()) throw refuseRequest("The job has ended");
-              return controller.requestCheckpoint(
-                  Kind.RESTART, "The parallelism changes to " + parallelism);
-            })
-        .thenApply(_ -> null);
+            _ ->
+                controller.isActive()
+                    ? controller
+                        .requestCheckpoint(
+                            Kind.RESTART, "The parallelism changes to " + parallelism)
+                        .handle((_, _) -> null)
+                    : CompletableFuture.completedFuture(null));
   }
 
   public CheckpointLocation locateLatestCheckpoint() {

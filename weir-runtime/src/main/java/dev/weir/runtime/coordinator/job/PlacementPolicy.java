@@ -47,6 +47,11 @@ final class PlacementPolicy {
   /** Whether no attempt has begun since the term, a submission or a shortage of workers did. */
   private boolean isColdStart = true;
 
+  /** The most workers of this cold start. One that keeps restarting raises it only once. */
+  private int peakWorkerCount = -1;
+
+  private long peakNanos;
+
   /** Creates a policy. {@code taskCounter} gives a worker's task count over all jobs. */
   PlacementPolicy(JobContext job, ToIntFunction<WorkerSession> taskCounter) {
     this.job = job;
@@ -57,6 +62,16 @@ final class PlacementPolicy {
   void recordSubmission(Optional<String> newOriginJobId) {
     originJobId = newOriginJobId;
     isColdStart = true;
+    peakWorkerCount = -1;
+  }
+
+  /** Call it whenever a worker may have become available. */
+  void recordArrivals() {
+    if (!isColdStart) return;
+    int count = workers.listResponsive().size();
+    if (count <= peakWorkerCount) return;
+    peakWorkerCount = count;
+    peakNanos = job.leader().getNanos();
   }
 
   void recordWorkerLoss() {
@@ -73,14 +88,21 @@ final class PlacementPolicy {
 
   /** Returns why no attempt can start. */
   Optional<String> findShortage() {
-    int count = workers.listUsable(getMinWorkerCount()).size();
+    List<WorkerSession> usable = workers.listUsable(getMinWorkerCount());
+    int count = usable.size();
     int neededCount = getMinWorkerCount();
     int previousCount = job.getRecord().workerCount();
+    // A drained worker is the last resort only when no other one arrives.
+    int undrainedCount = (int) usable.stream().filter(worker -> !worker.isDraining()).count();
+    Duration timeout =
+        2 * undrainedCount < previousCount ? MINORITY_ARRIVAL_TIMEOUT : ARRIVAL_TIMEOUT;
     if (isColdStart
         && job.leader().settings().resumesJobs()
-        && workers.hasGrownWithin(
-            2 * count < previousCount ? MINORITY_ARRIVAL_TIMEOUT : ARRIVAL_TIMEOUT))
+        && workers.hasGrownWithin(timeout)
+        && job.leader().getMillisSince(peakNanos) < timeout.toMillis()) {
+      count = undrainedCount;
       neededCount = Math.max(neededCount, previousCount);
+    }
     return count >= neededCount
         ? Optional.empty()
         : Optional.of(
@@ -128,6 +150,7 @@ final class PlacementPolicy {
     lastWorkers = Set.copyOf(assignment.placement().workers());
     originJobId = Optional.empty();
     isColdStart = false;
+    peakWorkerCount = -1;
     return assignment;
   }
 

@@ -7,11 +7,14 @@ import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.Command;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * accepted or refused it.
  */
 public final class Preparation {
+  private static final Duration ANSWER_TIMEOUT = Duration.ofMinutes(2);
+
   enum Kind {
     SUBMISSION,
     /** A submission that replaces the configuration of a running job. */
@@ -32,8 +37,11 @@ public final class Preparation {
   private final boolean allowsNewParameters;
   private final Command.@Nullable Origin origin;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
-  private @Nullable WorkerSession worker;
-  private String requestId = "";
+
+  /** The unanswered requests, oldest first. The first answer to any of them counts. */
+  private final SequencedMap<WorkerSession, String> requestIdsByWorker = new LinkedHashMap<>();
+
+  private long lastRequestNanos;
 
   private Preparation(
       JobRecord.Configuration configuration,
@@ -107,19 +115,28 @@ public final class Preparation {
   }
 
   /**
-   * Sends the request, unless a responsive worker has it already. With {@code trialManifest}, the
-   * worker only checks.
+   * Sends the request, unless a responsive worker has got it within the timeout. A worker that is
+   * only slow continues, and may still answer first. With {@code trialManifest}, it only checks.
    */
   void ensureSent(JobContext job, @Nullable CheckpointManifest trialManifest) {
-    List<WorkerSession> candidates = job.leader().workers().listResponsive();
-    if (worker != null || candidates.isEmpty()) return;
+    if (!requestIdsByWorker.isEmpty()
+        && job.leader().getMillisSince(lastRequestNanos)
+            < ANSWER_TIMEOUT.toMillis() * requestIdsByWorker.size()) return;
+    List<WorkerSession> candidates =
+        job.leader().workers().listResponsive().stream()
+            .filter(candidate -> !requestIdsByWorker.containsKey(candidate))
+            .toList();
+    if (candidates.isEmpty()) return;
+    lastRequestNanos = job.leader().getNanos();
+    requestIdsByWorker.keySet().forEach(late -> late.recordFailedPreparation(lastRequestNanos));
     // A worker that is cut off from a server must not get two requests in a row.
-    worker =
+    WorkerSession worker =
         Collections.min(
             candidates,
             Comparator.comparingLong(WorkerSession::getFailedPreparationNanos)
                 .thenComparing(candidate -> !candidate.isPreferred()));
-    requestId = job.leader().platform().scheduler().createUniqueId();
+    String requestId = job.leader().platform().scheduler().createUniqueId();
+    requestIdsByWorker.put(worker, requestId);
     worker.sendCommand(
         new Command.Prepare(
             requestId,
@@ -132,12 +149,17 @@ public final class Preparation {
   }
 
   boolean hasRequestId(String id) {
-    return requestId.equals(id);
+    return requestIdsByWorker.containsValue(id);
+  }
+
+  String describeWait() {
+    return requestIdsByWorker.isEmpty()
+        ? "The job waits for a worker that checks its state, input and output."
+        : "Worker %s is checking the job's state, input and output."
+            .formatted(requestIdsByWorker.lastEntry().getKey().getName());
   }
 
   void handleWorkerLoss(WorkerSession lostWorker) {
-    if (!lostWorker.equals(worker)) return;
-    worker = null;
-    requestId = "";
+    requestIdsByWorker.remove(lostWorker);
   }
 }

@@ -94,7 +94,8 @@ final class Upgrade {
   }
 
   void handlePrepareFailed(Report.PrepareFailed report) {
-    if (trial.hasRequestId(report.requestId())) refuseRequest(report.failure().message());
+    if (step == Step.CHECKING && trial.hasRequestId(report.requestId()))
+      refuseRequest(report.failure().message());
   }
 
   void handleWorkerLoss(WorkerSession worker) {

@@ -1,8 +1,10 @@
 package dev.weir.runtime.coordinator.membership;
 
 import dev.weir.api.Durations;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.concurrent.Backoff;
 import dev.weir.runtime.protocol.Failure;
+import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,12 +12,13 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides, from the failures since the last saved checkpoint, when a job restarts, when it halts,
- * and which worker causes broken links.
+ * Decides, from the failures that no saved checkpoint has passed, when a job restarts and when it
+ * halts, and from the recent broken links, which worker causes them.
  */
 public final class RestartPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(RestartPolicy.class);
@@ -23,17 +26,31 @@ public final class RestartPolicy {
   static final Duration QUARANTINE = Duration.ofMinutes(5);
   private static final int MAX_HISTORY_SIZE = 100;
 
-  private final Deque<String> failureMessages = new ArrayDeque<>();
-  private final List<LinkCheck.Link> brokenLinks = new ArrayList<>();
+  /** An attempt that still saves checkpoints this long after its first one is stable. */
+  private static final int STABILITY_TICKS = Timeouts.countTicks(Duration.ofMinutes(1));
+
+  private record BrokenLink(LinkCheck.Link link, long expiryTickCount) {}
+
+  private final Deque<FailurePoint> failures = new ArrayDeque<>();
+  private final List<BrokenLink> brokenLinks = new ArrayList<>();
+  private @Nullable FailurePoint latestFailure;
+  private long tickCount;
+  private long stableTickCount = Long.MAX_VALUE;
   private List<WorkerSession> quarantinedAtStart = List.of();
   private int restartCount;
 
-  /** Records a failure, and returns the message with which the job must halt, if it must. */
-  public Optional<String> recordFailure(Failure failure) {
+  /**
+   * Records a failure after the checkpoint with {@code savedSources}, and returns the message with
+   * which the job must halt, if it must.
+   */
+  public Optional<String> recordFailure(Failure failure, List<SourceSnapshot> savedSources) {
     if (failure.isFatal()) return Optional.of(failure.message());
+    latestFailure = FailurePoint.createPoint(failure, savedSources);
     if (failure.haltCount() == 0) return Optional.empty();
-    if (failureMessages.size() == MAX_HISTORY_SIZE) failureMessages.removeFirst();
-    failureMessages.addLast(failure.message());
+    if (failures.size() == MAX_HISTORY_SIZE) failures.removeFirst();
+    failures.addLast(latestFailure);
+    List<String> failureMessages =
+        failures.stream().map(point -> point.failure().message()).toList();
     // A message that differs each time, such as one with an object's address, fills the history.
     boolean isRecurring =
         Collections.frequency(failureMessages, failure.message()) >= failure.haltCount()
@@ -44,6 +61,7 @@ public final class RestartPolicy {
   }
 
   public void recordAttempt(List<WorkerSession> workers) {
+    stableTickCount = Long.MAX_VALUE;
     quarantinedAtStart = workers.stream().filter(WorkerSession::isQuarantined).toList();
   }
 
@@ -66,20 +84,27 @@ public final class RestartPolicy {
         return;
       }
     }
-    brokenLinks.add(new LinkCheck.Link(reporter, peer));
+    brokenLinks.add(
+        new BrokenLink(
+            new LinkCheck.Link(reporter, peer), tickCount + Timeouts.countTicks(QUARANTINE)));
     WorkerSession suspect = countBrokenLinks(reporter) > countBrokenLinks(peer) ? reporter : peer;
     if (countBrokenLinks(suspect) < 2) return;
-    LOG.warn(
-        "Worker {} gets no tasks for {}, because its links keep failing",
-        suspect.getName(),
-        Durations.formatDuration(QUARANTINE));
-    suspect.startQuarantine(QUARANTINE);
+    quarantineWorker(suspect, "its links keep failing");
     forgetWorker(suspect);
+  }
+
+  public static void quarantineWorker(WorkerSession worker, String cause) {
+    LOG.warn(
+        "Worker {} gets no tasks for {}, because {}",
+        worker.getName(),
+        Durations.formatDuration(QUARANTINE),
+        cause);
+    worker.startQuarantine(QUARANTINE);
   }
 
   /** Forgets the broken links that the loss of {@code worker} explains. */
   public void forgetWorker(WorkerSession worker) {
-    brokenLinks.removeIf(link -> link.involvesWorker(worker));
+    brokenLinks.removeIf(broken -> broken.link().involvesWorker(worker));
   }
 
   /** Counts a restart after a failure of the job itself, and returns its delay. */
@@ -87,13 +112,32 @@ public final class RestartPolicy {
     return Backoff.computeDelay(++restartCount, MAX_DELAY);
   }
 
+  /** A link may break only under load, so time and not a save shows that it works. */
+  public void handleTick() {
+    tickCount++;
+    brokenLinks.removeIf(broken -> broken.expiryTickCount() <= tickCount);
+  }
+
+  /** Forgets the failures that the saved checkpoint with {@code sources} has passed. */
+  public void recordSave(List<SourceSnapshot> sources) {
+    stableTickCount = Math.min(stableTickCount, tickCount + STABILITY_TICKS);
+    boolean isStable = tickCount >= stableTickCount;
+    failures.removeIf(point -> point.isPassedBy(sources, isStable));
+    if (latestFailure != null && latestFailure.isPassedBy(sources, isStable)) {
+      latestFailure = null;
+      restartCount = 0;
+    }
+  }
+
+  /** Forgets all failures, because an operator may have removed their cause. */
   public void recordProgress() {
-    failureMessages.clear();
+    failures.clear();
+    latestFailure = null;
     brokenLinks.clear();
     restartCount = 0;
   }
 
   private long countBrokenLinks(WorkerSession worker) {
-    return brokenLinks.stream().filter(link -> link.involvesWorker(worker)).count();
+    return brokenLinks.stream().filter(broken -> broken.link().involvesWorker(worker)).count();
   }
 }

@@ -39,11 +39,14 @@ public final class WorkerRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerRegistry.class);
   private static final int REMOVAL_TICKS = Timeouts.countTicks(Duration.ofMinutes(1));
   private static final int JOB_ANNOUNCEMENT_TICKS = Timeouts.countTicks(Duration.ofSeconds(4));
+  private static final int STANDBY_SILENCE_TICKS = Timeouts.countTicks(Duration.ofSeconds(5));
   private static final int MAX_CONTROL_COUNT = 3;
 
   private final Scheduler scheduler;
   private final StaleWriteCounter staleWrites;
   private final BiConsumer<WorkerSession, String> lossHandler;
+  private final BiConsumer<Connection, Report> sendFailureHandler;
+  private final Map<Connection, Integer> pongTickCountsByStandby = new HashMap<>();
   private final NavigableMap<String, WorkerSession> sessionsByName = new TreeMap<>();
   private final Map<Connection, WorkerSession> sessionsByConnection = new HashMap<>();
   private final Map<Connection, ClusterStatus.CoordinatorStatus> standbys = new LinkedHashMap<>();
@@ -55,11 +58,14 @@ public final class WorkerRegistry {
 
   private int tickCount;
   private int lastJoinTickCount;
+  private long lossCount;
 
   public WorkerRegistry(
       Scheduler scheduler,
       StaleWriteCounter staleWrites,
-      BiConsumer<WorkerSession, String> lossHandler) {
+      BiConsumer<WorkerSession, String> lossHandler,
+      BiConsumer<Connection, Report> sendFailureHandler) {
+    this.sendFailureHandler = sendFailureHandler;
     this.scheduler = scheduler;
     this.staleWrites = staleWrites;
     this.lossHandler = lossHandler;
@@ -113,6 +119,11 @@ public final class WorkerRegistry {
     return tickCount - lastJoinTickCount < Timeouts.countTicks(duration);
   }
 
+  /** Returns how often a worker or a standby has disconnected or become silent in this term. */
+  public long getLossCount() {
+    return lossCount;
+  }
+
   int getTimeoutTickCount() {
     return timeout.getTickCount();
   }
@@ -156,7 +167,9 @@ public final class WorkerRegistry {
       return;
     }
     if (previous != null) removeConnection(previous.getConnection(), "it reconnected");
-    WorkerSession session = new WorkerSession(connection, hello);
+    WorkerSession session =
+        new WorkerSession(
+            connection, hello, report -> sendFailureHandler.accept(connection, report));
     sessionsByName.put(session.getName(), session);
     sessionsByConnection.put(connection, session);
     lastJoinTickCount = tickCount;
@@ -170,6 +183,10 @@ public final class WorkerRegistry {
     sessionsByName
         .values()
         .forEach(session -> session.sendCommand(new Command.WatchStandby(standby)));
+  }
+
+  public void recordStandbyPong(Connection connection) {
+    if (standbys.containsKey(connection)) pongTickCountsByStandby.put(connection, tickCount);
   }
 
   public void recordPong(WorkerSession session) {
@@ -197,7 +214,7 @@ public final class WorkerRegistry {
 
   public void removeConnection(Connection connection, String cause) {
     connection.close();
-    standbys.remove(connection);
+    if (standbys.remove(connection) != null) lossCount++;
     WorkerSession session = sessionsByConnection.remove(connection);
     if (session == null) return;
     sessionsByName.remove(session.getName());
@@ -208,6 +225,9 @@ public final class WorkerRegistry {
     tickCount++;
     timeout.countTick();
     standbys.keySet().forEach(connection -> connection.sendFrame(WorkerSession.PING));
+    if (pongTickCountsByStandby
+        .values()
+        .removeIf(pongTickCount -> tickCount - pongTickCount > STANDBY_SILENCE_TICKS)) lossCount++;
     sessionsByName.values().forEach(WorkerSession::countTick);
     // A delay that all workers share is the leader's own, and no other worker could do better.
     var _ =
@@ -303,6 +323,7 @@ public final class WorkerRegistry {
   private void reportLoss(WorkerSession session, String cause) {
     if (!session.isResponsive()) return;
     session.markUnresponsive();
+    lossCount++;
     if (session.isLeaving()) LOG.info("Worker {} has shut down", session.getName());
     else LOG.warn("Worker {} was lost: {}", session.getName(), cause);
     lossHandler.accept(session, "Worker %s was lost: %s".formatted(session.getName(), cause));

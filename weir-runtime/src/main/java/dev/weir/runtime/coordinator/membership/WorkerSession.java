@@ -6,6 +6,7 @@ import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.CachedRange;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.MessageCodec;
+import dev.weir.runtime.protocol.MessageTooLargeException;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /** The leader's view of one connected worker. */
 public final class WorkerSession {
@@ -27,6 +29,7 @@ public final class WorkerSession {
 
   private final Connection connection;
   private final Report.WorkerHello hello;
+  private final Consumer<Report> failureHandler;
   private final Map<String, List<CachedRange>> cachedRangesByJobId;
   private boolean isResponsive;
   private boolean isDraining;
@@ -49,7 +52,9 @@ public final class WorkerSession {
       new Report.Heartbeat(
           List.of(), Map.of(), false, new Report.Readiness(List.of(), List.of()), 0);
 
-  WorkerSession(Connection connection, Report.WorkerHello hello) {
+  /** {@code failureHandler} gets the report that takes the place of an unsendable command. */
+  WorkerSession(Connection connection, Report.WorkerHello hello, Consumer<Report> failureHandler) {
+    this.failureHandler = failureHandler;
     this.connection = connection;
     this.hello = hello;
     cachedRangesByJobId = new HashMap<>(hello.cachedRangesByJobId());
@@ -157,7 +162,11 @@ public final class WorkerSession {
   }
 
   public void sendCommand(Command command) {
-    connection.sendFrame(MessageCodec.COMMANDS.encodeMessage(command));
+    try {
+      connection.sendFrame(MessageCodec.COMMANDS.encodeMessage(command));
+    } catch (MessageTooLargeException exception) {
+      exception.createFailureReport(command).ifPresent(failureHandler);
+    }
   }
 
   void recordHeartbeat(Report.Heartbeat newHeartbeat) {

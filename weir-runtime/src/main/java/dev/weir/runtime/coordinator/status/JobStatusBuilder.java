@@ -101,8 +101,16 @@ public record JobStatusBuilder(
   /** Returns why the job is not healthy, with the most specific cause first. */
   private Optional<String> findWarning(
       AttemptController current, long lagMillis, List<WatermarkStatus> watermarks) {
-    if (!current.isRunning())
-      return current.findOutage().or(() -> Optional.of("Tasks are restoring their state."));
+    if (!current.isRunning()) {
+      String workerName = current.listRestoringWorkers().getFirst().getName();
+      return current
+          .findOutage()
+          .map(outage -> "%s (the restore waits for worker %s)".formatted(outage, workerName))
+          .or(
+              () ->
+                  Optional.of(
+                      "Tasks are restoring their state on worker %s.".formatted(workerName)));
+    }
     return current
         .findOutage()
         .or(this::findSlowMetadataStore)

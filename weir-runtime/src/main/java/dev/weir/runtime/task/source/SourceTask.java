@@ -175,6 +175,7 @@ public final class SourceTask<T> extends Task {
       outage = openReader.findOutage().orElse(null);
     }
     if (isWaitingForTables()) return false;
+    if (environment.gate().isAfterLastCheckpoint(checkpoint)) return false;
     boolean hasProgress = !isBackPressured(false) && readNextPartition(openReader);
     if (catchUp.isCaughtUp(getNanos()) != isCaughtUp) updateIntake();
     return hasProgress;

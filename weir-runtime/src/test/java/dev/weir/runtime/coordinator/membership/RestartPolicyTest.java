@@ -2,9 +2,13 @@ package dev.weir.runtime.coordinator.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.platform.Connection;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -24,20 +28,20 @@ class RestartPolicyTest {
   @Test
   void haltsAtOnceOnAFatalFailureAndNeverOnAnOutage() {
     for (int count = 0; count < 1000; count++)
-      assertThat(policy.recordFailure(new Failure("The store is down", 0))).isEmpty();
-    assertThat(policy.recordFailure(new Failure("Offset 7 was deleted", 1)))
+      assertThat(policy.recordFailure(new Failure("The store is down", 0), List.of())).isEmpty();
+    assertThat(policy.recordFailure(new Failure("Offset 7 was deleted", 1), List.of()))
         .contains("Offset 7 was deleted");
   }
 
   @Test
   void haltsWhenAFailureRecursWithNoCheckpointInBetween() {
-    policy.recordFailure(RECORD_FAILURE);
-    assertThat(policy.recordFailure(RECORD_FAILURE)).isEmpty();
+    policy.recordFailure(RECORD_FAILURE, List.of());
+    assertThat(policy.recordFailure(RECORD_FAILURE, List.of())).isEmpty();
     policy.recordProgress();
-    assertThat(policy.recordFailure(RECORD_FAILURE)).isEmpty();
-    assertThat(policy.recordFailure(new Failure("failed at offset=8", 3))).isEmpty();
-    assertThat(policy.recordFailure(RECORD_FAILURE)).isEmpty();
-    assertThat(policy.recordFailure(RECORD_FAILURE).orElseThrow()).contains("offset=7");
+    assertThat(policy.recordFailure(RECORD_FAILURE, List.of())).isEmpty();
+    assertThat(policy.recordFailure(new Failure("failed at offset=8", 3), List.of())).isEmpty();
+    assertThat(policy.recordFailure(RECORD_FAILURE, List.of())).isEmpty();
+    assertThat(policy.recordFailure(RECORD_FAILURE, List.of()).orElseThrow()).contains("offset=7");
   }
 
   @Test
@@ -45,7 +49,10 @@ class RestartPolicyTest {
     assertThat(
             IntStream.rangeClosed(1, 1000)
                 .filter(
-                    count -> policy.recordFailure(new Failure("Object@" + count, 3)).isPresent())
+                    count ->
+                        policy
+                            .recordFailure(new Failure("Object@" + count, 3), List.of())
+                            .isPresent())
                 .findFirst())
         .hasValue(100);
   }
@@ -66,6 +73,57 @@ class RestartPolicyTest {
     assertThat(listQuarantinedNames()).isEmpty();
     policy.recordBrokenLink(workers.get(1), workers.get(2));
     assertThat(listQuarantinedNames()).containsExactly("b");
+  }
+
+  @Test
+  void forgetsFailureOnlyWhenItsRecordIsPassed() {
+    Failure failure = RECORD_FAILURE.withPosition(0, 7);
+    for (long passedOffset : List.of(8L, 7L)) {
+      policy.recordFailure(failure, createSources(5, 0));
+      assertThat(policy.recordFailure(failure, createSources(5, 0))).isEmpty();
+      policy.recordSave(createSources(passedOffset, 100));
+    }
+    assertThat(policy.recordFailure(failure, createSources(7, 100))).isPresent();
+  }
+
+  @Test
+  void forgetsFailureWithoutRecordOnlyWhenTheWatermarkAdvances() {
+    for (long watermark : List.of(1L, 0L)) {
+      policy.recordFailure(RECORD_FAILURE, createSources(5, 0));
+      assertThat(policy.recordFailure(RECORD_FAILURE, createSources(5, 0))).isEmpty();
+      policy.recordSave(createSources(100, watermark));
+    }
+    assertThat(policy.recordFailure(RECORD_FAILURE, createSources(100, 0))).isPresent();
+  }
+
+  @Test
+  void forgetsFailureOfIdleJobWhenItsAttemptIsStable() {
+    for (int count = 0; count < 5; count++) {
+      assertThat(policy.recordFailure(RECORD_FAILURE, createSources(5, 0))).isEmpty();
+      policy.recordAttempt(workers);
+      policy.recordSave(createSources(5, 0));
+      passTime(Duration.ofMinutes(1));
+      policy.recordSave(createSources(5, 0));
+    }
+  }
+
+  @Test
+  void forgetsBrokenLinkAfterTheLengthOfAQuarantine() {
+    policy.recordBrokenLink(workers.get(0), workers.get(1));
+    passTime(RestartPolicy.QUARANTINE);
+    policy.recordBrokenLink(workers.get(0), workers.get(1));
+    assertThat(listQuarantinedNames()).isEmpty();
+  }
+
+  private void passTime(Duration duration) {
+    for (int tick = 0; tick < Timeouts.countTicks(duration); tick++) policy.handleTick();
+  }
+
+  private static List<SourceSnapshot> createSources(long offset, long watermark) {
+    PartitionPosition position = new PartitionPosition(0, offset, false, "");
+    return List.of(
+        new SourceSnapshot(
+            "input", List.of(new PartitionState(position, watermark, watermark, null, null))));
   }
 
   @Test
@@ -116,6 +174,7 @@ class RestartPolicyTest {
         };
     return new WorkerSession(
         unusedConnection,
-        new Report.WorkerHello(1, new WorkerAddress(name, name, ""), 1, 1, Map.of()));
+        new Report.WorkerHello(1, new WorkerAddress(name, name, ""), 1, 1, Map.of()),
+        _ -> {});
   }
 }

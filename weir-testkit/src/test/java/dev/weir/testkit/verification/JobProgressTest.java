@@ -1,0 +1,158 @@
+package dev.weir.testkit.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.api.sink.FencedException;
+import dev.weir.api.sink.SessionContext;
+import dev.weir.api.sink.Sink;
+import dev.weir.api.source.ReadStatus;
+import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.testkit.simulation.LogEntry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A failure that recurs, or a step that never ends, does not hold a job up without end. */
+final class JobProgressTest {
+  private final CopyingCluster run = new CopyingCluster(2);
+
+  @Test
+  void haltsAtThrowingRecordAlthoughEachAttemptSavesItsTables() {
+    run.hasTable = true;
+    run.recordObserver =
+        _ -> {
+          run.sleepFor(Duration.ofMillis(500));
+          throw new IllegalStateException("Invalid number");
+        };
+    run.runScript(
+        () -> {
+          run.addNumbers(1, Duration.ofMillis(1));
+          run.submitJob(2);
+
+          JobStatus halted = run.waitForStatus(status -> status.state() == JobState.HALTED);
+          assertThat(halted.epoch()).isEqualTo(3);
+          assertThat(halted.message()).contains("partition=0 offset=0");
+        });
+  }
+
+  @Test
+  void haltsAtThrowingRecordAlthoughAnotherPartitionAdvances() {
+    run.source =
+        CopyingCluster.interceptMethod(
+            Source.class,
+            run.source,
+            "openReader",
+            (_, open) -> {
+              long firstFetchNanos = run.loop.getNanos() + Duration.ofSeconds(3).toNanos();
+              return CopyingCluster.interceptMethod(
+                  SourceReader.class,
+                  (SourceReader<?>) open.call(),
+                  "readRecords",
+                  (arguments, read) ->
+                      arguments[0].equals(1) && run.loop.getNanos() < firstFetchNanos
+                          ? ReadStatus.CAUGHT_UP
+                          : read.call());
+            });
+    run.recordObserver =
+        number -> {
+          if (number < 0) throw new IllegalStateException("Invalid number");
+        };
+    run.runScript(
+        () -> {
+          run.addNumbers(3000, Duration.ofMinutes(5));
+          run.input.addPartition(List.of(new LogEntry.Valid<>(-1L)), 1, 1);
+          run.submitJob(1);
+
+          assertThat(run.waitForStatus(status -> status.state() == JobState.HALTED).epoch())
+              .isEqualTo(3);
+        });
+  }
+
+  @Test
+  void excludesWorkerWhoseLinkBreaksBetweenCheckpoints() {
+    run.runScript(
+        () -> {
+          run.addNumbers(300, Duration.ofSeconds(30));
+          run.submitJob(2);
+          for (int count = 0; count < 6; count++) {
+            run.sleepFor(Duration.ofSeconds(5));
+            run.cluster.resetConnections("worker0", "worker1");
+          }
+
+          run.waitForRows(300);
+          assertThat(run.getStatus().epoch()).isEqualTo(3);
+        });
+  }
+
+  @Test
+  void namesAndReplacesWorkerWhoseRestoreHangs() {
+    hangCalls("openReader", "worker1");
+    run.runScript(
+        () -> {
+          run.addNumbers(10, Duration.ofMillis(1));
+          run.input.addPartition(List.of(), 1, 1);
+          run.submitJob(2);
+          run.sleepFor(Duration.ofMinutes(9));
+          assertThat(run.getStatus().message()).contains("worker worker1");
+
+          run.waitForRows(10);
+        });
+  }
+
+  @Test
+  void passesHangingPreparationToAnotherWorker() {
+    hangCalls("discoverPartitions", "worker0");
+    run.runScript(
+        () -> {
+          run.addNumbers(10, Duration.ofMillis(1));
+          assertThat(
+                  run.client.sendRequest(
+                      control ->
+                          control
+                              .submitJob(CopyingCluster.createSubmission(1, Map.of()))
+                              .thenApply(_ -> true),
+                      Duration.ofMinutes(3)))
+              .isPresent();
+
+          run.waitForRows(10);
+        });
+  }
+
+  @Test
+  void beginsEpochAboveTheOneThatHasOpenedTheOutput() {
+    run.sink =
+        CopyingCluster.interceptMethod(
+            Sink.class,
+            run.sink,
+            "openSession",
+            (arguments, original) -> {
+              if (((SessionContext) arguments[0]).getEpoch() < 500)
+                throw new FencedException("Epoch 500 has opened the output");
+              return original.call();
+            });
+    run.runScript(
+        () -> {
+          run.addNumbers(100, Duration.ofSeconds(10));
+          run.submitJob(2);
+
+          run.waitForRows(100);
+        });
+  }
+
+  private void hangCalls(String methodName, String workerName) {
+    run.source =
+        CopyingCluster.interceptMethod(
+            Source.class,
+            run.source,
+            methodName,
+            (_, original) -> {
+              if (run.loop.getCurrentProcess().getNodeName().equals(workerName))
+                run.sleepFor(Duration.ofHours(1));
+              return original.call();
+            });
+  }
+}
