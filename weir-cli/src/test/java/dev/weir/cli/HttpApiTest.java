@@ -59,6 +59,8 @@ class HttpApiTest extends ProcessTest {
     for (String route : List.of("GET /health", "GET /health/leader")) {
       assertThat(sendRequest(route, "", BodyPublishers.noBody()).body()).isEqualTo("{}");
     }
+    assertThat(getStatusCode("HEAD /health/leader", "")).isEqualTo(200);
+    assertThat(getStatusCode("HEAD /api/v1/jobs/absent", viewerToken)).isEqualTo(404);
     for (String route : VIEWER_ROUTES) {
       assertThat(getStatusCode(route, "")).as(route).isEqualTo(401);
       assertThat(getStatusCode(route, viewerToken)).as(route).isEqualTo(200);

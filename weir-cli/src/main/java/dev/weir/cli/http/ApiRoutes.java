@@ -64,23 +64,29 @@ public final class ApiRoutes {
   }
 
   void addRoutes(RoutesConfig routes) {
-    routes.get("/health", respondWith(_ -> readStatus(_ -> Map.of())), PUBLIC);
-    routes.get("/health/leader", respondWith(_ -> readLeaderStatus(_ -> Map.of())), PUBLIC);
-    routes.get("/", context -> DashboardFiles.sendFile(context, "index.html"), PUBLIC);
-    routes.get("/dashboard/{file}", c -> DashboardFiles.sendFile(c, c.pathParam("file")), PUBLIC);
+    addReadRoute(routes, "/health", respondWith(_ -> readStatus(_ -> Map.of())), PUBLIC);
+    addReadRoute(
+        routes, "/health/leader", respondWith(_ -> readLeaderStatus(_ -> Map.of())), PUBLIC);
+    addReadRoute(routes, "/", context -> DashboardFiles.sendFile(context, "index.html"), PUBLIC);
+    addReadRoute(
+        routes, "/dashboard/{file}", c -> DashboardFiles.sendFile(c, c.pathParam("file")), PUBLIC);
 
-    routes.get("/metrics", this::sendMetrics, VIEWER);
-    routes.get(PREFIX + "/leader", respondWith(_ -> readStatus(ApiRoutes::getLeadership)), VIEWER);
-    routes.get(PREFIX + "/status", respondWith(_ -> readLeaderStatus(status -> status)), VIEWER);
+    addReadRoute(routes, "/metrics", this::sendMetrics, VIEWER);
+    addReadRoute(
+        routes, PREFIX + "/leader", respondWith(_ -> readStatus(ApiRoutes::getLeadership)), VIEWER);
+    addReadRoute(
+        routes, PREFIX + "/status", respondWith(_ -> readLeaderStatus(status -> status)), VIEWER);
     String job = PREFIX + "/jobs/{job}";
-    routes.get(
+    addReadRoute(
+        routes,
         job,
         respondWith(c -> readLeaderStatus(status -> JobWatcher.getJob(status, getJobName(c)))),
         VIEWER);
 
     routes.post(PREFIX + "/jobs", respondWith(c -> getControl().submitJob(readSubmission(c))));
-    routes.get(job + "/submission", respondWith(c -> getControl().getSubmission(getJobName(c))));
-    routes.get(job + "/latest-checkpoint", respondWith(this::locateLatestCheckpoint));
+    addReadRoute(
+        routes, job + "/submission", respondWith(c -> getControl().getSubmission(getJobName(c))));
+    addReadRoute(routes, job + "/latest-checkpoint", respondWith(this::locateLatestCheckpoint));
     routes.post(
         job + "/savepoints",
         respondWith(c -> getControl().createSavepoint(getJobName(c)).thenApply(Savepoint::new)));
@@ -95,7 +101,14 @@ public final class ApiRoutes {
         PREFIX + "/workers/{worker}/drain",
         respondWith(c -> getControl().drainWorker(c.pathParam("worker"))));
     routes.put(PREFIX + "/jars/{file}", this::storeJar);
-    routes.get(PREFIX + "/jars/{file}", this::sendJar);
+    addReadRoute(routes, PREFIX + "/jars/{file}", this::sendJar);
+  }
+
+  /** Javalin would answer HEAD with 200, without calling the handler of GET. */
+  private static void addReadRoute(
+      RoutesConfig routes, String path, Handler handler, ApiServer.Access... access) {
+    routes.get(path, handler, access);
+    routes.head(path, handler, access);
   }
 
   static void sendJson(Context context, @Nullable Object value) {
@@ -130,7 +143,9 @@ public final class ApiRoutes {
     return readStatus(
         status -> {
           if (status.isLeader()) return view.apply(status);
-          throw new CommandException(ExitCode.UNAVAILABLE, "This coordinator is not the leader");
+          throw new CommandException(
+              ExitCode.UNAVAILABLE,
+              "This coordinator is not the leader, or cannot confirm that it is");
         });
   }
 

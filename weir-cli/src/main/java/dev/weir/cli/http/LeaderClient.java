@@ -181,7 +181,11 @@ final class LeaderClient implements AutoCloseable {
               if (answer.isLeader()) {
                 leader.complete(Optional.of(url));
               } else {
-                lastFailure = url + " is a standby";
+                lastFailure =
+                    url
+                        + (answer.leaderUrl().isEmpty()
+                            ? " knows no leader; it may be cut off from the metadata store"
+                            : " is a standby");
                 hintedUrl = answer.leaderUrl();
               }
             });
