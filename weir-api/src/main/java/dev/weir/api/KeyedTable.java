@@ -5,6 +5,7 @@ import dev.weir.api.graph.Port;
 import dev.weir.api.internal.table.KeyedChange;
 import dev.weir.api.internal.table.TableFunction;
 import dev.weir.api.internal.table.TableSchema;
+import dev.weir.api.internal.table.TableUpdate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,16 +14,21 @@ import org.jspecify.annotations.Nullable;
  * may be larger than memory.
  */
 public final class KeyedTable<K, V> extends Table<K, V> {
+  @SuppressWarnings("unchecked") // The source task emits updates of this schema.
   KeyedTable(Pipeline pipeline, TableSchema<K, V> schema, int sourceNodeIndex) {
     super(
         pipeline,
         schema,
         sourceNodeIndex,
         pipeline.addNode(
-            new FunctionNode<TableChange<K, V>, KeyedChange<K, V>>(
+            new FunctionNode<Object, KeyedChange<K, V>>(
                 pipeline.createName("table"),
                 List.of(new Port(sourceNodeIndex, null)),
-                (change, context) -> context.emitRecord(new KeyedChange<>(schema, change)))));
+                (record, context) -> {
+                  // No task can visit the keys of a RereadEnd, so lookups compare generations.
+                  if (record instanceof TableUpdate<?, ?> update)
+                    context.emitRecord(new KeyedChange<>(schema, (TableUpdate<K, V>) update));
+                })));
   }
 
   /** Returns the row of the key of {@code context}, or null if there is none. */

@@ -62,8 +62,14 @@ public final class KafkaClientConfig {
 
   private final String flagName;
   private final @Nullable Path file;
+  private final boolean readsFromLeaders;
 
   private KafkaClientConfig(String flagName, @Nullable Path file) {
+    this(flagName, file, false);
+  }
+
+  private KafkaClientConfig(String flagName, @Nullable Path file, boolean readsFromLeaders) {
+    this.readsFromLeaders = readsFromLeaders;
     this.flagName = flagName;
     this.file = file;
   }
@@ -78,6 +84,11 @@ public final class KafkaClientConfig {
     return createFromFlags("output-kafka-config", arguments);
   }
 
+  /** Returns these properties without {@code client.rack}, which selects followers. */
+  public KafkaClientConfig excludeFollowers() {
+    return new KafkaClientConfig(flagName, file, true);
+  }
+
   /**
    * Returns a stock client, or a part of one, that {@code factory} creates from a mutable map of
    * the file's properties, the fixed properties and the location's {@code bootstrap.servers}.
@@ -89,6 +100,7 @@ public final class KafkaClientConfig {
       throws IOException {
     Map<String, Object> properties = loadProperties();
     properties.putAll(FIXED_VALUES);
+    if (readsFromLeaders) properties.remove("client.rack");
     properties.putIfAbsent("client.id", "weir");
     // The library's default is to wait forever for a token endpoint, under a process-wide lock.
     properties.putIfAbsent("sasl.login.connect.timeout.ms", LOGIN_TIMEOUT_MILLIS);

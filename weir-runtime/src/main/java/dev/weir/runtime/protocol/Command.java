@@ -147,8 +147,13 @@ public sealed interface Command {
    */
   record Start(AttemptId attempt, double backlogFraction) implements AttemptCommand {}
 
-  /** Starts the streams of a job with tables after the barrier of {@code checkpoint}. */
-  record EndTableLoad(AttemptId attempt, long checkpoint) implements AttemptCommand {}
+  /**
+   * Starts the streams of a job with tables after the barrier of {@code checkpoint}.
+   *
+   * @param generations those of all workers' {@link Report.TablesLoaded}
+   */
+  record EndTableLoad(AttemptId attempt, long checkpoint, Map<String, Long> generations)
+      implements AttemptCommand {}
 
   /** Checks that the output is not ahead of {@code checkpoints}. */
   record CheckOutput(AttemptId attempt, CheckpointLog checkpoints) implements AttemptCommand {}

@@ -84,8 +84,12 @@ public sealed interface Report {
   /** The primary has opened its sink session ahead of the first publication. */
   record SinkOpened(AttemptId attempt) implements AttemptReport {}
 
-  /** The worker has read its partitions of all tables to their ends. Only for a job with tables. */
-  record TablesLoaded(AttemptId attempt) implements AttemptReport {}
+  /**
+   * The worker has read its partitions of all tables to their ends. Only for a job with tables.
+   *
+   * @param generations those of the worker's partitions, by {@code TABLE/PARTITION}
+   */
+  record TablesLoaded(AttemptId attempt, Map<String, Long> generations) implements AttemptReport {}
 
   /** A {@link Command.CheckOutput} has passed. */
   record OutputChecked(AttemptId attempt) implements AttemptReport {}

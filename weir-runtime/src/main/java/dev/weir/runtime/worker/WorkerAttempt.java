@@ -279,7 +279,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
       return;
     }
     switch (command) {
-      case Command.EndTableLoad end -> getParts().environment().tables().endLoad(end.checkpoint());
+      case Command.EndTableLoad end ->
+          getParts().environment().tables().endLoad(end.checkpoint(), end.generations());
       case Command.Start start -> startTasks(start.backlogFraction());
       case Command.CheckOutput check -> checkOutput(check.checkpoints());
       case Command.Trigger trigger -> triggerCheckpoint(trigger);
@@ -488,7 +489,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
         && !hasReportedTables
         && sources.stream().allMatch(SourceTask::isTableLoaded)) {
       hasReportedTables = true;
-      sendReport(new Report.TablesLoaded(getId()));
+      sendReport(
+          new Report.TablesLoaded(getId(), getParts().environment().tables().getGenerations()));
     }
   }
 

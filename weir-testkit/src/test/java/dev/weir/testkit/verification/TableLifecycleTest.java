@@ -30,6 +30,7 @@ import dev.weir.testkit.simulation.SimulatedCluster;
 import dev.weir.testkit.simulation.SimulatedSink;
 import dev.weir.testkit.simulation.SimulatedSource;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,6 +56,7 @@ final class TableLifecycleTest {
   private SimulatedSource<Long> keys;
   private SimulatedSource<Long> otherKeys;
   private SimulatedSource<TableChange<Long, Long>> changes;
+  private final List<List<TableChange<Long, Long>>> rereads = new ArrayList<>();
   private SimulatedSink sink;
   private SimulatedSink otherSink;
   private String jobName = "lookup";
@@ -286,6 +288,41 @@ final class TableLifecycleTest {
         });
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void deletesRowsThatRereadOfTheirPartitionLacks(Kind tableKind) {
+    List<Long> allKeys = LongStream.rangeClosed(1, 40).boxed().toList();
+    runScript(
+        tableKind,
+        () -> {
+          addPartition(changes, createChanges(2, 39));
+          stopJob();
+          // A reread lacks the keys above 4, ends with a deletion of 3, and has an old row of 4.
+          rereads.add(
+              List.of(
+                  new TableChange<>(2L, 20L),
+                  new TableChange<>(3L, 30L),
+                  TableChange.createDeletion(3L),
+                  TableChange.createDeletion(4L),
+                  new TableChange<>(4L, 0L)));
+          addPartition(keys, allKeys);
+          submitJob();
+          assertThat(readRows("first")).hasSize(41);
+          assertThat(readRows("first"))
+              .filteredOn(row -> !row.equals(NO_ROW))
+              .containsExactlyInAnyOrder(10L, 10L, 20L, 40L);
+
+          stopJob();
+          rereads.add(createChanges(3, 38)); // A less compacted replica has the deleted rows.
+          submitJob();
+          addPartition(keys, allKeys);
+          assertThat(readRows("first")).hasSize(81);
+          assertThat(readRows("first").subList(41, 81))
+              .filteredOn(row -> !row.equals(NO_ROW))
+              .containsExactlyInAnyOrder(10L, 40L);
+        });
+  }
+
   @Test
   void haltsBeforeItsStreamAtInvalidTableRecord() {
     runScript(
@@ -352,13 +389,14 @@ final class TableLifecycleTest {
 
   private Pipeline buildPipeline() {
     Pipeline pipeline = new Pipeline(sink);
+    var source = new RereadingSource<>(changes, 1, rereads);
     Table<Long, Long> table =
         tableName == null
             ? null
             : switch (kind) {
-              case KEYED -> pipeline.readKeyedTable(tableName, changes, Codecs.LONG, rowCodec);
+              case KEYED -> pipeline.readKeyedTable(tableName, source, Codecs.LONG, rowCodec);
               case BROADCAST ->
-                  pipeline.readBroadcastTable(tableName, changes, Codecs.LONG, rowCodec, maxBytes);
+                  pipeline.readBroadcastTable(tableName, source, Codecs.LONG, rowCodec, maxBytes);
             };
     EventTime<Long> eventTime = EventTime.fromClock(_ -> 1000, Duration.ZERO);
     DataStream<Long> stream = pipeline.readSource("keys", keys, eventTime);

@@ -14,6 +14,7 @@ import dev.weir.api.graph.SourceNode;
 import dev.weir.api.internal.table.TableSchema.StoredRow;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +43,24 @@ public final class BroadcastOperators {
         Codecs.createCodec(
             "table-change-or-start",
             (record, output) -> {
-              output.writeByte(record instanceof TableChange ? 1 : 0);
-              if (record instanceof TableChange<?, ?> change)
-                schema.writeChange((TableChange<K, V>) change, output);
+              switch (record) {
+                case TableUpdate<?, ?> update -> {
+                  output.writeByte(1);
+                  schema.writeUpdate((TableUpdate<K, V>) update, output);
+                }
+                case TableUpdate.RereadEnd end -> {
+                  output.writeByte(2);
+                  output.writeVarLong(end.generation());
+                }
+                default -> output.writeByte(0);
+              }
             },
-            input -> input.readByte() == 1 ? schema.readChange(input) : SourceNode.TABLE_START);
+            input ->
+                switch (input.readByte()) {
+                  case 1 -> schema.readUpdate(input);
+                  case 2 -> new TableUpdate.RereadEnd(input.readVarLong());
+                  default -> SourceNode.TABLE_START;
+                });
     return new KeyedNode<Long, Object, Delivery<K, V>>(
         listFunctionNames(schema.name()).getFirst(),
         List.of(new Port(sourceNodeIndex, null), new Port(sourceNodeIndex, SourceNode.TABLE_START)),
@@ -101,17 +115,34 @@ public final class BroadcastOperators {
               if (stored.row() != null) sendChange(new TableChange<>(key, stored.row()), context);
             });
       }
-      if (record instanceof TableChange<?, ?> change)
-        applyChange((TableChange<K, V>) change, context);
+      if (record instanceof TableUpdate<?, ?> update)
+        applyUpdate((TableUpdate<K, V>) update, context);
+      if (record instanceof TableUpdate.RereadEnd end) deleteUnseenRows(end.generation(), context);
     }
 
-    private void applyChange(TableChange<K, V> change, KeyedContext<Long, Delivery<K, V>> context) {
-      StoredRow<V> previous = rows.getValue(change.key());
-      StoredRow<V> next = schema.computeStoredRow(previous, change, context);
+    private void applyUpdate(TableUpdate<K, V> update, KeyedContext<Long, Delivery<K, V>> context) {
+      StoredRow<V> previous = rows.getValue(update.key());
+      if (update.isReread()) {
+        StoredRow<V> next = schema.computeRereadRow(previous, update, context);
+        if (next != null) rows.putValue(update.key(), next);
+        return;
+      }
+      rows.putValue(update.key(), schema.computeStoredRow(previous, update, context));
       if (previous != null && previous.row() != null)
-        byteCount -= schema.measureEntry(change.key(), previous.row());
-      rows.putValue(change.key(), next);
-      sendChange(change, context);
+        byteCount -= schema.measureEntry(update.key(), previous.row());
+      sendChange(new TableChange<>(update.key(), update.row()), context);
+    }
+
+    private void deleteUnseenRows(long generation, KeyedContext<Long, Delivery<K, V>> context) {
+      List<K> unseenKeys = new ArrayList<>();
+      rows.forEachEntry(
+          (key, stored) -> {
+            if (stored.row() != null
+                && stored.partition() == context.getPartition()
+                && stored.generation() < generation) unseenKeys.add(key);
+          });
+      for (K key : unseenKeys)
+        applyUpdate(new TableUpdate<>(TableUpdate.Kind.DELETION, key, null, generation), context);
     }
 
     private void sendChange(TableChange<K, V> change, KeyedContext<Long, Delivery<K, V>> context) {

@@ -1,11 +1,12 @@
 package dev.weir.api.internal.table;
 
 import dev.weir.api.KeyedContext;
-import dev.weir.api.TableChange;
 import dev.weir.api.internal.table.TableSchema.StoredRow;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.ValueState;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +30,31 @@ final class KeyedRows<K, V> {
   /** Read-only callbacks of one checkpoint run between the changes of the next. */
   private ReplacedRows<V> earlier = latest;
 
+  /** Caches the generation of each partition, which is constant after the load. */
+  private final List<Long> generations = new ArrayList<>();
+
   KeyedRows(TableSchema<K, V> schema, StateRegistry registry) {
     this.schema = schema;
     state = registry.declareValueState(schema.getStateName(), schema.createStateCodec());
   }
 
-  void applyChange(TableChange<K, V> change, KeyedContext<K, ?> context, TableRuntime runtime) {
+  void applyChange(TableUpdate<K, V> change, KeyedContext<K, ?> context, TableRuntime runtime) {
     StoredRow<V> previous = state.getValue();
+    if (change.isReread()) {
+      StoredRow<V> next = schema.computeRereadRow(previous, change, context);
+      if (next != null) state.setValue(next);
+      return;
+    }
     StoredRow<V> next = schema.computeStoredRow(previous, change, context);
-    if (!runtime.isLoading())
-      retainRow(change.key(), previous == null ? null : previous.row(), runtime);
+    if (!runtime.isLoading()) retainRow(change.key(), findValidRow(previous, runtime), runtime);
     state.setValue(next);
+  }
+
+  private @Nullable V findValidRow(@Nullable StoredRow<V> stored, TableRuntime runtime) {
+    if (stored == null || stored.row() == null) return null;
+    while (generations.size() <= stored.partition())
+      generations.add(runtime.getGeneration(schema.name(), generations.size()));
+    return stored.generation() < generations.get(stored.partition()) ? null : stored.row();
   }
 
   private void retainRow(K key, @Nullable V row, TableRuntime runtime) {
@@ -53,13 +68,13 @@ final class KeyedRows<K, V> {
     runtime.addRetainedBytes(schema.measureEntry(key, row));
   }
 
-  @Nullable V getRow(KeyedContext<K, ?> context, long checkpoint) {
+  @Nullable V getRow(KeyedContext<K, ?> context, TableRuntime runtime) {
+    long checkpoint = runtime.getCheckpoint();
     ReplacedRows<V> replaced = latest.checkpoint() == checkpoint ? latest : earlier;
     if (replaced.checkpoint() == checkpoint) {
       Object lookupKey = schema.createLookupKey(context.getKey());
       if (replaced.rowsByKey().containsKey(lookupKey)) return replaced.rowsByKey().get(lookupKey);
     }
-    StoredRow<V> stored = state.getValue();
-    return stored == null ? null : stored.row();
+    return findValidRow(state.getValue(), runtime);
   }
 }

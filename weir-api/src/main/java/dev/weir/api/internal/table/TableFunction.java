@@ -64,7 +64,7 @@ public final class TableFunction<K, T, R>
   }
 
   public <L, V> @Nullable V getKeyedRow(TableSchema<L, V> schema, KeyedContext<L, ?> context) {
-    return getKeyedRows(schema).getRow(context, getRuntime().getCheckpoint());
+    return getKeyedRows(schema).getRow(context, getRuntime());
   }
 
   /** Returns the rows by lookup key. */

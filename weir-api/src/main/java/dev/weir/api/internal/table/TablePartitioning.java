@@ -76,7 +76,7 @@ public final class TablePartitioning {
 
     private static <K, V> KeyedChange<K, V> readChange(
         TableSchema<K, V> schema, BinaryInput input) {
-      return new KeyedChange<>(schema, schema.readChange(input));
+      return new KeyedChange<>(schema, schema.readUpdate(input));
     }
 
     @Override

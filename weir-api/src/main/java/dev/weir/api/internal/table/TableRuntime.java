@@ -23,6 +23,9 @@ public interface TableRuntime {
   /** Returns whether that checkpoint has no stream record and no timer. */
   boolean isLoading();
 
+  /** Returns the generation of a table's partition, after the load; see {@link TableUpdate}. */
+  long getGeneration(String tableName, int partition);
+
   /**
    * Counts heap memory that the next checkpoint releases. Above its share, the task waits for that
    * checkpoint.

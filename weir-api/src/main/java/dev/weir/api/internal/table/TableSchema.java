@@ -9,6 +9,7 @@ import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -23,14 +24,19 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
   /** The partition of a key that has deletions in several partitions, and no row in any. */
   private static final int SEVERAL_PARTITIONS = -1;
 
-  /** A stored row starts with one number, whose low 32 bits are its partition. */
+  /** A stored row starts with one number, of its partition, this flag and its generation. */
   private static final long DELETION_FLAG = 1L << Integer.SIZE;
+
+  private static final int GENERATION_SHIFT = Integer.SIZE + 1;
+  private static final List<TableUpdate.Kind> UPDATE_KINDS = List.of(TableUpdate.Kind.values());
 
   /**
    * A key's last change, with the partition that it came from. A deletion is stored too, because a
    * row of another partition may be read after it although it was written before.
+   *
+   * @param generation see {@link TableUpdate}
    */
-  record StoredRow<V>(int partition, @Nullable V row) {}
+  record StoredRow<V>(int partition, long generation, @Nullable V row) {}
 
   public TableSchema {
     Codecs.checkKeyCodec(keyCodec);
@@ -54,14 +60,18 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
   private void writeStoredRow(StoredRow<V> stored, BinaryOutput output) {
     V row = stored.row();
     output.writeVarLong(
-        Integer.toUnsignedLong(stored.partition()) | (row == null ? DELETION_FLAG : 0));
+        Integer.toUnsignedLong(stored.partition())
+            | (row == null ? DELETION_FLAG : 0)
+            | (stored.generation() << GENERATION_SHIFT));
     if (row != null) rowCodec.writeValue(row, output);
   }
 
   private StoredRow<V> readStoredRow(BinaryInput input) {
     long header = input.readVarLong();
     return new StoredRow<>(
-        (int) header, (header & DELETION_FLAG) != 0 ? null : rowCodec.readValue(input));
+        (int) header,
+        header >>> GENERATION_SHIFT,
+        (header & DELETION_FLAG) != 0 ? null : rowCodec.readValue(input));
   }
 
   /**
@@ -69,12 +79,12 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
    * {@code context}. Halts the job if the result would depend on the order between two partitions.
    */
   StoredRow<V> computeStoredRow(
-      @Nullable StoredRow<V> previous, TableChange<K, V> change, RecordContext<?> context) {
+      @Nullable StoredRow<V> previous, TableUpdate<K, V> change, RecordContext<?> context) {
     int partition = context.getPartition();
     if (previous == null || previous.partition() == partition)
-      return new StoredRow<>(partition, change.row());
+      return new StoredRow<>(partition, change.generation(), change.row());
     if (previous.row() == null && change.row() == null)
-      return new StoredRow<>(SEVERAL_PARTITIONS, null);
+      return new StoredRow<>(SEVERAL_PARTITIONS, 0, null);
     String conflict =
         previous.row() == null
             ? "a deletion from another partition"
@@ -82,6 +92,37 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
     throw new JobHaltedException(
         "Job halted before partition=%s/%d offset=%d: the key %s has %s, and the order between partitions is unknown. Copy the table to an input in which each key has one partition, and resume with a job that reads it under a new table name."
             .formatted(name, partition, context.getOffset(), change.key(), conflict));
+  }
+
+  /**
+   * Returns what replaces {@code previous} after {@code reread}, or null if it stays. A row that an
+   * earlier reread has deleted never returns, although another replica may still have its record.
+   */
+  @Nullable StoredRow<V> computeRereadRow(
+      @Nullable StoredRow<V> previous, TableUpdate<K, V> reread, RecordContext<?> context) {
+    if (previous == null
+        || previous.row() == null
+        || previous.partition() != context.getPartition()
+        || previous.generation() < reread.generation()) return null;
+    long generation = reread.generation() + (reread.kind() == TableUpdate.Kind.REREAD_ROW ? 1 : 0);
+    return new StoredRow<>(previous.partition(), generation, previous.row());
+  }
+
+  @SuppressWarnings("EnumOrdinal") // All workers run one version, and no update is saved.
+  void writeUpdate(TableUpdate<K, V> update, BinaryOutput output) {
+    keyCodec.writeValue(update.key(), output);
+    output.writeByte(update.kind().ordinal());
+    output.writeVarLong(update.generation());
+    V row = update.row();
+    if (row != null) rowCodec.writeValue(row, output);
+  }
+
+  TableUpdate<K, V> readUpdate(BinaryInput input) {
+    K key = keyCodec.readValue(input);
+    TableUpdate.Kind kind = UPDATE_KINDS.get(input.readByte());
+    long generation = input.readVarLong();
+    V row = kind == TableUpdate.Kind.ROW ? rowCodec.readValue(input) : null;
+    return new TableUpdate<>(kind, key, row, generation);
   }
 
   void writeChange(TableChange<K, V> change, BinaryOutput output) {

@@ -165,7 +165,7 @@ final class BatchChunk implements RecordChunk {
       }
       long offset = baseOffset + Varints.getValue(offsetDelta);
       if (offset >= nextOffset && nextOffset < endOffset) {
-        if (offset > nextOffset && !position.allowsGap())
+        if (offset > nextOffset && !position.allowsGap(nextOffset))
           throw InputFailures.createCompacted(position, nextOffset);
         if (group.readsMessages()) {
           int keyIndex = Varints.getNextIndex(offsetDelta);
@@ -202,7 +202,9 @@ final class BatchChunk implements RecordChunk {
     if (recordCount < 0) {
       throw createCorrupt(position, "its record count is " + recordCount);
     }
-    if (baseOffset > position.getOffset() && !position.isFinished() && !position.allowsGap()) {
+    if (baseOffset > position.getOffset()
+        && !position.isFinished()
+        && !position.allowsGap(position.getOffset())) {
       throw InputFailures.createCompacted(position, position.getOffset());
     }
     recordIndex = 0;
@@ -234,7 +236,7 @@ final class BatchChunk implements RecordChunk {
         || (hasVisibleOffsets
             && position.getOffset() < batchNextOffset
             && !position.isFinished()
-            && !position.allowsGap())) {
+            && !position.allowsGap(position.getOffset()))) {
       nextBatchIndex = batchIndex; // No later read passes the batch.
       throw hasUncountedRecords
           ? createCorrupt(position, "it has more records than its header says")

@@ -4,8 +4,8 @@ package dev.weir.connectors.kafka.source;
 @FunctionalInterface
 interface GapPolicy {
   /** The policy of a stream, whose replay must return the same records. */
-  GapPolicy NO_GAPS = _ -> false;
+  GapPolicy NO_GAPS = (_, _) -> false;
 
-  /** Returns whether a gap of {@code partition} that was fetched by now may be passed. */
-  boolean allowsGap(int partition);
+  /** Is asked before a reader passes a gap that starts at {@code offset}, and only for a gap. */
+  boolean allowsGap(int partition, long offset);
 }

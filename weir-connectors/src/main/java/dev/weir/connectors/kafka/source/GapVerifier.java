@@ -41,7 +41,7 @@ final class GapVerifier {
   void verifyRecords(
       ReadPosition position, List<? extends ConsumerRecord<?, ?>> records, long nextOffset)
       throws IOException {
-    if (nextOffset - position.getOffset() == records.size() || position.allowsGap()) return;
+    if (nextOffset - position.getOffset() == records.size()) return;
     long expectedOffset = position.getOffset();
     for (ConsumerRecord<?, ?> record : records) {
       verifyGap(position, expectedOffset, record.offset());
@@ -61,6 +61,7 @@ final class GapVerifier {
       }
       OffsetRange range = explainedRanges.peek();
       if (range == null || range.firstOffset() > offset) {
+        if (position.allowsGap(offset)) return;
         throw InputFailures.createCompacted(position, offset);
       }
       offset = range.nextOffset();

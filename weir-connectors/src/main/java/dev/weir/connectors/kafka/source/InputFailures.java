@@ -15,14 +15,6 @@ final class InputFailures {
   }
 
   static JobHaltedException createCompacted(ReadPosition position, long offset) {
-    if (position.isOfTable()) {
-      return new JobHaltedException(
-          ("Kafka topic %s partition=%d: compaction has removed offset=%d, which may have been a"
-                  + " delete, because the table has not caught up for half of the topic's"
-                  + " delete.retention.ms; raise delete.retention.ms, and resume with a job that"
-                  + " gives the table a new name, which loads it again")
-              .formatted(position.getTopicName(), position.getPartition(), offset));
-    }
     return new JobHaltedException(
         ("Kafka topic %s partition=%d: offset=%d is missing and is not part of an aborted"
                 + " transaction, so compaction has removed records that the job has not read;"

@@ -218,8 +218,7 @@ public final class KafkaSource<T> implements Source<T> {
     return positions;
   }
 
-  private static long getOffset(Map<Integer, Long> offsetsByPartition, int partition)
-      throws IOException {
+  static long getOffset(Map<Integer, Long> offsetsByPartition, int partition) throws IOException {
     long offset = offsetsByPartition.getOrDefault(partition, -1L);
     if (offset < 0) {
       throw new IOException("Kafka returned no offset for partition=" + partition);

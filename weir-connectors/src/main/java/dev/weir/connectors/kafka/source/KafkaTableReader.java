@@ -1,82 +1,59 @@
 package dev.weir.connectors.kafka.source;
 
+import static dev.weir.connectors.kafka.source.TableReread.getEntry;
+
 import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.SourceReader;
 import java.io.IOException;
-import java.util.BitSet;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads partitions that may be compacted. An offset may be missing only within its partition's
- * {@link TombstoneWindow}, which a background thread's observations of the log's end move forward.
+ * Reads partitions that may be compacted.
+ *
+ * <p>Invariant: a partition is reported as caught up only when a {@link TableReread} has verified
+ * all its gaps. A later gap fails the reader, so that the streams wait for the next load.
  */
 final class KafkaTableReader<T> implements SourceReader<T> {
-  private static final Logger LOG = LoggerFactory.getLogger(KafkaTableReader.class);
-  private static final long MIN_OBSERVATION_INTERVAL_MILLIS = 100;
-  private static final long MAX_OBSERVATION_INTERVAL_MILLIS = 60_000;
-  private static final int OBSERVATIONS_PER_RETENTION = 16;
+  /** How often a load that waits for an observed end checks that the log still has it. */
+  private static final Duration END_CHECK_INTERVAL = Duration.ofSeconds(1);
 
-  /** The ends of the partitions at or after the start of {@code window}. */
-  record Observation(TombstoneWindow window, Map<Integer, Long> endOffsets) {}
-
-  @FunctionalInterface
-  interface Observer {
-    Observation observeTopic() throws IOException;
-  }
-
-  @FunctionalInterface
-  interface ReaderOpener<T> {
-    SourceReader<T> openReader(List<PartitionPosition> positions, GapPolicy gapPolicy)
-        throws IOException;
-  }
-
+  private final TableLog<T> log;
   private final boolean isBounded;
-  private final Map<Integer, TombstoneWindow> windowsByPartition = new ConcurrentHashMap<>();
-
-  /** For each partition, an observation whose end offset the reader has not reached yet. */
-  private final Map<Integer, Observation> targetsByPartition = new ConcurrentHashMap<>();
-
-  /** The lowest observed end of each partition. A deposed leader may report an earlier one. */
-  private final Map<Integer, Long> loadEndsByPartition = new ConcurrentHashMap<>();
-
-  private final BitSet finishedPartitions = new BitSet();
+  private final Runnable dataListener;
+  private final Map<Integer, TablePartition> partitions = new HashMap<>();
   private final SourceReader<T> reader;
-  private final Thread observerThread;
+  private final BackgroundCalls calls;
+  private volatile @Nullable TableReread<T> reread;
+  private @Nullable CompletableFuture<Map<Integer, TableLog.Observation>> endCheck;
 
   KafkaTableReader(
-      List<PartitionPosition> positions,
-      boolean isBounded,
-      NonDecreasingClock clock,
-      Observer observer,
-      ReaderOpener<T> opener,
-      Runnable dataListener)
+      TableLog<T> log, List<TablePosition> positions, boolean isBounded, Runnable dataListener)
       throws IOException {
+    this.log = log;
     this.isBounded = isBounded;
-    Observation first = observer.observeTopic();
-    for (PartitionPosition position : positions) {
-      TombstoneWindow saved = TombstoneWindow.decodeWindow(position);
-      windowsByPartition.put(
-          position.partition(), saved.equals(TombstoneWindow.UNREAD) ? first.window() : saved);
+    this.dataListener = dataListener;
+    calls = new BackgroundCalls(dataListener);
+    Map<Integer, TableLog.Observation> first = log.observePartitions();
+    for (TablePosition position : positions) {
+      int partition = position.logPosition().partition();
+      partitions.put(partition, new TablePartition(position, getEntry(first, partition)));
     }
-    recordObservation(first);
     reader =
-        opener.openReader(
-            positions.stream().map(TombstoneWindow::unwrapPosition).toList(),
-            partition -> getWindow(partition).containsTime(clock.getEpochMillis()));
-    observerThread =
-        Thread.ofPlatform()
-            .daemon()
-            .name("weir-kafka-table-observer")
-            .start(() -> observeUntilClosed(observer, first, dataListener));
+        log.openReader(
+            positions.stream().map(TablePosition::logPosition).toList(),
+            (partition, offset) -> {
+              getEntry(partitions, partition).recordGap(offset);
+              return true;
+            });
   }
 
   /**
@@ -86,23 +63,87 @@ final class KafkaTableReader<T> implements SourceReader<T> {
   @Override
   public ReadStatus readRecords(int partition, int maxRecordCount, RecordConsumer<T> consumer)
       throws IOException {
-    if (finishedPartitions.get(partition)) return ReadStatus.FINISHED;
+    TablePartition state = getEntry(partitions, partition);
+    if (!state.isLoaded) return continueLoad(partition, maxRecordCount, consumer);
+    if (isBounded) return ReadStatus.FINISHED;
     ReadStatus status = reader.readRecords(partition, maxRecordCount, consumer);
-    advanceWindow(partition);
-    if (status != ReadStatus.CAUGHT_UP) return status;
-    if (reader.getPosition(partition).offset() < loadEndsByPartition.getOrDefault(partition, 0L))
-      return ReadStatus.FETCHING;
-    if (!isBounded) return status;
-    finishedPartitions.set(partition);
-    return ReadStatus.FINISHED;
+    if (state.hasUnverifiedGap()) {
+      throw new IOException(
+          "compaction has removed unread records of partition=%d, which may have been deletes, so the table is read again"
+              .formatted(partition));
+    }
+    return status;
+  }
+
+  private ReadStatus continueLoad(int partition, int maxRecordCount, RecordConsumer<T> consumer)
+      throws IOException {
+    completeReread();
+    TableReread<T> current = reread;
+    boolean isPaused = current != null && current.isCatchingUp(partition);
+    // An empty read still reports a failure of the reader.
+    ReadStatus status = reader.readRecords(partition, isPaused ? 0 : maxRecordCount, consumer);
+    if (status == ReadStatus.AVAILABLE && !isPaused) return status;
+    if (current != null && current.hasPartition(partition)) {
+      return current.readRecords(partition, getOffset(partition), maxRecordCount, consumer)
+          ? ReadStatus.AVAILABLE
+          : ReadStatus.FETCHING;
+    }
+    if (status != ReadStatus.CAUGHT_UP || !hasReachedLoadEnd(partition)) return ReadStatus.FETCHING;
+    TablePartition state = getEntry(partitions, partition);
+    state.hasReachedEnd = true;
+    state.isLoaded = !state.hasUnverifiedGap();
+    startRereadIfDue();
+    if (!state.isLoaded) return ReadStatus.FETCHING;
+    return isBounded ? ReadStatus.FINISHED : ReadStatus.CAUGHT_UP;
+  }
+
+  /** A deposed leader may report an earlier end, and a truncation may lower the observed one. */
+  private boolean hasReachedLoadEnd(int partition) {
+    Map<Integer, TableLog.Observation> observations =
+        endCheck == null ? null : BackgroundCalls.findResult(endCheck);
+    if (observations != null) {
+      endCheck = null;
+      partitions.forEach(
+          (each, state) ->
+              state.loadEndOffset =
+                  Math.min(state.loadEndOffset, getEntry(observations, each).endOffset()));
+      dataListener.run();
+    }
+    if (getOffset(partition) >= getEntry(partitions, partition).loadEndOffset) return true;
+    if (endCheck == null) endCheck = calls.startCall(END_CHECK_INTERVAL, log::observePartitions);
+    return false;
+  }
+
+  private void startRereadIfDue() {
+    if (reread != null || !partitions.values().stream().allMatch(state -> state.hasReachedEnd))
+      return;
+    Map<Integer, Long> startOffsets = new HashMap<>();
+    partitions.forEach(
+        (partition, state) -> {
+          if (!state.isLoaded && state.hasUnverifiedGap())
+            startOffsets.put(partition, getOffset(partition));
+        });
+    if (!startOffsets.isEmpty()) reread = new TableReread<>(log, partitions, startOffsets, calls);
+  }
+
+  private void completeReread() {
+    TableReread<T> current = reread;
+    if (current == null || !current.tryComplete()) return;
+    reread = null;
+    endCheck = null; // Its ends may be from before the reread.
+    dataListener.run();
+  }
+
+  private long getOffset(int partition) {
+    return reader.getPosition(partition).offset();
   }
 
   @Override
   public PartitionPosition getPosition(int partition) {
-    advanceWindow(partition);
-    PartitionPosition position = reader.getPosition(partition);
-    TombstoneWindow window = position.offset() == 0 ? TombstoneWindow.UNREAD : getWindow(partition);
-    return window.wrapPosition(position, finishedPartitions.get(partition));
+    TablePartition state = getEntry(partitions, partition);
+    return new TablePosition(
+            state.getGeneration(), state.hasUnverifiedGap(), reader.getPosition(partition))
+        .encodePosition(isBounded && state.isLoaded);
   }
 
   @Override
@@ -112,7 +153,10 @@ final class KafkaTableReader<T> implements SourceReader<T> {
 
   @Override
   public Optional<String> findOutage() {
-    return reader.findOutage();
+    return reader
+        .findOutage()
+        .or(calls::findOutage)
+        .or(() -> Optional.ofNullable(reread).flatMap(TableReread::findOutage));
   }
 
   @Override
@@ -122,53 +166,8 @@ final class KafkaTableReader<T> implements SourceReader<T> {
 
   @Override
   public void close() {
-    observerThread.interrupt();
+    calls.close();
+    Optional.ofNullable(reread).ifPresent(TableReread::close);
     reader.close();
-  }
-
-  private TombstoneWindow getWindow(int partition) {
-    return Objects.requireNonNull(windowsByPartition.get(partition));
-  }
-
-  private synchronized void advanceWindow(int partition) {
-    Observation target = targetsByPartition.get(partition);
-    if (target == null
-        || reader.getPosition(partition).offset()
-            < target.endOffsets().getOrDefault(partition, Long.MAX_VALUE)) return;
-    windowsByPartition.put(partition, target.window());
-    targetsByPartition.remove(partition);
-  }
-
-  private synchronized void recordObservation(Observation observation) {
-    observation
-        .endOffsets()
-        .forEach((each, end) -> loadEndsByPartition.merge(each, end, Math::min));
-    long retentionMillis = observation.window().retentionMillis();
-    windowsByPartition.replaceAll((_, window) -> window.limitRetention(retentionMillis));
-    targetsByPartition.replaceAll(
-        (_, target) ->
-            new Observation(target.window().limitRetention(retentionMillis), target.endOffsets()));
-    windowsByPartition.keySet().forEach(each -> targetsByPartition.putIfAbsent(each, observation));
-  }
-
-  private void observeUntilClosed(Observer observer, Observation first, Runnable dataListener) {
-    Observation latest = first;
-    while (true) {
-      try {
-        Thread.sleep(
-            Math.clamp(
-                latest.window().retentionMillis() / OBSERVATIONS_PER_RETENTION,
-                MIN_OBSERVATION_INTERVAL_MILLIS,
-                MAX_OBSERVATION_INTERVAL_MILLIS));
-        latest = observer.observeTopic();
-        recordObservation(latest);
-        dataListener.run(); // A truncation may have lowered the end that a load waits for.
-      } catch (InterruptedException _) {
-        return;
-      } catch (IOException | RuntimeException exception) {
-        // The windows stay where they are, which is safe, and the fetcher reports the cause.
-        LOG.debug("Cannot observe the end of a table's topic", exception);
-      }
-    }
   }
 }

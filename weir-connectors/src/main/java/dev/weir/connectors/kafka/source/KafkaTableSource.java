@@ -10,12 +10,12 @@ import dev.weir.api.source.SourceReader;
 import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
-import dev.weir.connectors.kafka.MonotonicTime;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** The changes of a table in one Kafka topic, which may be compacted. */
@@ -24,6 +24,7 @@ public final class KafkaTableSource<T> implements Source<T> {
   private final KafkaClientConfig config;
   private final boolean isBounded;
   private final KafkaSource<T> topic;
+  private final KafkaSource<T> rereadTopic;
 
   public KafkaTableSource(
       InputOptions options,
@@ -33,13 +34,17 @@ public final class KafkaTableSource<T> implements Source<T> {
     if (options.findOption("start", text -> text).isPresent())
       throw options.createError("start", "a table is always read from its first offset");
     location = options.getLocation();
-    this.config = config;
+    // Only the leader epoch tells whether a reread used the same replica.
+    this.config = config.excludeFollowers();
     isBounded = arguments.getBoolean("bounded");
     InputFormat<T> changeFormat =
         options
             .findOption("key-format", name -> TableFormats.applyKeyFormat(format, name))
             .orElse(format);
-    topic = new KafkaSource<>(options, config, changeFormat, arguments, /* isTable= */ true);
+    topic = new KafkaSource<>(options, this.config, changeFormat, arguments, /* isTable= */ true);
+    InputFormat<T> rereadFormat = RereadFormat.createFormat(changeFormat);
+    rereadTopic =
+        new KafkaSource<>(options, this.config, rereadFormat, arguments, /* isTable= */ true);
   }
 
   @Override
@@ -59,7 +64,7 @@ public final class KafkaTableSource<T> implements Source<T> {
     if (isBounded && !savedPositions.isEmpty()) return savedPositions;
     List<PartitionPosition> positions = new ArrayList<>(savedPositions);
     for (PartitionPosition added : found.subList(savedPositions.size(), found.size()))
-      positions.add(TombstoneWindow.UNREAD.wrapPosition(added, false));
+      positions.add(new TablePosition(0, false, added).encodePosition(false));
     return positions;
   }
 
@@ -76,70 +81,68 @@ public final class KafkaTableSource<T> implements Source<T> {
   @Override
   public SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
       throws IOException {
-    NonDecreasingClock clock =
-        new NonDecreasingClock(System::currentTimeMillis, MonotonicTime.INSTANCE::milliseconds);
     return new KafkaTableReader<>(
-        expireWindows(positions),
+        new TopicLog(unwrapPositions(positions), dataListener),
+        positions.stream().map(TablePosition::decodePosition).toList(),
         isBounded,
-        clock,
-        () -> observeTopic(positions, clock.getEpochMillis()),
-        (starts, gapPolicy) ->
-            topic.openReader(starts, InputMemory.PROCESS, gapPolicy, dataListener),
         dataListener);
   }
 
-  /**
-   * Empties each window after whose end an unread record was written. The log thus bounds the time
-   * since the save even if this machine's wall clock stood still while it was off.
-   */
-  private List<PartitionPosition> expireWindows(List<PartitionPosition> positions)
-      throws IOException {
-    try (BrokerClient client = new BrokerClient(location, config)) {
-      TopicInspector inspector = new TopicInspector(client, location);
-      TopicMetadata metadata = describeTopic(inspector, positions);
-      List<PartitionPosition> checkedPositions = new ArrayList<>();
-      for (PartitionPosition position : positions) {
-        TombstoneWindow window = TombstoneWindow.decodeWindow(position);
-        int partition = position.partition();
-        boolean hasEnded =
-            !window.equals(TombstoneWindow.UNREAD)
-                && inspector
-                        .listOffsets(metadata, List.of(partition), window.computeEndMillis())
-                        .getOrDefault(partition, -1L)
-                    >= position.offset();
-        checkedPositions.add(
-            hasEnded
-                ? window
-                    .limitRetention(0)
-                    .wrapPosition(TombstoneWindow.unwrapPosition(position), position.isFinished())
-                : position);
-      }
-      return checkedPositions;
-    }
-  }
-
-  private static TopicMetadata describeTopic(
-      TopicInspector inspector, List<PartitionPosition> positions) throws IOException {
-    return inspector.describeConfirmedTopic(
-        unwrapPositions(positions).stream().map(KafkaPosition::decodePosition).toList());
-  }
-
-  private KafkaTableReader.Observation observeTopic(
-      List<PartitionPosition> positions, long startMillis) throws IOException {
-    try (BrokerClient client = new BrokerClient(location, config)) {
-      TopicInspector inspector = new TopicInspector(client, location);
-      TopicMetadata metadata = describeTopic(inspector, positions);
-      String retention = inspector.fetchConfig(TopicConfig.DELETE_RETENTION_MS_CONFIG);
-      return new KafkaTableReader.Observation(
-          new TombstoneWindow(startMillis, retention.isEmpty() ? 0 : Long.parseLong(retention)),
-          inspector.listOffsets(
-              metadata,
-              positions.stream().map(PartitionPosition::partition).toList(),
-              ListOffsetsRequest.LATEST_TIMESTAMP));
-    }
+  @Override
+  public long getTableGeneration(PartitionPosition position) {
+    return TablePosition.decodePosition(position).generation();
   }
 
   private static List<PartitionPosition> unwrapPositions(List<PartitionPosition> positions) {
-    return positions.stream().map(TombstoneWindow::unwrapPosition).toList();
+    return positions.stream()
+        .map(position -> TablePosition.decodePosition(position).logPosition())
+        .toList();
+  }
+
+  private final class TopicLog implements TableLog<T> {
+    private final List<KafkaPosition> savedPositions;
+    private final Runnable dataListener;
+
+    TopicLog(List<PartitionPosition> positions, Runnable dataListener) {
+      savedPositions = positions.stream().map(KafkaPosition::decodePosition).toList();
+      this.dataListener = dataListener;
+    }
+
+    @Override
+    public Map<Integer, Observation> observePartitions() throws IOException {
+      try (BrokerClient client = new BrokerClient(location, config)) {
+        TopicInspector inspector = new TopicInspector(client, location);
+        TopicMetadata metadata = inspector.describeConfirmedTopic(savedPositions);
+        List<Integer> partitions = savedPositions.stream().map(KafkaPosition::partition).toList();
+        Map<Integer, Long> firstOffsets =
+            inspector.listOffsets(metadata, partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+        Map<Integer, Long> endOffsets =
+            inspector.listOffsets(metadata, partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
+        Map<Integer, Observation> observations = new HashMap<>();
+        for (int partition : partitions) {
+          long firstOffset = KafkaSource.getOffset(firstOffsets, partition);
+          observations.put(
+              partition,
+              new Observation(
+                  inspector.getLeader(metadata, partition).epoch(),
+                  KafkaPosition.createUnbounded(
+                          metadata.identity(), partition, firstOffset, KafkaPosition.NO_EPOCH)
+                      .encodePosition(false),
+                  KafkaSource.getOffset(endOffsets, partition)));
+        }
+        return observations;
+      }
+    }
+
+    @Override
+    public SourceReader<T> openReader(List<PartitionPosition> positions, GapPolicy gapPolicy)
+        throws IOException {
+      return topic.openReader(positions, InputMemory.PROCESS, gapPolicy, dataListener);
+    }
+
+    @Override
+    public SourceReader<T> openRereader(List<PartitionPosition> positions) throws IOException {
+      return rereadTopic.openReader(positions, InputMemory.PROCESS, (_, _) -> true, dataListener);
+    }
   }
 }

@@ -26,12 +26,8 @@ final class ReadPosition {
     gapPolicy = newGapPolicy;
   }
 
-  boolean allowsGap() {
-    return gapPolicy.allowsGap(start.partition());
-  }
-
-  boolean isOfTable() {
-    return !gapPolicy.equals(GapPolicy.NO_GAPS);
+  boolean allowsGap(long firstOffset) {
+    return gapPolicy.allowsGap(start.partition(), firstOffset);
   }
 
   void rewindTo(KafkaPosition position) {

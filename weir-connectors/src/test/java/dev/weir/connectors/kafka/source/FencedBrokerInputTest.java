@@ -102,16 +102,19 @@ final class FencedBrokerInputTest {
 
   /** The position is at the end of the fenced broker's log, which is no catch-up. */
   @Test
-  void keepsTombstoneWindowOfTableThatIsBehindCurrentLeader() throws Exception {
-    Source<String> table = TestTopic.createTable(getLocation(topic), "direct");
+  void rereadsTableThatIsBehindCurrentLeaderToItsEnd() throws Exception {
+    Source<String> table = TestTopic.createTable(getLocation(topic), "direct", "bounded", "true");
     PartitionPosition position;
     try (ReaderDriver driver = new ReaderDriver(table)) {
       driver.readRecords(0, 10);
-      position = TombstoneWindow.unwrapPosition(driver.reader.getPosition(0));
+      position = TablePosition.decodePosition(driver.reader.getPosition(0)).logPosition();
     }
-    PartitionPosition expired = new TombstoneWindow(1_000, 0).wrapPosition(position, false);
-    try (ReaderDriver driver = new ReaderDriver(table, List.of(expired))) {
-      assertThat(driver.reader.getPosition(0)).isEqualTo(expired);
+    PartitionPosition unverified = new TablePosition(0, true, position).encodePosition(false);
+    try (ReaderDriver driver = new ReaderDriver(table, List.of(unverified))) {
+      assertThat(driver.reader.getPosition(0)).isEqualTo(unverified);
+      assertThat(driver.readToEnd(0)).isEqualTo(RECORDS.subList(10, 20));
+      // The leader that showed the gap is unknown, so one reread does not suffice.
+      assertThat(driver.getCollector(0).rereadRecords).hasSize(2 * RECORDS.size());
     }
   }
 

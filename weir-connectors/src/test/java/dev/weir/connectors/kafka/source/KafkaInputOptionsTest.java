@@ -37,6 +37,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -44,6 +46,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -162,8 +165,8 @@ final class KafkaInputOptionsTest {
 
   @ParameterizedTest
   @FieldSource("READER_NAMES")
-  void haltsWhereTableHasMissedARemovedTombstone(String readerName) throws Exception {
-    createCompactedTopic(Duration.ofMillis(200));
+  void rereadsTableThatHasMissedARemovedTombstone(String readerName) throws Exception {
+    createCompactedTopic(Duration.ofDays(1));
     Source<String> source = createTable(readerName, false);
     List<PartitionPosition> positions;
     try (var producer = topic.createProducer(Map.of())) {
@@ -172,41 +175,55 @@ final class KafkaInputOptionsTest {
         assertThat(driver.readToOffset(0, 1)).containsExactly("0=a:1");
         positions = List.of(driver.reader.getPosition(0));
       }
-      sendRecords(producer, "a", null);
+      setTombstoneRetention(Duration.ofMillis(200));
+      sendRecords(producer, "a", null, "b", "2");
       compactPast(producer, 1);
+      setTombstoneRetention(Duration.ofDays(1));
     }
+    long endOffset = findOffset(OffsetSpec.latest());
     try (ReaderDriver driver = new ReaderDriver(source, positions)) {
-      assertThatThrownBy(() -> driver.readRecords(0, 1))
-          .isInstanceOf(JobHaltedException.class)
-          .hasMessageContaining("has removed offset=1, which may have been a delete");
-      assertThat(driver.reader.getPosition(0).offset()).isEqualTo(1);
+      assertThat(driver.readToOffset(0, endOffset)).startsWith("2=b:2");
+      assertThat(driver.getCollector(0).rereadRecords)
+          .filteredOn(record -> !record.startsWith("filler"))
+          .containsExactly("b:2");
+      positions = List.of(driver.reader.getPosition(0));
+    }
+    assertThat(source.getTableGeneration(positions.getFirst())).isEqualTo(1);
+    try (ReaderDriver driver = new ReaderDriver(source, positions)) {
+      driver.readToOffset(0, endOffset);
+      assertThat(driver.reader.getPosition(0)).isEqualTo(positions.getFirst());
     }
   }
 
-  /** The last record's timestamp shows that the worker's clock is two days behind. */
-  @Test
-  void haltsAtAGapIfAnUnreadRecordIsLaterThanTheWindow() throws Exception {
-    createCompactedTopic(Duration.ofDays(1));
-    Source<String> source = createTable("direct", false);
-    List<PartitionPosition> positions;
-    try (var producer = topic.createProducer(Map.of())) {
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void rereadsNoTableForTransactionMarkers(String readerName) throws Exception {
+    topic.createTopic(1);
+    try (var producer = topic.createProducer(Map.of("transactional.id", topic.name))) {
+      producer.initTransactions();
+      producer.beginTransaction();
       sendRecords(producer, "a", "1");
-      try (ReaderDriver driver = new ReaderDriver(source)) {
-        driver.readToOffset(0, 1);
-        positions = List.of(driver.reader.getPosition(0));
-      }
-      sendRecords(producer, "a", "2", "a", "3");
-      compactPast(producer, 1);
-      try (ReaderDriver driver = new ReaderDriver(source, positions)) {
-        assertThat(driver.readRecords(0, 1)).containsExactly("2=a:3");
-      }
-      long laterMillis = System.currentTimeMillis() + Duration.ofDays(2).toMillis();
-      producer.send(new ProducerRecord<>(topic.name, 0, laterMillis, "b", "1")).get();
+      producer.abortTransaction();
+      producer.beginTransaction();
+      sendRecords(producer, "a", "2");
+      producer.commitTransaction();
     }
-    try (ReaderDriver driver = new ReaderDriver(source, positions)) {
-      assertThatThrownBy(() -> driver.readRecords(0, 1))
-          .hasMessageContaining("has removed offset=1, which may have been a delete");
+    Source<String> source = createTable(readerName, false);
+    try (ReaderDriver driver = new ReaderDriver(source)) {
+      assertThat(driver.readToOffset(0, 4)).containsExactly("2=a:2");
+      assertThat(source.getTableGeneration(driver.reader.getPosition(0))).isZero();
     }
+  }
+
+  private void setTombstoneRetention(Duration retention) throws Exception {
+    ConfigEntry entry = new ConfigEntry("delete.retention.ms", "" + retention.toMillis());
+    admin
+        .incrementalAlterConfigs(
+            Map.of(
+                new ConfigResource(ConfigResource.Type.TOPIC, topic.name),
+                List.of(new AlterConfigOp(entry, AlterConfigOp.OpType.SET))))
+        .all()
+        .get();
   }
 
   @Test
@@ -338,29 +355,6 @@ final class KafkaInputOptionsTest {
     assertThatThrownBy(() -> source.checkReachable(positions))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("Schema Registry");
-  }
-
-  @Test
-  void movesTheWindowOfATableOnlyWhenItHasCaughtUp() throws Exception {
-    createCompactedTopic(Duration.ofDays(1));
-    try (var producer = topic.createProducer(Map.of())) {
-      sendRecords(producer, "a", "1", "b", "2", "c", "3");
-    }
-    Source<String> source = createTable("direct", false);
-    PartitionPosition first;
-    try (ReaderDriver driver = new ReaderDriver(source)) {
-      driver.readRecords(0, 1);
-      first = TombstoneWindow.unwrapPosition(driver.reader.getPosition(0));
-    }
-    TombstoneWindow oldWindow = new TombstoneWindow(1_000, Duration.ofHours(1).toMillis());
-    try (ReaderDriver driver =
-        new ReaderDriver(source, List.of(oldWindow.wrapPosition(first, false)))) {
-      driver.readRecords(0, 1);
-      assertThat(TombstoneWindow.decodeWindow(driver.reader.getPosition(0))).isEqualTo(oldWindow);
-      driver.readToOffset(0, 3); // No offset is missing, so the old window does not matter.
-      TombstoneWindow window = TombstoneWindow.decodeWindow(driver.reader.getPosition(0));
-      assertThat(window.containsTime(System.currentTimeMillis())).isTrue();
-    }
   }
 
   @Test

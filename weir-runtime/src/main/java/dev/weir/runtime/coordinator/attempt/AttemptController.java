@@ -24,9 +24,11 @@ import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,7 @@ public final class AttemptController {
   private final RecoveryTrace trace;
   private final BitSet restoredWorkers = new BitSet();
   private final BitSet workersWithTables = new BitSet();
+  private final Map<String, Long> tableGenerations = new TreeMap<>();
   private @Nullable CheckpointManifest savedManifest;
   private @Nullable PendingCheckpoint pending;
   private boolean isOutputChecked;
@@ -147,7 +150,7 @@ public final class AttemptController {
     switch (report) {
       case Report.Restored restored -> recordRestored(workerIndex, restored.timings());
       case Report.SinkOpened _ -> trace.recordSinkOpened(worker.getName());
-      case Report.TablesLoaded _ -> recordTablesLoaded(workerIndex);
+      case Report.TablesLoaded loaded -> recordTablesLoaded(workerIndex, loaded);
       case Report.OutputChecked _ -> isOutputChecked = true;
       case Report.IntakeChanged intake -> {
         schedule.recordIntake(workerIndex, intake);
@@ -186,10 +189,11 @@ public final class AttemptController {
     loop.scheduleEvent(schedule.recordStart(job.leader().getNanos()), this::advanceProtocol);
   }
 
-  private void recordTablesLoaded(int workerIndex) {
+  private void recordTablesLoaded(int workerIndex, Report.TablesLoaded loaded) {
+    tableGenerations.putAll(loaded.generations());
     workersWithTables.set(workerIndex);
     if (workersWithTables.cardinality() < workers.size()) return;
-    broadcastCommand(new Command.EndTableLoad(id, nextCheckpoint));
+    broadcastCommand(new Command.EndTableLoad(id, nextCheckpoint, tableGenerations));
     schedule.requestCheckpoint(nextCheckpoint);
   }
 

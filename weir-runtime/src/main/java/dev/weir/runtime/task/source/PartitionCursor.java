@@ -79,6 +79,11 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     long previousCount = recordCount;
     position.hasExpiryLimit = true;
     status = reader.readRecords(partition, maxRecordCount, this);
+    if (consumer instanceof TableFeed feed) {
+      PartitionPosition current = reader.getPosition(partition);
+      movePosition(current.offset());
+      feed.updateGeneration(current);
+    }
     position.partition = RecordPosition.NONE;
     if (firstWatermark == Long.MIN_VALUE) firstWatermark = clock.getWatermark();
     hasCaughtUp |= !hasBacklog();
@@ -105,6 +110,13 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     recordCount++;
     consumer.processRecord(record);
     return true;
+  }
+
+  @Override
+  public void acceptRereadRecord(long offset, T record) {
+    movePosition(offset);
+    recordCount++;
+    ((TableFeed) consumer).processRereadRecord(record);
   }
 
   @Override

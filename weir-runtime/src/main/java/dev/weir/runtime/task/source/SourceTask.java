@@ -85,7 +85,9 @@ public final class SourceTask<T> extends Task {
               assignment.decisions(),
               environment.platform().scheduler()::getEpochMillis,
               position,
-              consumer,
+              isTable
+                  ? new TableFeed(node, state.position(), environment.tables(), consumer)
+                  : consumer,
               outputs));
     }
     isFinished = cursors.stream().allMatch(PartitionCursor::isFinished);

@@ -53,6 +53,11 @@ public final class TaskTables implements TableRuntime {
   }
 
   @Override
+  public long getGeneration(String tableName, int partition) {
+    return workerTables.getGeneration(tableName, partition);
+  }
+
+  @Override
   public void addRetainedBytes(long byteCount) {
     if (retainedCheckpoint < 0) budget.registerBuffer();
     if (retainedCheckpoint != getCheckpoint()) retainedByteCount = 0;

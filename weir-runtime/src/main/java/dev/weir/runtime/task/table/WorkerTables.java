@@ -5,6 +5,7 @@ import dev.weir.api.internal.table.BroadcastReplica;
 import dev.weir.api.internal.table.TableSchema;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -15,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class WorkerTables {
   private final Map<String, BroadcastReplica<?, ?>> replicasByName = new ConcurrentHashMap<>();
+  private final Map<String, Long> generationsByPartitionName = new ConcurrentHashMap<>();
   private final boolean hasTables;
   private volatile long lastLoadCheckpoint;
 
@@ -32,8 +34,27 @@ public final class WorkerTables {
     return checkpoint <= lastLoadCheckpoint;
   }
 
-  /** Lets streams start after the barrier of {@code checkpoint}, which is not triggered yet. */
-  public void endLoad(long checkpoint) {
+  /** Records the generation of a partition that this worker reads. */
+  public void recordGeneration(String tableName, int partition, long generation) {
+    if (generation > 0) generationsByPartitionName.put(tableName + "/" + partition, generation);
+  }
+
+  /** Returns the generations above 0, by {@code TABLE/PARTITION}. */
+  public Map<String, Long> getGenerations() {
+    return new TreeMap<>(generationsByPartitionName);
+  }
+
+  long getGeneration(String tableName, int partition) {
+    return generationsByPartitionName.getOrDefault(tableName + "/" + partition, 0L);
+  }
+
+  /**
+   * Lets streams start after the barrier of {@code checkpoint}, which is not triggered yet.
+   *
+   * @param generations those of all workers
+   */
+  public void endLoad(long checkpoint, Map<String, Long> generations) {
+    generationsByPartitionName.putAll(generations);
     lastLoadCheckpoint = checkpoint;
   }
 

@@ -1,0 +1,78 @@
+package dev.weir.connectors.kafka.source;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the blocking calls of a reader outside its task's thread, until each succeeds. */
+final class BackgroundCalls implements AutoCloseable {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  @FunctionalInterface
+  interface Call<R> {
+    R computeResult() throws IOException;
+  }
+
+  private final Runnable dataListener;
+  private volatile @Nullable String outage;
+  private volatile boolean isClosed;
+
+  BackgroundCalls(Runnable dataListener) {
+    this.dataListener = dataListener;
+  }
+
+  /** Returns null while {@code call} is pending, and throws its failure. */
+  static <R> @Nullable R findResult(CompletableFuture<R> call) {
+    if (!call.isDone()) return null;
+    if (call.isCompletedExceptionally() && call.exceptionNow() instanceof RuntimeException failure)
+      throw failure;
+    return call.join();
+  }
+
+  /** Repeats {@code call} after each {@link IOException}, and notifies the listener at its end. */
+  <R> CompletableFuture<R> startCall(Call<R> call) {
+    return startCall(Duration.ZERO, call);
+  }
+
+  <R> CompletableFuture<R> startCall(Duration firstDelay, Call<R> call) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    runAction(
+        () -> {
+          try {
+            Thread.sleep(firstDelay);
+            while (!isClosed && !tryCall(call, result)) Thread.sleep(RETRY_DELAY);
+          } catch (InterruptedException | RuntimeException | Error failure) {
+            result.completeExceptionally(failure);
+          }
+          if (!isClosed) dataListener.run();
+        });
+    return result;
+  }
+
+  void runAction(Runnable action) {
+    Thread.ofPlatform().daemon().name("weir-kafka-table").start(action);
+  }
+
+  Optional<String> findOutage() {
+    return Optional.ofNullable(outage);
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  private <R> boolean tryCall(Call<R> call, CompletableFuture<R> result) {
+    try {
+      R value = call.computeResult();
+      outage = null;
+      result.complete(value);
+      return true;
+    } catch (IOException exception) {
+      outage = "Cannot load a table from Kafka: " + exception.getMessage();
+      return false;
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package dev.weir.testkit.verification;
+
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.ReadStatus;
+import dev.weir.api.source.RecordConsumer;
+import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A table's source whose readers begin with the rereads of a partition that its position lacks.
+ *
+ * @param rereads the records of each reread of {@code rereadPartition}
+ */
+record RereadingSource<T>(Source<T> log, int rereadPartition, List<List<T>> rereads)
+    implements Source<T> {
+  @Override
+  public String describeLocation() {
+    return log.describeLocation();
+  }
+
+  @Override
+  public List<PartitionPosition> discoverPartitions(List<PartitionPosition> savedPositions)
+      throws IOException {
+    return log.discoverPartitions(savedPositions);
+  }
+
+  @Override
+  public boolean isBounded() {
+    return log.isBounded();
+  }
+
+  /** The details have one character for each reread. */
+  @Override
+  public long getTableGeneration(PartitionPosition position) {
+    return position.details().length();
+  }
+
+  @Override
+  public SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
+      throws IOException {
+    SourceReader<T> reader = log.openReader(positions, dataListener);
+    Map<Integer, String> detailsByPartition = new HashMap<>();
+    positions.forEach(position -> detailsByPartition.put(position.partition(), position.details()));
+    return new SourceReader<>() {
+      @Override
+      public ReadStatus readRecords(int partition, int maxRecordCount, RecordConsumer<T> consumer)
+          throws IOException {
+        PartitionPosition position = getPosition(partition);
+        int generation = position.details().length();
+        if (partition != rereadPartition || generation == rereads.size())
+          return reader.readRecords(partition, maxRecordCount, consumer);
+        for (T record : rereads.get(generation))
+          consumer.acceptRereadRecord(position.offset(), record);
+        detailsByPartition.put(partition, position.details() + "+");
+        return ReadStatus.AVAILABLE;
+      }
+
+      @Override
+      public PartitionPosition getPosition(int partition) {
+        return new PartitionPosition(
+            partition,
+            reader.getPosition(partition).offset(),
+            false,
+            detailsByPartition.get(partition));
+      }
+
+      @Override
+      public void close() {
+        reader.close();
+      }
+    };
+  }
+}
