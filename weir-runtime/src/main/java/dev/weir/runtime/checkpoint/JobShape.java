@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param sinkType the class of the sink, which determines the format of staged chunks
  * @param streamColumns by output stream; a staged row may identify its values only by index
  * @param shardCounts by output stream
+ * @param clockJumpDecisions those with which the input was read; null before manifest version 5
  */
 public record JobShape(
     String jobType,
@@ -31,7 +32,8 @@ public record JobShape(
     String sinkType,
     Map<String, List<String>> streamColumns,
     @Nullable Map<String, StreamKey> streamKeys,
-    Map<String, Integer> shardCounts) {
+    Map<String, Integer> shardCounts,
+    @Nullable Map<String, Boolean> clockJumpDecisions) {
   /**
    * The upsert key or the order column of an output stream.
    *

@@ -240,7 +240,8 @@ final class JobPreparer {
                 sink.getClass().getName(),
                 StreamUpgrade.describeColumns(job.plan().getGraph()),
                 streamKeys,
-                shardCounts),
+                shardCounts,
+                new TreeMap<>(command.configuration().settings().clockJumpDecisions())),
             upgrade.listSources(),
             operators,
             List.of());
@@ -477,10 +478,20 @@ final class JobPreparer {
    */
   private void checkNewRejections(List<SourceSnapshot> sources, SavedClocks clocks) {
     JobRecord.Configuration previous = command.job().configuration();
-    if (previous == null) return;
+    Command.Origin origin = command.origin();
+    Map<String, Boolean> earlier;
+    if (origin != null && !origin.isInputReplaced()) {
+      earlier =
+          Objects.requireNonNullElse(
+              Objects.requireNonNull(saved).shape().clockJumpDecisions(), Map.of());
+    } else if (previous != null) {
+      earlier = previous.settings().clockJumpDecisions();
+    } else {
+      return;
+    }
     Map<String, Boolean> added =
         new TreeMap<>(command.configuration().settings().clockJumpDecisions());
-    added.entrySet().removeAll(previous.settings().clockJumpDecisions().entrySet());
+    added.entrySet().removeAll(earlier.entrySet());
     added.values().removeIf(isAccepted -> isAccepted);
     ClockJumpDecisions rejections = new ClockJumpDecisions(added);
     for (int index = 0; index < sources.size(); index++) {
@@ -491,7 +502,7 @@ final class JobPreparer {
             rejections.getRecordDecisions(partition).headMap(position.offset()).keySet()) {
           if (clocks.isDiscarded(partition, offset)) continue;
           throw new ConfigurationException(
-              "Invalid --on-clock-jump %s:%d=reject: the job has read this partition up to offset=%d, and its rows stand. To reject the record, start a new job with this decision, or one from an earlier savepoint."
+              "Invalid --on-clock-jump %s:%d=reject: the job has read this partition up to offset=%d, and its rows stand. To reject the record, start a new job with this decision, or one from an earlier savepoint. Omit the decision if the job had it when it read the record."
                   .formatted(partition, offset, position.offset()));
         }
       }

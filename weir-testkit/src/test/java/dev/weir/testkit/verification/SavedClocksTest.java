@@ -118,6 +118,27 @@ final class SavedClocksTest {
   }
 
   @Test
+  void jobFromSavepointMayRepeatButNotAddRejectionOfRecordThatWasRead() {
+    decisions = Map.of("0:1", false);
+    runScript(
+        () -> {
+          addRecords(first, 1000, 1001, 1002);
+          submitJob(null);
+          SavepointOrigin origin = new SavepointOrigin(jobName, stopJob(), false, false);
+          jobName = "copy";
+          sink = otherSink;
+          decisions = Map.of("0:1", false, "0:2", false);
+          assertThatThrownBy(() -> submitJob(origin))
+              .hasMessageContaining("0:2=reject: the job has read");
+
+          decisions = Map.of("0:1", false);
+          submitJob(origin);
+          assertThat(client.findJobStatus(jobName).orElseThrow().state())
+              .isEqualTo(JobState.RUNNING);
+        });
+  }
+
+  @Test
   void addedSourceStartsAtWatermarkOfTheFunctionsThatItFeeds() {
     runScript(
         () -> {
