@@ -26,12 +26,14 @@ final class StickyThreadPool {
   private final ReentrantLock lock = new ReentrantLock();
   private final Deque<Entry> entries = new ArrayDeque<>();
   private final List<PoolThread> threads = new ArrayList<>();
+  private final ThreadFactory threadFactory;
   private int executorCount;
   private boolean isClosed;
 
   StickyThreadPool(int threadCount, ThreadFactory threadFactory) {
+    this.threadFactory = threadFactory;
     for (int index = 0; index < threadCount; index++) threads.add(new PoolThread());
-    threads.forEach(thread -> threadFactory.newThread(thread::runEntries).start());
+    threads.forEach(PoolThread::startThread);
   }
 
   /** Returns the executor of one task. */
@@ -41,6 +43,17 @@ final class StickyThreadPool {
       return new TaskExecutor(threads.get(Math.floorMod(executorCount++, threads.size())));
     } finally {
       lock.unlock();
+    }
+  }
+
+  /**
+   * If the calling thread is one of the pool, a new thread takes its position, and the calling one
+   * ends after its current action. So an action that waits through an outage delays no other task.
+   * A task runs one action at a time, so there is at most one such thread for each task.
+   */
+  void replaceCurrentThread() {
+    for (PoolThread thread : threads) {
+      if (thread.isCurrentThread()) thread.startThread();
     }
   }
 
@@ -101,6 +114,23 @@ final class StickyThreadPool {
   private final class PoolThread {
     private final Condition wakeUpCondition = lock.newCondition();
     ThreadState state = ThreadState.BUSY;
+    private volatile @Nullable Thread runner;
+
+    void startThread() {
+      Thread previous = runner;
+      Thread next = threadFactory.newThread(this::runEntries);
+      runner = next;
+      try {
+        next.start();
+      } catch (OutOfMemoryError error) {
+        runner = previous;
+        throw error;
+      }
+    }
+
+    boolean isCurrentThread() {
+      return Thread.currentThread().equals(runner);
+    }
 
     void wakeUp() {
       state = ThreadState.BUSY;
@@ -109,7 +139,8 @@ final class StickyThreadPool {
 
     void runEntries() {
       try {
-        for (Entry entry = takeEntry(); entry != null; entry = takeEntry()) entry.action().run();
+        for (Entry entry; isCurrentThread() && (entry = takeEntry()) != null; )
+          entry.action().run();
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
       }

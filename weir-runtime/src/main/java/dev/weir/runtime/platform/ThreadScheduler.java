@@ -72,6 +72,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public void sleepFor(Duration delay) throws InterruptedIOException {
+    taskThreads.replaceCurrentThread();
     try {
       Thread.sleep(delay);
     } catch (InterruptedException exception) {
