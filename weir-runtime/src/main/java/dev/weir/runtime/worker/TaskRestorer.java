@@ -88,12 +88,14 @@ record TaskRestorer(
     KeyedStore store =
         retrier.callUntilSuccess(
             "restore the state of " + node.name(), () -> stateBackend.openStore(spec));
-    meter.recordStateLoaded();
+    boolean isCreated = false;
     try {
-      return new KeyedTask<>(environment, stage, task, node, store, saved);
-    } catch (RuntimeException exception) {
-      store.close();
-      throw exception;
+      meter.recordStateLoaded();
+      Task created = new KeyedTask<>(environment, stage, task, node, store, saved);
+      isCreated = true;
+      return created;
+    } finally {
+      if (!isCreated) store.close();
     }
   }
 
