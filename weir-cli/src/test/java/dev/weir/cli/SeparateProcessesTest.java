@@ -3,11 +3,15 @@ package dev.weir.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.testing.ProcessTest;
+import dev.weir.cli.testing.Weir;
 import dev.weir.servers.MinioServer;
 import dev.weir.servers.Ports;
 import dev.weir.servers.ZooKeeperEnsemble;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** The commands of docs/deployment.md, with an external ZooKeeper, S3, TLS and HTTPS. */
 class SeparateProcessesTest extends ProcessTest {
@@ -51,6 +55,37 @@ class SeparateProcessesTest extends ProcessTest {
       weir.runCommand("credentials create --directory credentials-2");
       weir.tryCommand("status" + cluster.replace("3m", "1s") + "-2")
           .assertFailure(5, "No leader answered");
+      weir.close();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void runsJobOnWorkerWhoseDiskIsFullAtItsStart() throws Exception {
+    try (ZooKeeperEnsemble zooKeeper =
+        ZooKeeperEnsemble.start(Files.createDirectory(directory.resolve("zookeeper")), 1)) {
+      weir.runCommand("credentials create --directory credentials");
+      String settings =
+          " --zookeeper %s --snapshots snapshots --credentials credentials --port 0"
+              .formatted(zooKeeper.getConnectString());
+      Path cacheDirectory = Files.createDirectory(directory.resolve("worker"));
+      Files.createSymbolicLink(cacheDirectory.resolve("lock"), Path.of("/dev/full"));
+      int httpPort = Ports.findFreePort();
+      weir.startCommand("coordinator --http-port " + httpPort + settings);
+      Weir.Command worker = weir.startCommand("worker --directory worker" + settings);
+      weir.runCommand("generate --output input --meters 50 --rounds 8 --partitions 2");
+      assertThat(
+              Weir.waitUntil(
+                  () -> Files.readString(worker.errorFile()),
+                  log -> log.contains("No space left on device")))
+          .contains("the worker has no disk cache");
+
+      weir.runCommand(
+          ("submit meter --input input --output output --wait --leader-timeout 3m"
+                  + " --coordinator http://127.0.0.1:%d --credentials credentials")
+              .formatted(httpPort));
+      weir.runCommand("verify --input input --output output");
+      assertThat(cacheDirectory.resolve("state")).doesNotExist();
       weir.close();
     }
   }

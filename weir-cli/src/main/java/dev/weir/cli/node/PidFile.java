@@ -54,9 +54,15 @@ public final class PidFile implements AutoCloseable {
       }
       Thread.sleep(RETRY_INTERVAL);
     }
-    Files.deleteIfExists(getUrlFile(file));
-    channel.truncate(0);
-    channel.write(ByteBuffer.wrap((ProcessHandle.current().pid() + "\n").getBytes(UTF_8)));
+    try {
+      Files.deleteIfExists(getUrlFile(file));
+      channel.truncate(0);
+      channel.write(ByteBuffer.wrap((ProcessHandle.current().pid() + "\n").getBytes(UTF_8)));
+    } catch (IOException exception) {
+      channel.close();
+      throw new IOException(
+          "Cannot write %s: %s".formatted(file, exception.getMessage()), exception);
+    }
     return new PidFile(file, channel);
   }
 

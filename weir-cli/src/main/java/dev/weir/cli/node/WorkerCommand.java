@@ -6,6 +6,7 @@ import dev.weir.runtime.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -30,10 +31,10 @@ public final class WorkerCommand extends ServerCommand {
   @Override
   Object startServer(ClusterCredentials credentials, @Nullable PidFile pidFile)
       throws IOException, InterruptedException {
-    PidFile directoryLock = PidFile.acquireFile(directory.resolve("lock"), directory);
+    Optional<PidFile> directoryLock = lockDirectory();
     Platform platform = node.openPlatform(credentials, DEFAULT_PORT, resources.getCoreCount());
     String name = node.getName(platform);
-    Worker worker = resources.startWorker(platform, name, directory);
+    Worker worker = resources.startWorker(platform, name, directory, directoryLock.isPresent());
     installShutdownHook(worker::shutDown);
     LoggerFactory.getLogger(getClass())
         .info(
@@ -42,5 +43,15 @@ public final class WorkerCommand extends ServerCommand {
             platform.transport().getAddress(),
             resources.getCoreCount());
     return List.of(worker, directoryLock);
+  }
+
+  /** Returns no lock if the disk is full, read-only or broken. */
+  private Optional<PidFile> lockDirectory() throws IOException, InterruptedException {
+    try {
+      return Optional.of(PidFile.acquireFile(directory.resolve("lock"), directory));
+    } catch (IOException exception) {
+      WorkerOptions.tolerateDiskFailure(directory, exception);
+      return Optional.empty();
+    }
   }
 }

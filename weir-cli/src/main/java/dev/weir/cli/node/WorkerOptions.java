@@ -14,9 +14,12 @@ import dev.weir.state.StateBackend;
 import dev.weir.state.StateSettings;
 import dev.weir.state.TieredStateBackend;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** The resources of a worker, which {@code worker} and {@code run} share. */
@@ -56,17 +59,17 @@ public final class WorkerOptions {
   /** Starts a worker whose caches are in {@code localDirectory}. */
   public Worker startWorker(Platform platform, String name, Path localDirectory)
       throws IOException {
-    Path stateDirectory = localDirectory.resolve("state");
-    DurableFiles.createPrivateDirectory(stateDirectory);
+    return startWorker(platform, name, localDirectory, /* cachesState= */ true);
+  }
+
+  Worker startWorker(Platform platform, String name, Path localDirectory, boolean cachesState)
+      throws IOException {
+    Path stateDirectory = cachesState ? createStateDirectory(localDirectory) : null;
     StateSettings stateSettings =
         new StateSettings(
             stateDirectory,
             getStateMemoryBytes(),
-            diskCache == null
-                ? (Machine.getFreeDiskBytes(stateDirectory)
-                        + PathUtils.sizeOfDirectory(stateDirectory))
-                    / 2
-                : diskCache.value());
+            stateDirectory == null ? 0 : computeDiskCacheBytes(stateDirectory));
     StateBackend backend =
         new TieredStateBackend(stateSettings, platform.scheduler().getBlockingExecutor());
     WorkerSettings settings =
@@ -85,5 +88,33 @@ public final class WorkerOptions {
             new LocalMachineProbe(localDirectory));
     worker.start();
     return worker;
+  }
+
+  private long computeDiskCacheBytes(Path stateDirectory) throws IOException {
+    if (diskCache != null) return diskCache.value();
+    return (Machine.getFreeDiskBytes(stateDirectory) + PathUtils.sizeOfDirectory(stateDirectory))
+        / 2;
+  }
+
+  private static @Nullable Path createStateDirectory(Path localDirectory) throws IOException {
+    Path stateDirectory = localDirectory.resolve("state");
+    try {
+      DurableFiles.createPrivateDirectory(stateDirectory);
+      return stateDirectory;
+    } catch (IOException exception) {
+      tolerateDiskFailure(localDirectory, exception);
+      return null;
+    }
+  }
+
+  /** Logs a failure of the cache's disk. Rethrows one that shows a wrong {@code localDirectory}. */
+  static void tolerateDiskFailure(Path localDirectory, IOException failure) throws IOException {
+    if (failure instanceof AccessDeniedException || failure instanceof FileAlreadyExistsException)
+      throw failure;
+    LoggerFactory.getLogger(WorkerOptions.class)
+        .warn(
+            "Cannot write to {}, so the worker has no disk cache until it is restarted: {}",
+            localDirectory,
+            failure.getMessage());
   }
 }
