@@ -3,6 +3,7 @@ package dev.weir.runtime.worker;
 import dev.weir.runtime.checkpoint.DocumentFormat;
 import dev.weir.runtime.protocol.CachedRange;
 import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,10 +77,9 @@ final class CacheIndex {
   /** Writes the latest document, so the order of the calls does not matter. */
   private synchronized void writeFile(Path target) {
     try {
+      DurableFiles.createPrivateDirectory(target);
       Files.move(
-          Files.write(
-              Files.createDirectories(target).resolve(FILE_NAME + ".tmp"),
-              FORMAT.encodeDocument(document)),
+          Files.write(target.resolve(FILE_NAME + ".tmp"), FORMAT.encodeDocument(document)),
           target.resolve(FILE_NAME),
           StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException exception) {

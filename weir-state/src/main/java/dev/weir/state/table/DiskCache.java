@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -76,6 +77,13 @@ public final class DiskCache {
   private static List<File> listDirectory(File directory) {
     File[] children = directory.listFiles();
     return children == null ? List.of() : Arrays.stream(children).sorted().toList();
+  }
+
+  /** Also the cache's own directory may be missing, because an operator may delete it. */
+  private static Path createPrivateDirectories(Path directory) throws IOException {
+    return Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 
   public JobFiles getJobFiles(String jobId) {
@@ -205,7 +213,7 @@ public final class DiskCache {
       CachedFile file = new CachedFile(jobDirectory.resolve(key.fileName()), length);
       boolean isWritten = false;
       try {
-        Files.createDirectories(jobDirectory);
+        createPrivateDirectories(jobDirectory);
         try (OutputStream output = new FileOutputStream(file.path.toFile())) {
           for (int offset = 0; offset < length; offset += WRITE_BYTES) {
             output.write(bytes, offset, Math.min(WRITE_BYTES, length - offset));
@@ -244,7 +252,8 @@ public final class DiskCache {
       evictFiles().forEach(CachedFile::deleteFile);
       try {
         return TemporaryFile.createFile(
-            directory.resolve(directoryName), () -> releaseBytes(byteCount));
+            createPrivateDirectories(directory.resolve(directoryName)),
+            () -> releaseBytes(byteCount));
       } catch (IOException e) {
         releaseBytes(byteCount);
         throw new TemporaryFile.AccessException(e);

@@ -32,7 +32,7 @@ public final class TemporaryFile implements AutoCloseable {
   }
 
   static TemporaryFile createFile(Path directory, Runnable releaseBudget) throws IOException {
-    Path path = Files.createTempFile(Files.createDirectories(directory), "temporary-", "");
+    Path path = Files.createTempFile(directory, "temporary-", "");
     try {
       return new TemporaryFile(new RandomAccessFile(path.toFile(), "rw"), releaseBudget);
     } finally {
