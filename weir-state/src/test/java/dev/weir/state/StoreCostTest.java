@@ -27,6 +27,7 @@ class StoreCostTest {
 
   @TempDir Path cacheDirectory;
 
+  /** A tree that is all in memory has up to 40 runs, and one more while those are merged. */
   @Test
   void uploadsOnlyChangedRows() throws IOException {
     try (TestStores stores = new TestStores(null, 256 * MIB, 0)) {
@@ -37,7 +38,7 @@ class StoreCostTest {
       for (int version = 1; version <= 100; version++) {
         task.writeValues(500, version * 1000L);
         uploadedBytes += stores.takeCheckpoint().uploadedByteCount();
-        assertThat(stores.objects.objects).hasSizeLessThan(48);
+        assertThat(stores.objects.objects).hasSizeLessThan(42);
       }
       assertThat(uploadedBytes).isLessThan(full.stateByteCount() * 3 / 2);
     }
@@ -110,11 +111,9 @@ class StoreCostTest {
         if (index % 400 < 399) continue;
         StateHandle handle = stores.takeCheckpoint();
         uploadedBytes += handle.uploadedByteCount() - handle.rootLength();
-        if (index > 2 * 6000) assertThat(handle.stateByteCount()).isLessThan(fullBytes * 7 / 4);
+        if (index > 2 * 6000) assertThat(handle.stateByteCount()).isLessThan(fullBytes * 31 / 20);
       }
-      assertThat(uploadedBytes)
-          .as("retirement adds at most a quarter")
-          .isLessThan(5 * fullBytes * 5 / 4);
+      assertThat(uploadedBytes).isLessThan(5 * fullBytes * 6 / 5);
     }
   }
 
