@@ -40,6 +40,9 @@ public final class MemoryBudget {
   /** Unlike {@link #usedBytes}, it includes closed accounts, so that it shows a leak. */
   private long allocatedBytes;
 
+  /** The small allocations that were freed since the last {@link Account#trimAllocator}. */
+  private long untrimmedBytes;
+
   private volatile long usedBytes;
   private volatile long changedBytes;
   private volatile long copyBytes;
@@ -130,6 +133,7 @@ public final class MemoryBudget {
         allocatedBytes -= byteCount;
         addUsedBytes(-byteCount);
         if (byteCount == HUGE_PAGE_BYTES) pooledPages.push(address);
+        if (byteCount < HUGE_PAGE_BYTES) untrimmedBytes += byteCount;
         trimPool();
       }
     }
@@ -150,6 +154,14 @@ public final class MemoryBudget {
         addUsedBytes(byteCount);
         reservedBytes += byteCount;
         return true;
+      }
+    }
+
+    /** Returns whether this account has used up its reservation and the budget is exceeded. */
+    public boolean hasExceededReservation() {
+      if (usedBytes <= limitBytes) return false;
+      synchronized (MemoryBudget.this) {
+        return reservedBytes == 0;
       }
     }
 
@@ -227,6 +239,18 @@ public final class MemoryBudget {
     /** Returns this store's share of the heap for the lists that order timers. */
     public long getTimerHeapBytes() {
       return timerHeapBytes / Math.max(1, accountCount);
+    }
+
+    /**
+     * Returns freed small allocations to the kernel, if they are a noticeable part of the limit.
+     * Call it after a store has freed its rows. Huge pages are returned when they are freed.
+     */
+    public void trimAllocator() {
+      synchronized (MemoryBudget.this) {
+        if (untrimmedBytes < Math.max(HUGE_PAGE_BYTES, limitBytes / 32)) return;
+        untrimmedBytes = 0;
+      }
+      NativeMemory.trimAllocator();
     }
 
     /** Stops counting this account. Its memory may be freed later. */

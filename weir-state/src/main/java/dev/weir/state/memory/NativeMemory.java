@@ -12,6 +12,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Allocates and accesses native memory by address. It uses the C allocator because closing a shared
@@ -42,6 +43,12 @@ public final class NativeMemory {
       findFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
   private static final MethodHandle MADVISE =
       findFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+
+  /** Only glibc has it. */
+  private static final @Nullable MethodHandle MALLOC_TRIM =
+      Linker.nativeLinker().defaultLookup().find("malloc_trim").isPresent()
+          ? findFunction("malloc_trim", FunctionDescriptor.ofVoid(JAVA_LONG))
+          : null;
 
   static {
     if (ByteOrder.nativeOrder() != ByteOrder.LITTLE_ENDIAN) {
@@ -83,6 +90,15 @@ public final class NativeMemory {
       FREE.invokeExact(address);
     } catch (Throwable e) {
       throw new IllegalStateException("free failed for byteCount=" + byteCount, e);
+    }
+  }
+
+  /** Makes the C allocator return its free pages to the kernel. */
+  static void trimAllocator() {
+    try {
+      if (MALLOC_TRIM != null) MALLOC_TRIM.invokeExact(0L);
+    } catch (Throwable e) {
+      throw new IllegalStateException("malloc_trim failed", e);
     }
   }
 

@@ -85,6 +85,7 @@ public final class RowArena {
   private long liveBytes;
   private long freedPageCount;
   private int rowCount;
+  private int maxRowBytes;
   private boolean hasGrown;
 
   RowArena(MemoryBudget.Account account, long expectedBytes) {
@@ -152,6 +153,11 @@ public final class RowArena {
     return liveBytes;
   }
 
+  /** Returns the size of the largest row that this arena has had. */
+  public int getMaxRowBytes() {
+    return maxRowBytes;
+  }
+
   int getRowCount() {
     return rowCount;
   }
@@ -196,6 +202,7 @@ public final class RowArena {
     usedBytes += rowBytes;
     liveBytes += rowBytes;
     rowCount++;
+    maxRowBytes = Math.max(maxRowBytes, rowBytes);
     Rows.setRowBytes(getAddress(row), rowBytes);
     return row;
   }

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class RowTable {
   public static final int NO_ROW = 0;
 
-  /** The limit of a row's value: all value states of one key, or one map entry. */
-  public static final int MAX_VALUE_BYTES = 256 << 20;
+  /** The limit of a row's value: all slots of one key, or one bucket of a map. */
+  private static final int MAX_VALUE_BYTES = 1 << 30;
 
   private static final int MIN_GARBAGE_BYTES = 2048;
   private static final int COPY_STEP_BYTES = 32 << 10;
@@ -193,7 +193,7 @@ public final class RowTable {
   private static void checkValueLength(int valueLength) {
     if (valueLength > MAX_VALUE_BYTES || valueLength < TOMBSTONE) {
       throw new IllegalArgumentException(
-          "A key's state value has %d bytes, which exceeds the limit of %d. Use map state."
+          "A key's state values have %d bytes, which exceeds the limit of %d. Use map state."
               .formatted(valueLength, MAX_VALUE_BYTES));
     }
   }

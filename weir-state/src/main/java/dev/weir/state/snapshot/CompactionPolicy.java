@@ -21,6 +21,12 @@ final class CompactionPolicy {
    */
   private static final int MIN_CURRENT_RUN_COUNT = 40;
 
+  /**
+   * After a lower parallelism a task has the runs of many. Those of timers and time maps overlap in
+   * key order, so a merge has buffers for all of its inputs at once.
+   */
+  private static final int MAX_OVERLAPPING_RUN_COUNT = 256;
+
   private static final int MAX_RUN_COUNT = 16;
   private static final int PACKED_RUN_COUNT = 16;
   private static final int MAX_RUNS_PER_DENSE_TIME = 8;
@@ -57,6 +63,8 @@ final class CompactionPolicy {
       if (newerBytes >= 2 * bytes) count = Math.max(count, i + 1);
       newerBytes += bytes;
     }
+    if (candidates.getFirst().getTreeId() != Run.KEY_TREE)
+      count = Math.min(count, MAX_OVERLAPPING_RUN_COUNT);
     return count < MIN_MERGED_RUN_COUNT ? List.of() : candidates.subList(0, count);
   }
 

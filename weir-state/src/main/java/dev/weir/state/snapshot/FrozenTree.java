@@ -7,10 +7,12 @@ import dev.weir.state.memory.RowSorter;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.memory.Rows;
 import dev.weir.state.table.EntryKey;
+import dev.weir.state.table.LargeValueLimit;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.RunWriter;
 import dev.weir.state.table.TableSizes;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -34,7 +36,21 @@ public record FrozenTree(
       RunWriter.TableSink sink)
       throws IOException {
     if (changedBytes == 0) return List.of();
+    List<Run> runs = new ArrayList<>();
+    LargeValueLimit.UPLOADS.runAction(
+        rows.getMaxRowBytes(),
+        () -> runs.addAll(writeChanges(sequence, expiredTime, keyGroups, sizes, namePrefix, sink)));
+    return runs;
+  }
 
+  private List<Run> writeChanges(
+      int sequence,
+      long expiredTime,
+      KeyGroupRange keyGroups,
+      TableSizes sizes,
+      String namePrefix,
+      RunWriter.TableSink sink)
+      throws IOException {
     boolean isTimeMap = treeId != Run.KEY_TREE && treeId != Run.TIMER_TREE;
     long sparseBytes = isTimeMap ? 0 : changedBytes;
     long denseBytes = isTimeMap ? changedBytes / 2 : 0;

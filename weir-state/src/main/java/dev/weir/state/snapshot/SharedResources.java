@@ -1,5 +1,6 @@
 package dev.weir.state.snapshot;
 
+import dev.weir.api.internal.HeapBudget;
 import dev.weir.state.memory.MemoryBudget;
 import dev.weir.state.table.DiskCache;
 import dev.weir.state.table.TableCache;
@@ -28,7 +29,8 @@ public record SharedResources(
     AtomicInteger restoringCount) {
   /** Returns the size of one read of a restore, which has up to five in memory. */
   public int computeRestoreChunkBytes() {
-    return Math.clamp(
-        memoryBudget.getLimitBytes() / 100 / Math.max(1, restoringCount.get()), 1 << 10, 8 << 20);
+    long totalBytes =
+        Math.min(memoryBudget.getLimitBytes() / 100, HeapBudget.TABLE.getLimitBytes() / 4);
+    return Math.clamp(totalBytes / Math.max(1, restoringCount.get()), 1 << 10, 8 << 20);
   }
 }

@@ -59,7 +59,10 @@ final class ColdReader {
    */
   @Nullable RunLookup findEntry(int treeId, EntryKey key, boolean blocks) {
     if (lookup == null) lookup = new RunLookup(writer.getReader());
-    if (lookUpEntry(lookup, treeId, key, blocks)) return lookup;
+    RunLookup result = lookup;
+    boolean isComplete = lookUpEntry(result, treeId, key, blocks);
+    if (result.getBufferBytes() > ValueBuffers.MAX_RETAINED_BYTES) lookup = null;
+    if (isComplete) return result;
     EntryKey copy = new EntryKey();
     copy.copyFrom(key);
     missingEntries.add(new MissingEntry(treeId, copy));
@@ -71,7 +74,7 @@ final class ColdReader {
   }
 
   /** Scans a tree from {@code startKey} or a little earlier, and blocks for remote reads. */
-  MergeCursor scanTree(int treeId, EntryKey startKey, int bufferBytes) throws IOException {
+  MergeCursor scanTree(int treeId, EntryKey startKey, int bufferBytes) {
     return new MergeCursor(writer.getReader(), getRuns(treeId), startKey, bufferBytes);
   }
 

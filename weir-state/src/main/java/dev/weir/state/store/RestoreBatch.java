@@ -7,9 +7,11 @@ import dev.weir.state.memory.RowTable;
 import dev.weir.state.memory.Rows;
 import dev.weir.state.table.BlockCursor;
 import dev.weir.state.table.EntryKey;
+import dev.weir.state.table.LargeValueLimit;
 import dev.weir.state.table.RunCursor;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 
 /**
  * Applies restored entries to a tree in batches, so that the cache misses of their index slots and
@@ -28,7 +30,7 @@ final class RestoreBatch {
   private final int[] valueLengths = new int[MAX_ENTRY_COUNT];
   private final int[] probableRows = new int[MAX_ENTRY_COUNT];
   private final long[] addresses = new long[MAX_ENTRY_COUNT];
-  private final ByteArrayOutput values = new ByteArrayOutput(0);
+  private ByteArrayOutput values = ValueBuffers.createBuffer();
   private int entryCount;
 
   RestoreBatch(HotTree tree) {
@@ -37,22 +39,32 @@ final class RestoreBatch {
     Arrays.setAll(keys, _ -> new EntryKey());
   }
 
-  /** Applies the current entry of {@code cursor} and all that follow. */
-  void loadEntries(RunCursor cursor) throws IOException {
-    boolean hasMore;
+  /**
+   * Applies the current entry of {@code cursor} and all that follow. Returns false, with entries
+   * left, as soon as {@code exceedsMemory} holds.
+   */
+  boolean loadEntries(RunCursor cursor, BooleanSupplier exceedsMemory) throws IOException {
+    BlockCursor entry = cursor.getEntry();
     do {
-      hasMore = readBatch(cursor);
-      applyEntries();
-    } while (hasMore);
+      if (entry.lacksValue()) {
+        LargeValueLimit.SCANS.runAction(entry.getValueLength(), () -> applyLargeEntry(cursor));
+      } else {
+        addEntry(entry);
+        if (entryCount < MAX_ENTRY_COUNT && values.getLength() < MAX_BATCH_BYTES) continue;
+        applyEntries();
+      }
+      if (exceedsMemory.getAsBoolean()) return false;
+    } while (cursor.advanceEntry());
+    applyEntries();
+    return !exceedsMemory.getAsBoolean();
   }
 
-  /** Returns whether {@code cursor} is at a further entry. */
-  private boolean readBatch(RunCursor cursor) throws IOException {
-    do {
-      addEntry(cursor.getEntry());
-      if (!cursor.advanceEntry()) return false;
-    } while (entryCount < MAX_ENTRY_COUNT && values.getLength() < MAX_BATCH_BYTES);
-    return true;
+  private void applyLargeEntry(RunCursor cursor) throws IOException {
+    cursor.loadValue();
+    addEntry(cursor.getEntry());
+    cursor.releaseBlock();
+    applyEntries();
+    values = ValueBuffers.createBuffer();
   }
 
   private void addEntry(BlockCursor entry) {

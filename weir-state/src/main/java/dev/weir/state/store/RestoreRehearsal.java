@@ -33,9 +33,11 @@ public final class RestoreRehearsal {
     int groupCount = (int) (Math.min(1, fraction) * spec.keyGroups().getGroupCount());
     if (groupCount == 0) return;
     int startGroup = spec.keyGroups().start();
-    TieredStore.openStore(
-            spec.withKeyGroups(new KeyGroupRange(startGroup, startGroup + groupCount)), resources)
-        .close();
+    // The sample's key groups may have far more than their share.
+    TieredStore.loadAndDiscardRows(
+        spec.withKeyGroups(new KeyGroupRange(startGroup, startGroup + groupCount)),
+        resources,
+        2 * maxBytes);
   }
 
   private static boolean hasLocalCopies(

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
  * The part of the saved snapshots that belongs to one task's key groups.
@@ -26,7 +27,8 @@ record RestoredState(List<StateDescriptor> states, List<Run> runs, long rowCount
   /** The index's size for each row when it is a third full. */
   private static final int INDEX_BYTES_PER_ROW = 24;
 
-  static final int TIMER_ROW_BYTES = 32;
+  /** A timer's row is this header and its entry key, which contains the record's key. */
+  private static final int TIMER_HEADER_BYTES = 16;
 
   /** Returns the size of the key tree in memory, with its index. */
   long estimateKeyBytes() {
@@ -34,14 +36,22 @@ record RestoredState(List<StateDescriptor> states, List<Run> runs, long rowCount
   }
 
   long estimateTimerCount() {
-    return runs.stream()
-        .filter(run -> run.getTreeId() == Run.TIMER_TREE)
-        .mapToLong(run -> run.estimateOwnShare(run.getEntryCount()))
-        .sum();
+    return sumTimerRuns(Run::getEntryCount);
+  }
+
+  long estimateTimerRowBytes() {
+    return sumTimerRuns(Run::getEntryBytes) + estimateTimerCount() * TIMER_HEADER_BYTES;
   }
 
   long estimateTimerBytes() {
-    return estimateTimerCount() * (TIMER_ROW_BYTES + INDEX_BYTES_PER_ROW);
+    return estimateTimerRowBytes() + estimateTimerCount() * INDEX_BYTES_PER_ROW;
+  }
+
+  private long sumTimerRuns(ToLongFunction<Run> total) {
+    return runs.stream()
+        .filter(run -> run.getTreeId() == Run.TIMER_TREE)
+        .mapToLong(run -> run.estimateOwnShare(total.applyAsLong(run)))
+        .sum();
   }
 
   static RestoredState loadRoots(StoreSpec spec, SharedResources resources) throws IOException {

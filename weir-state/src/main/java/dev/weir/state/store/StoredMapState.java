@@ -29,6 +29,12 @@ final class StoredMapState<K, V> implements SortableMapState<K, V> {
 
   private static final int MEAN_BUCKET_BYTES = 192;
 
+  /**
+   * Larger entries get more buckets than there are entries, so that they rarely share a row. An
+   * empty bucket has no row.
+   */
+  private static final int MAX_MEAN_BUCKET_BYTES = 256 << 10;
+
   /** The totals of a map; stored as three varints. */
   record Header(int bucketCount, long entryCount, long byteCount) {
     static Header readHeader(BinaryInput input) {
@@ -46,9 +52,9 @@ final class StoredMapState<K, V> implements SortableMapState<K, V> {
   private final int stateId;
   private final Codec<K> keyCodec;
   private final Codec<V> valueCodec;
-  private final ByteArrayOutput encodedKey = new ByteArrayOutput(16);
-  private final ByteArrayOutput encodedValue = new ByteArrayOutput(16);
-  private final ByteArrayOutput output = new ByteArrayOutput(16);
+  private ByteArrayOutput encodedKey = ValueBuffers.createBuffer();
+  private ByteArrayOutput encodedValue = ValueBuffers.createBuffer();
+  private ByteArrayOutput output = ValueBuffers.createBuffer();
 
   StoredMapState(
       BucketScan.Context scanContext,
@@ -67,19 +73,30 @@ final class StoredMapState<K, V> implements SortableMapState<K, V> {
   @Override
   public @Nullable V getValue(K key) {
     BucketCursor cursor = new BucketCursor(readBucket(locateKey(key, readBucketCount())));
-    return cursor.findEntry(encodedKey) ? cursor.decodeValue(valueCodec) : null;
+    boolean hasValue = cursor.findEntry(encodedKey);
+    dropOversizedBuffers();
+    return hasValue ? cursor.decodeValue(valueCodec) : null;
   }
 
   @Override
   public void putValue(K key, V value) {
     encodedValue.truncateTo(0);
     valueCodec.writeValue(value, encodedValue);
+    ValueBuffers.checkValueLength(encodedValue.getLength());
     replaceEntry(key, true);
+    dropOversizedBuffers();
   }
 
   @Override
   public void removeValue(K key) {
     replaceEntry(key, false);
+    dropOversizedBuffers();
+  }
+
+  private void dropOversizedBuffers() {
+    if (ValueBuffers.isOversized(encodedKey)) encodedKey = ValueBuffers.createBuffer();
+    if (ValueBuffers.isOversized(encodedValue)) encodedValue = ValueBuffers.createBuffer();
+    if (ValueBuffers.isOversized(output)) output = ValueBuffers.createBuffer();
   }
 
   @Override
@@ -218,7 +235,9 @@ final class StoredMapState<K, V> implements SortableMapState<K, V> {
   }
 
   private void resizeTable(int oldBucketCount, long entryCount, long byteCount) {
-    long targetCount = Math.clamp(Math.min(entryCount, byteCount / MEAN_BUCKET_BYTES), 1, 1 << 30);
+    long usualCount = Math.min(entryCount, byteCount / MEAN_BUCKET_BYTES);
+    long targetCount =
+        Math.clamp(Math.max(usualCount, byteCount / MAX_MEAN_BUCKET_BYTES), 1, 1 << 30);
     int bucketCount = oldBucketCount;
     while (bucketCount < targetCount) splitBucket(bucketCount++);
     while (bucketCount >= 2 * targetCount) mergeBucket(--bucketCount);

@@ -14,7 +14,7 @@ final class StoredValueState<V> implements ValueState<V> {
   private final KeySelection selection;
   private final int stateId;
   private final Codec<V> codec;
-  private final ByteArrayOutput encodedValue = new ByteArrayOutput(32);
+  private ByteArrayOutput encodedValue = ValueBuffers.createBuffer();
   private final NativeValue view = new NativeValue();
 
   StoredValueState(KeySelection selection, int stateId, Codec<V> codec) {
@@ -33,7 +33,9 @@ final class StoredValueState<V> implements ValueState<V> {
   public void setValue(V value) {
     encodedValue.truncateTo(0);
     codec.writeValue(value, encodedValue);
+    ValueBuffers.checkValueLength(encodedValue.getLength());
     selection.writeSlot(stateId, encodedValue.getArray(), encodedValue.getLength());
+    if (ValueBuffers.isOversized(encodedValue)) encodedValue = ValueBuffers.createBuffer();
   }
 
   /** Writes the encoding of {@code value} to {@code address}, which must have room for it. */

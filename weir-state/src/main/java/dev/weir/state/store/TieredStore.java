@@ -23,9 +23,12 @@ import dev.weir.state.table.Run;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,21 +92,45 @@ public final class TieredStore implements KeyedStore {
   public static TieredStore openStore(StoreSpec spec, SharedResources resources)
       throws IOException {
     RestoredState restored = RestoredState.loadRoots(spec, resources);
-    TieredStore store = new TieredStore(spec, resources, restored);
-    boolean isLoaded = false;
-    try {
-      store.loadHotTier(restored, resources);
-      isLoaded = true;
-      return store;
-    } finally {
-      if (!isLoaded) store.close();
+    Set<Integer> oversizedTreeIds = new HashSet<>();
+    while (true) {
+      TieredStore store = new TieredStore(spec, resources, restored);
+      boolean isLoaded = false;
+      try {
+        isLoaded = store.loadHotTier(restored, resources, oversizedTreeIds, Long.MAX_VALUE);
+        if (isLoaded) return store;
+        // The estimate assumes that all key groups have the same size.
+        boolean hasMoreKeyBytes =
+            store.keyTable.getLiveBytes() > store.timerTree.getTable().getLiveBytes();
+        if (!oversizedTreeIds.add(hasMoreKeyBytes ? Run.KEY_TREE : Run.TIMER_TREE))
+          oversizedTreeIds.add(Run.KEY_TREE);
+      } finally {
+        if (!isLoaded) store.close();
+      }
     }
   }
 
-  private void loadHotTier(RestoredState restored, SharedResources resources) throws IOException {
+  /** Loads like {@link #openStore}, but only about {@code maxRowBytes}. */
+  static void loadAndDiscardRows(StoreSpec spec, SharedResources resources, long maxRowBytes)
+      throws IOException {
+    RestoredState restored = RestoredState.loadRoots(spec, resources);
+    try (TieredStore store = new TieredStore(spec, resources, restored)) {
+      var _ = store.loadHotTier(restored, resources, Set.of(), maxRowBytes);
+    }
+  }
+
+  /** Returns false if the rows exceed their estimate and do not fit. The store is then unusable. */
+  private boolean loadHotTier(
+      RestoredState restored,
+      SharedResources resources,
+      Set<Integer> oversizedTreeIds,
+      long maxRowBytes)
+      throws IOException {
     List<Run> runs = new ArrayList<>();
     List<Run> keyRuns = coldReader.getRuns(Run.KEY_TREE);
-    if (keyRuns.isEmpty() || account.tryReserveBytes(restored.estimateKeyBytes())) {
+    if (keyRuns.isEmpty()
+        || (!oversizedTreeIds.contains(Run.KEY_TREE)
+            && account.tryReserveBytes(restored.estimateKeyBytes()))) {
       runs.addAll(keyRuns);
       keyTable.reserveCapacity(restored.rowCount(), restored.rowBytes());
     } else {
@@ -111,16 +138,24 @@ public final class TieredStore implements KeyedStore {
       writer.downloadTree(Run.KEY_TREE);
     }
     List<Run> timerRuns = coldReader.getRuns(Run.TIMER_TREE);
-    long timerCount = restored.estimateTimerCount();
-    if (timerRuns.isEmpty() || account.tryReserveBytes(restored.estimateTimerBytes())) {
+    RowTable timerTable = timerTree.getTable();
+    if (timerRuns.isEmpty()
+        || (!oversizedTreeIds.contains(Run.TIMER_TREE)
+            && account.tryReserveBytes(restored.estimateTimerBytes()))) {
       runs.addAll(timerRuns);
-      timerTree.getTable().reserveCapacity(timerCount, timerCount * RestoredState.TIMER_ROW_BYTES);
+      timerTable.reserveCapacity(restored.estimateTimerCount(), restored.estimateTimerRowBytes());
     } else {
       timerSet.lowerHorizon(Long.MIN_VALUE);
     }
-    TreeLoader.loadTrees(runs, keyTree, timerTree, writer.getReader(), resources);
+    BooleanSupplier exceedsMemory =
+        () ->
+            account.hasExceededReservation()
+                || keyTable.getLiveBytes() + timerTable.getLiveBytes() > maxRowBytes;
+    if (!TreeLoader.loadTrees(
+        runs, keyTree, timerTree, writer.getReader(), resources, exceedsMemory)) return false;
     account.releaseReservation();
     timers.rebuildLists();
+    return true;
   }
 
   @Override
@@ -383,5 +418,6 @@ public final class TieredStore implements KeyedStore {
     timeMaps.forEach(StoredTimeMapState::closeTables);
     if (frozenState != null) frozenState.trees().forEach(tree -> tree.rows().releaseReference());
     account.closeAccount();
+    account.trimAllocator();
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Loads the key tree and the timers of a restored store into memory. A table without a local copy
@@ -43,13 +44,17 @@ final class TreeLoader {
     limitBytes = (long) CHUNKS_IN_MEMORY * chunkBytes;
   }
 
-  /** Loads all entries of {@code runs}, which are newest first in each tree. */
-  static void loadTrees(
+  /**
+   * Loads all entries of {@code runs}, which are newest first in each tree. Returns false, and
+   * leaves the trees unusable, as soon as {@code exceedsMemory} holds.
+   */
+  static boolean loadTrees(
       List<Run> runs,
       HotTree keyTree,
       HotTree timerTree,
       TableReader reader,
-      SharedResources resources)
+      SharedResources resources,
+      BooleanSupplier exceedsMemory)
       throws IOException {
     TreeLoader loader = new TreeLoader(reader, resources.computeRestoreChunkBytes());
     List<SizedRead<List<OpenTable>>> reads =
@@ -63,11 +68,14 @@ final class TreeLoader {
     RestoreBatch keyBatch = new RestoreBatch(keyTree);
     RestoreBatch timerBatch = new RestoreBatch(timerTree);
     for (int i = 0; i < reads.size(); i++) {
-      for (OpenTable table : results.takeResult())
-        (table.treeId() == Run.KEY_TREE ? keyBatch : timerBatch).loadEntries(table.cursor());
+      for (OpenTable table : results.takeResult()) {
+        RestoreBatch batch = table.treeId() == Run.KEY_TREE ? keyBatch : timerBatch;
+        if (!batch.loadEntries(table.cursor(), exceedsMemory)) return false;
+      }
     }
     keyTree.getTable().collectGarbage();
     timerTree.getTable().collectGarbage();
+    return true;
   }
 
   private List<SizedRead<List<OpenTable>>> planReads(List<RunTable> tables) {

@@ -23,7 +23,7 @@ final class WriteBatch {
   private final long[] hashes = new long[MAX_WRITE_COUNT];
   private final long[] addresses = new long[MAX_WRITE_COUNT];
   private final int[] valueEnds = new int[MAX_WRITE_COUNT];
-  private final ByteArrayOutput values = new ByteArrayOutput(0);
+  private ByteArrayOutput values = ValueBuffers.createBuffer();
   private int count;
 
   WriteBatch(Writer writer) {
@@ -32,11 +32,16 @@ final class WriteBatch {
 
   /** Returns the output to which the value of the next {@link #addWrite} is appended. */
   ByteArrayOutput startValue() {
-    values.truncateTo(count == 0 ? 0 : valueEnds[count - 1]);
+    values.truncateTo(getValueStart(count));
     return values;
   }
 
+  private int getValueStart(int index) {
+    return index == 0 ? 0 : valueEnds[index - 1];
+  }
+
   void addWrite(RowTable table, long time, EntryKey recordKey) {
+    ValueBuffers.checkValueLength(values.getLength() - getValueStart(count));
     if (keys[count] == null) keys[count] = new EntryKey();
     keys[count].setTimeKey(time, recordKey);
     valueEnds[count++] = values.getLength();
@@ -50,10 +55,11 @@ final class WriteBatch {
     for (int i = 0; i < writeCount; i++) hashes[i] = keys[i].computeHash();
     table.prefetchSlots(hashes, addresses, writeCount);
     for (int i = 0; i < writeCount; i++) {
-      int start = i == 0 ? 0 : valueEnds[i - 1];
+      int start = getValueStart(i);
       writer.writeEntry(
           table.findRow(keys[i]), keys[i], values.getArray(), start, valueEnds[i] - start);
     }
+    if (ValueBuffers.isOversized(values)) values = ValueBuffers.createBuffer();
     if (table.hasGrown()) table.collectGarbage();
   }
 }

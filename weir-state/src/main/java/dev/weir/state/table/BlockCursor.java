@@ -1,6 +1,7 @@
 package dev.weir.state.table;
 
 import dev.weir.api.codec.ByteArrayInput;
+import java.util.Arrays;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
 
@@ -19,6 +20,7 @@ public final class BlockCursor {
   private static final LZ4SafeDecompressor DECOMPRESSOR =
       LZ4Factory.fastestInstance().safeDecompressor();
   private static final byte[] EMPTY = {};
+  private static final int MAX_SPARE_BYTES = 32 << 10;
 
   private final EntryKey key = new EntryKey();
   private final ByteArrayInput input = new ByteArrayInput(EMPTY);
@@ -60,8 +62,39 @@ public final class BlockCursor {
     input.readBytes(key.resizeTo(sharedLength + restLength), sharedLength, restLength);
     valueLength = (int) (valueHeader >>> 1) - 1;
     valueOffset = input.getPosition();
-    input.setPosition(valueOffset + Math.max(0, valueLength));
+    input.setPosition(Math.min(end, valueOffset + Math.max(0, valueLength)));
     return true;
+  }
+
+  void advanceToLastEntry() {
+    while (input.getPosition() < end) advanceEntry();
+  }
+
+  /** Before the first entry, replaces the block by a copy that ends before its last value. */
+  void dropLastValue() {
+    int start = input.getPosition();
+    advanceToLastEntry();
+    bytes = Arrays.copyOfRange(bytes, start, valueOffset);
+    decompressed = EMPTY;
+    input.resetTo(bytes, 0);
+    end = bytes.length;
+  }
+
+  /** Returns whether {@link #dropLastValue} has dropped the value of the current entry. */
+  public boolean lacksValue() {
+    return valueOffset + valueLength > end;
+  }
+
+  /** Drops the block, and keeps only a small buffer for the next one. */
+  void closeBlock() {
+    if (decompressed.length > MAX_SPARE_BYTES) decompressed = EMPTY;
+    bytes = EMPTY;
+    input.resetTo(EMPTY, 0);
+    end = 0;
+  }
+
+  int getDecompressionBufferBytes() {
+    return decompressed.length;
   }
 
   /** Advances to the entry of {@code target}, and returns false if the block has none. */

@@ -10,6 +10,7 @@ public final class RunLookup {
   private final BlockCursor cursor = new BlockCursor();
   private final ByteArrayOutput value = new ByteArrayOutput(0);
   private byte[] blockBuffer = {};
+  private int maxStoredBytes;
   private int valueLength;
   private int sequence;
   private boolean hasReadBlock;
@@ -47,6 +48,7 @@ public final class RunLookup {
         if (stored == null) return false;
       }
       hasReadBlock = true;
+      maxStoredBytes = Math.max(maxStoredBytes, stored.length);
       cursor.openBlock(index, block, stored, 0);
       if (cursor.findEntry(key) && cursor.getSequence() > sequence) {
         sequence = cursor.getSequence();
@@ -66,6 +68,11 @@ public final class RunLookup {
   /** Returns the value's length, or -1 if the key has none. */
   public int getValueLength() {
     return valueLength;
+  }
+
+  /** Returns about the size of the largest block that this lookup has buffers for. */
+  public int getBufferBytes() {
+    return Math.max(maxStoredBytes, cursor.getDecompressionBufferBytes());
   }
 
   /** Returns whether the lookup read a block, so that its result is worth keeping. */

@@ -1,0 +1,56 @@
+package dev.weir.state.table;
+
+import dev.weir.api.internal.HeapBudget;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Limits the heap that all stores of the process use at once for copies of large values. A value
+ * that exceeds the limit is processed alone. Thread-safe.
+ *
+ * <p>Invariant: a permit is held only during a call that waits for no other permit.
+ */
+public enum LargeValueLimit {
+  SCANS,
+  UPLOADS;
+
+  private static final int MAX_UNLIMITED_BYTES = 64 << 10;
+
+  /** A value is on the heap as a block, as its compressed form, and in one further buffer. */
+  private static final int COPY_COUNT = 3;
+
+  private static final int PERMIT_BYTES = 1 << 10;
+
+  /** An action whose copies of the value are garbage when it returns. */
+  @FunctionalInterface
+  public interface Action {
+    void run() throws IOException;
+  }
+
+  private final int permitCount =
+      Math.toIntExact(HeapBudget.SNAPSHOT_BUFFERS.getLimitBytes() / 2 / PERMIT_BYTES);
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final Semaphore permits = new Semaphore(permitCount, /* fair= */ true);
+
+  /** Runs {@code action} once there is heap for the copies of {@code valueBytes}. */
+  public void runAction(long valueBytes, Action action) throws IOException {
+    if (valueBytes <= MAX_UNLIMITED_BYTES) {
+      action.run();
+      return;
+    }
+    int count = (int) Math.min(permitCount, COPY_COUNT * valueBytes / PERMIT_BYTES);
+    try {
+      permits.acquire(count);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while waiting for valueBytes=" + valueBytes);
+    }
+    try {
+      action.run();
+    } finally {
+      permits.release(count);
+    }
+  }
+}
