@@ -11,10 +11,13 @@ import dev.weir.api.source.SourceReader;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.testkit.simulation.LogEntry;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A failure that recurs, or a step that never ends, does not hold a job up without end. */
 final class JobProgressTest {
@@ -140,6 +143,50 @@ final class JobProgressTest {
           run.submitJob(2);
 
           run.waitForRows(100);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"objects, false", "metadata, false", "source, true"})
+  void waitsThroughOutageForAllWithoutRecovery(String serverName, boolean isRestoring) {
+    run.runScript(
+        () -> {
+          run.addNumbers(300, Duration.ofSeconds(30));
+          run.submitJob(2);
+          run.sleepFor(Duration.ofSeconds(5));
+          for (String node : List.of("coordinator0", "coordinator1", "worker0", "worker1"))
+            run.cluster.getService(serverName).startOutage(node, Duration.ofMinutes(12).toNanos());
+          if (isRestoring) run.cluster.resetConnections("worker0", "worker1");
+          run.sleepFor(Duration.ofMinutes(11));
+          assertThat(run.getStatus().state())
+              .isEqualTo(isRestoring ? JobState.RESTORING : JobState.RUNNING);
+
+          run.waitForRows(300);
+          assertThat(run.getStatus().epoch()).isEqualTo(isRestoring ? 2 : 1);
+        });
+  }
+
+  @Test
+  void replacesWorkerWhoseRestoreFailsAlthoughProbesPass() {
+    run.source =
+        CopyingCluster.interceptMethod(
+            Source.class,
+            run.source,
+            "openReader",
+            (_, original) -> {
+              if (run.loop.getCurrentProcess().getNodeName().equals("worker1"))
+                throw new IOException("The reply was lost");
+              return original.call();
+            });
+    run.runScript(
+        () -> {
+          run.addNumbers(10, Duration.ofMillis(1));
+          run.input.addPartition(List.of(), 1, 1);
+          run.submitJob(2);
+          run.sleepFor(Duration.ofMinutes(9));
+          assertThat(run.getStatus().message()).contains("The reply was lost", "worker worker1");
+
+          run.waitForRows(10);
         });
   }
 

@@ -289,12 +289,16 @@ public final class AttemptController {
             });
   }
 
-  public void handleTick() {
+  /**
+   * The timeouts stand still during an outage, which no recovery would end. A restore's continues
+   * if {@code areServersReachable}, because the outage is then its worker's own.
+   */
+  public void handleTick(boolean areServersReachable) {
     List<Long> progress = listMetrics().stream().map(AttemptMetrics::checkpointProgress).toList();
     if (!progress.equals(checkpointProgress)) pendingTickCount = 0;
     checkpointProgress = progress;
     if (!isRunning()) {
-      if (savedManifest != null) pendingTickCount++;
+      if (savedManifest != null && (areServersReachable || !awaitsServer())) pendingTickCount++;
       return;
     }
     advanceProtocol();
@@ -302,13 +306,21 @@ public final class AttemptController {
       workers
           .getFirst()
           .sendCommand(new Command.CheckInput(id, Objects.requireNonNull(savedManifest).sources()));
-    if (pending != null && ++pendingTickCount > Timeouts.countTicks(CHECKPOINT_TIMEOUT)) {
+    if (pending != null
+        && !awaitsServer()
+        && ++pendingTickCount > Timeouts.countTicks(CHECKPOINT_TIMEOUT)) {
       listener.handleFailure(
           new Failure(
               "Checkpoint %d has made no progress for %s"
                   .formatted(nextCheckpoint - 1, Durations.formatDuration(CHECKPOINT_TIMEOUT)),
               0));
     }
+  }
+
+  private boolean awaitsServer() {
+    return job.store().hasPendingChanges()
+        || retrier.findOutage().isPresent()
+        || workers.stream().anyMatch(worker -> worker.hasOutage(id));
   }
 
   /** Returns the workers for whose restore the attempt waits. */

@@ -206,7 +206,7 @@ public final class JobController implements AttemptListener {
               });
     }
     getUpgrade().ifPresent(upgrade -> upgrade.advanceStep(attempt));
-    attempt.handleTick();
+    attempt.handleTick(supervisor.areServersReachable());
     getAttempt().ifPresent(this::checkRestoreProgress);
     getAttempt()
         .flatMap(supervisor::findCutLink)

@@ -35,6 +35,9 @@ public final class WorkerSupervisor {
    */
   private static final Duration TOLERATED_DELAY = Duration.ofSeconds(2);
 
+  /** Above the longest pause between two probes of the servers. */
+  private static final int PROBE_VALIDITY_TICKS = Timeouts.countTicks(Duration.ofMinutes(1));
+
   private final JobContext job;
   private final JobMonitor monitor;
   private final LinkCheck linkCheck;
@@ -45,6 +48,7 @@ public final class WorkerSupervisor {
 
   private @Nullable WorkerSession lastFailedWorker;
   private int attemptTickCount;
+  private int reachableTickCount;
 
   WorkerSupervisor(JobContext job, JobMonitor monitor) {
     this.monitor = monitor;
@@ -80,8 +84,14 @@ public final class WorkerSupervisor {
   }
 
   public void recordPass(WorkerSession worker, Report.ProbePassed report) {
+    if (report.resource() == Resource.SERVERS) reachableTickCount = PROBE_VALIDITY_TICKS;
     Objects.requireNonNull(comparisons.get(report.resource()))
         .recordPass(worker, report.roundNumber());
+  }
+
+  /** Returns whether any worker has lately passed a probe of all of the job's servers. */
+  boolean areServersReachable() {
+    return reachableTickCount > 0;
   }
 
   /** Call it in each tick. During a restore, links may still be opening. */
@@ -92,6 +102,7 @@ public final class WorkerSupervisor {
   /** Returns why {@code attempt} must restart, if workers have just been excluded from it. */
   Optional<String> handleTick(AttemptController attempt) {
     attemptTickCount++;
+    reachableTickCount = Math.max(0, reachableTickCount - 1);
     List<WorkerSession> cutOffSuspects = listCutOffSuspects(attempt);
     // A silence may be the first sign of a slow machine, so a worker is probed before it returns.
     List<WorkerSession> slowSuspects =
