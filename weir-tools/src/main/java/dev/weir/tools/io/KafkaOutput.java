@@ -2,21 +2,14 @@ package dev.weir.tools.io;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.Header;
 
 /** Output in the topics {@code PREFIX.STREAM} and {@code PREFIX.commits}. */
 record KafkaOutput(KafkaLocation prefix) implements OutputReader {
-  private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(1);
-
   @Override
   public List<Commit> readCommits() throws IOException {
     KafkaLocation topic = prefix.resolveTopic("commits");
@@ -52,35 +45,7 @@ record KafkaOutput(KafkaLocation prefix) implements OutputReader {
 
   @Override
   public CommitFollower followCommits() {
-    KafkaLocation topic = prefix.resolveTopic("commits");
-    KafkaConsumer<byte[], byte[]> consumer = topic.withShortTimeouts().createConsumer();
-    return new CommitFollower() {
-      @Override
-      public List<Commit> pollCommits() {
-        if (consumer.assignment().isEmpty()) {
-          if (!hasTopic()) return List.of();
-          consumer.assign(List.of(new TopicPartition(topic.topic(), 0)));
-        }
-        List<Commit> commits = new ArrayList<>();
-        consumer
-            .poll(Duration.ofMillis(10))
-            .forEach(record -> commits.add(Commit.parseJson(record.value())));
-        return commits;
-      }
-
-      private boolean hasTopic() {
-        try {
-          return !consumer.partitionsFor(topic.topic(), METADATA_TIMEOUT).isEmpty();
-        } catch (TimeoutException _) {
-          return false;
-        }
-      }
-
-      @Override
-      public void close() {
-        consumer.close(CloseOptions.timeout(Duration.ZERO));
-      }
-    };
+    return new KafkaCommitFollower(prefix.resolveTopic("commits"));
   }
 
   private static long readCheckpoint(ConsumerRecord<byte[], byte[]> record) {

@@ -6,6 +6,7 @@ import dev.weir.tools.io.KafkaLocation;
 import dev.weir.tools.io.OutputReader;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +20,12 @@ import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures lag: the age of the oldest appended input record that no visible commit record covers.
@@ -38,7 +42,14 @@ public final class LagMonitor implements AutoCloseable {
   private final OutputReader.CommitFollower commitFollower;
   private final long startNanos = System.nanoTime();
   private final Map<TopicPartition, PartitionEnds> endsByPartition = new HashMap<>();
-  private final Map<TopicPartition, EndRequest> pendingRequests = new HashMap<>();
+  private final Map<TopicPartition, Request<ListOffsetsResultInfo>> pendingRequests =
+      new HashMap<>();
+  private final String topic;
+  private @Nullable Request<TopicDescription> pendingDescription;
+
+  /** The latest time at which the topic is known to have had no further partition. */
+  private double describedSeconds;
+
   private Admin admin;
   private Commit lastCommit = new Commit(0, List.of(), Set.of());
 
@@ -58,14 +69,14 @@ public final class LagMonitor implements AutoCloseable {
     }
   }
 
-  private record EndRequest(double seconds, CompletableFuture<ListOffsetsResultInfo> result) {}
+  private record Request<T>(double seconds, CompletableFuture<T> result) {}
 
   public LagMonitor(KafkaLocation input, OutputReader output) {
     int partitionCount = input.countPartitions();
     if (partitionCount == 0)
       throw new ConfigurationException("The input " + input + " does not exist");
-    for (int partition = 0; partition < partitionCount; partition++)
-      endsByPartition.put(new TopicPartition(input.topic(), partition), new PartitionEnds());
+    topic = input.topic();
+    addPartitions(partitionCount);
     KafkaLocation location = input.withShortTimeouts();
     String timeoutMillis =
         Objects.requireNonNull(location.clientProperties().get("request.timeout.ms"));
@@ -83,7 +94,7 @@ public final class LagMonitor implements AutoCloseable {
     recordAnswers();
     List<Commit> newCommits = commitFollower.pollCommits();
     if (!newCommits.isEmpty()) lastCommit = newCommits.getLast();
-    double coveredSeconds = requestSeconds;
+    double coveredSeconds = describedSeconds;
     for (Map.Entry<TopicPartition, PartitionEnds> ends : endsByPartition.entrySet()) {
       long offset = lastCommit.getOffset(ends.getKey().partition());
       coveredSeconds = Math.min(coveredSeconds, ends.getValue().findCoveredSeconds(offset));
@@ -95,49 +106,83 @@ public final class LagMonitor implements AutoCloseable {
         lastCommit.checkpoint());
   }
 
-  /** Asks for each partition that has no pending request, and waits for at most one interval. */
+  /** A new partition was empty at the last request that did not see it. */
+  private void addPartitions(int partitionCount) {
+    while (endsByPartition.size() < partitionCount) {
+      PartitionEnds ends = new PartitionEnds();
+      ends.addEnd(0, describedSeconds);
+      endsByPartition.put(new TopicPartition(topic, endsByPartition.size()), ends);
+    }
+  }
+
+  /**
+   * Asks for the partition count and for each end, unless that request is pending, and waits for at
+   * most one interval. An end includes the records in and behind an open transaction.
+   */
   private void requestEnds(double requestSeconds) {
+    List<CompletableFuture<?>> results = new ArrayList<>();
+    if (pendingDescription == null) {
+      var description = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
+      pendingDescription = createRequest(requestSeconds, Objects.requireNonNull(description));
+      results.add(pendingDescription.result());
+    }
     Map<TopicPartition, OffsetSpec> queries = new HashMap<>();
     for (TopicPartition partition : endsByPartition.keySet()) {
       if (!pendingRequests.containsKey(partition)) queries.put(partition, OffsetSpec.latest());
     }
-    if (queries.isEmpty()) return;
     ListOffsetsResult result =
-        admin.listOffsets(queries, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED));
-    for (TopicPartition partition : queries.keySet())
-      pendingRequests.put(
-          partition,
-          new EndRequest(
-              requestSeconds,
-              result.partitionResult(partition).toCompletionStage().toCompletableFuture()));
-    CompletableFuture.allOf(result.all().toCompletionStage().toCompletableFuture())
+        admin.listOffsets(queries, new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED));
+    for (TopicPartition partition : queries.keySet()) {
+      var request = createRequest(requestSeconds, result.partitionResult(partition));
+      pendingRequests.put(partition, request);
+      results.add(request.result());
+    }
+    CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null)
         .completeOnTimeout(null, SAMPLE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
         .join();
+  }
+
+  private static <T> Request<T> createRequest(double seconds, KafkaFuture<T> result) {
+    return new Request<>(seconds, result.toCompletionStage().toCompletableFuture());
   }
 
   /** After a timeout it replaces the client, which would keep asking a leader that is gone. */
   private void recordAnswers() throws IOException {
     boolean hasTimeout = false;
     for (Map.Entry<TopicPartition, PartitionEnds> ends : endsByPartition.entrySet()) {
-      EndRequest request = pendingRequests.get(ends.getKey());
+      Request<ListOffsetsResultInfo> request = pendingRequests.get(ends.getKey());
       if (request == null || !request.result().isDone()) continue;
       pendingRequests.remove(ends.getKey());
-      if (!request.result().isCompletedExceptionally()) {
+      if (checkAnswer(request, "the end offset of " + ends.getKey())) {
         ends.getValue().addEnd(request.result().resultNow().offset(), request.seconds());
-      } else if (request.result().exceptionNow() instanceof RetriableException) {
-        hasTimeout = true;
       } else {
-        Throwable cause = request.result().exceptionNow();
-        throw new IOException(
-            "Cannot read the end offset of %s: %s".formatted(ends.getKey(), cause.getMessage()),
-            cause);
+        hasTimeout = true;
+      }
+    }
+    Request<TopicDescription> description = pendingDescription;
+    if (description != null && description.result().isDone()) {
+      pendingDescription = null;
+      if (checkAnswer(description, "the partitions of " + topic)) {
+        addPartitions(description.result().resultNow().partitions().size());
+        describedSeconds = description.seconds();
+      } else {
+        hasTimeout = true;
       }
     }
     if (!hasTimeout) return;
     admin.close(Duration.ZERO);
     pendingRequests.clear();
+    pendingDescription = null;
     admin = Admin.create(adminConfig);
+  }
+
+  /** Returns false if the completed {@code request} must be repeated. */
+  private static boolean checkAnswer(Request<?> request, String subject) throws IOException {
+    if (!request.result().isCompletedExceptionally()) return true;
+    Throwable cause = request.result().exceptionNow();
+    if (cause instanceof RetriableException) return false;
+    throw new IOException("Cannot read %s: %s".formatted(subject, cause.getMessage()), cause);
   }
 
   public double getElapsedSeconds() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -69,6 +70,65 @@ class LagMonitorTest {
         }
       }
     }
+  }
+
+  /** The commits topic ends with many offsets that hold no commit record. */
+  @Test
+  @Timeout(300)
+  void startsAtLastCommitAndCountsRecordsThatNoJobCanReadYet() throws Exception {
+    try (KafkaCluster cluster = KafkaCluster.createBuilder(directory).start()) {
+      String prefix = "kafka://" + cluster.getBootstrapServers();
+      KafkaLocation input = KafkaLocation.parseLocation(prefix + "/in", null);
+      try (Admin admin = Admin.create(input.createConfig(Map.of()));
+          var producer = createProducer(input, Map.of());
+          var transactional = createProducer(input, Map.of("transactional.id", "other"))) {
+        admin
+            .createTopics(
+                List.of(
+                    new NewTopic("in", 1, (short) 1), new NewTopic("out.commits", 1, (short) 1)))
+            .all()
+            .get();
+        producer
+            .send(new ProducerRecord<>("out.commits", "must not be read".getBytes(UTF_8)))
+            .get();
+        for (int checkpoint = 1; checkpoint <= 200; checkpoint++)
+          sendCommit(producer, checkpoint, 0);
+        transactional.initTransactions();
+        transactional.beginTransaction();
+        for (int index = 0; index < 40; index++) sendCommit(transactional, 999, 0);
+        transactional.abortTransaction();
+        try (LagMonitor monitor =
+            new LagMonitor(input, OutputReader.openOutput(prefix + "/out", null))) {
+          sampleUntil(monitor, sample -> sample.checkpoint() == 200 && sample.lagSeconds() == 0);
+
+          admin.createPartitions(Map.of("in", NewPartitions.increaseTo(2))).all().get();
+          producer.send(new ProducerRecord<>("in", 1, null, new byte[1])).get();
+          assertLagCoversLastAppend(monitor);
+          sendCommit(producer, 201, 1);
+          sampleUntil(monitor, sample -> sample.checkpoint() == 201 && sample.lagSeconds() == 0);
+
+          transactional.beginTransaction();
+          transactional.send(new ProducerRecord<>("in", 0, null, new byte[1])).get();
+          producer.send(new ProducerRecord<>("in", 0, null, new byte[1])).get();
+          assertLagCoversLastAppend(monitor);
+          transactional.abortTransaction();
+        }
+      }
+    }
+  }
+
+  private static void assertLagCoversLastAppend(LagMonitor monitor) throws IOException {
+    double appendSeconds = monitor.getElapsedSeconds();
+    for (int index = 0; index < 10; index++) {
+      LagMonitor.Sample sample = monitor.takeSample();
+      assertThat(sample.lagSeconds()).isGreaterThan(sample.seconds() - appendSeconds);
+    }
+  }
+
+  private static KafkaProducer<byte[], byte[]> createProducer(
+      KafkaLocation location, Map<String, Object> properties) {
+    return new KafkaProducer<>(
+        location.createConfig(properties), new ByteArraySerializer(), new ByteArraySerializer());
   }
 
   private static void sendCommit(KafkaProducer<byte[], byte[]> producer, int checkpoint, int offset)
