@@ -9,7 +9,7 @@
 **Fix.** The status names the worker for which a restore or a preparation waits. If no worker has read a byte of state or restored a task for 10 minutes, the job restarts,
 and the workers that have not restored get no tasks for five minutes, unless that is all of them. Reads of local copies report no progress, so the timeout doubles until a restore succeeds.
 
-A preparation reports no progress, and may copy a large savepoint, so it is never aborted. After two minutes another worker gets the request too, and the first answer counts.
+A preparation reports no progress, and may copy a large savepoint, so it is never aborted. [Another worker gets the request too](bug-preparation-on-cut-off-worker.md).
 
 **Cost.** A slow preparation may run on several workers. A worker whose fault lasts gets tasks again after its quarantine, and then costs another timeout.
 

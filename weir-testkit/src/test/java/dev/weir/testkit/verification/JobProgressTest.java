@@ -125,6 +125,37 @@ final class JobProgressTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "60"})
+  void acceptsSubmissionAlthoughFirstWorkerIsCutOff(int failureDelaySeconds) {
+    run.source =
+        CopyingCluster.interceptMethod(
+            Source.class,
+            run.source,
+            "discoverPartitions",
+            (_, original) -> {
+              if (!run.loop.getCurrentProcess().getNodeName().equals("worker0"))
+                return original.call();
+              run.sleepFor(Duration.ofSeconds(failureDelaySeconds));
+              throw new IOException("Connection reset");
+            });
+    run.runScript(
+        () -> {
+          run.addNumbers(10, Duration.ofMillis(1));
+          run.sleepFor(Duration.ofSeconds(10));
+          assertThat(
+                  run.client.sendRequest(
+                      control ->
+                          control
+                              .submitJob(CopyingCluster.createSubmission(1, Map.of()))
+                              .handle((_, failure) -> failure == null),
+                      Duration.ofSeconds(12)))
+              .contains(true);
+
+          run.waitForRows(10);
+        });
+  }
+
   @Test
   void beginsEpochAboveTheOneThatHasOpenedTheOutput() {
     run.sink =

@@ -140,6 +140,10 @@ public final class JobController implements AttemptListener {
     return Optional.ofNullable(latestUpgrade).filter(upgrade -> !upgrade.getResult().isDone());
   }
 
+  boolean wasInLastAttempt(WorkerSession worker) {
+    return placements.wasUsed(worker);
+  }
+
   public WorkerSupervisor getSupervisor() {
     return supervisor;
   }
@@ -164,7 +168,7 @@ public final class JobController implements AttemptListener {
     switch (phase) {
       case Attempting(var attempt) -> attempt.advanceProtocol();
       case Preparing preparing -> {
-        if (!job.store().hasPendingChanges()) preparing.preparation().ensureSent(job, null);
+        if (!job.store().hasPendingChanges()) preparing.preparation().ensureSent(this, null);
       }
       case Waiting _ -> {
         if (canStartAttempt()) raiseEpoch();
@@ -307,7 +311,7 @@ public final class JobController implements AttemptListener {
   public void handlePrepareFailed(Report.PrepareFailed report) {
     getUpgrade().ifPresent(upgrade -> upgrade.handlePrepareFailed(report));
     Preparation refused = getPreparation().orElse(null);
-    if (refused == null || !refused.hasRequestId(report.requestId())) return;
+    if (refused == null || !refused.recordFailure(this, report)) return;
     failPreparation(report.failure().message());
     // After a refused upgrade, the previous configuration continues.
     if (isActive() && refused.getKind() != Preparation.Kind.UPGRADE)

@@ -7,6 +7,7 @@ import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Report;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * accepted or refused it.
  */
 public final class Preparation {
+  private static final Duration FIRST_HEDGE_DELAY = Duration.ofSeconds(5);
   private static final Duration ANSWER_TIMEOUT = Duration.ofMinutes(2);
 
   enum Kind {
@@ -38,10 +40,12 @@ public final class Preparation {
   private final Command.@Nullable Origin origin;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
 
-  /** The unanswered requests, oldest first. The first answer to any of them counts. */
+  /** The unanswered requests, oldest first. The first acceptance of any of them counts. */
   private final SequencedMap<WorkerSession, String> requestIdsByWorker = new LinkedHashMap<>();
 
-  private long lastRequestNanos;
+  private int requestCount;
+  private long nextRequestNanos;
+  private @Nullable CheckpointManifest trialManifest;
 
   private Preparation(
       JobRecord.Configuration configuration,
@@ -118,23 +122,52 @@ public final class Preparation {
    * Sends the request, unless a responsive worker has got it within the timeout. A worker that is
    * only slow continues, and may still answer first. With {@code trialManifest}, it only checks.
    */
-  void ensureSent(JobContext job, @Nullable CheckpointManifest trialManifest) {
-    if (!requestIdsByWorker.isEmpty()
-        && job.leader().getMillisSince(lastRequestNanos)
-            < ANSWER_TIMEOUT.toMillis() * requestIdsByWorker.size()) return;
+  void ensureSent(JobController controller, @Nullable CheckpointManifest trialManifest) {
+    this.trialManifest = trialManifest;
+    if (requestIdsByWorker.isEmpty()
+        || controller.getContext().leader().getNanos() - nextRequestNanos >= 0)
+      sendRequest(controller);
+  }
+
+  /**
+   * Returns whether {@code report} ends the preparation. An I/O failure may affect only its worker,
+   * so it counts only once a second worker, if any, was asked and no request is unanswered.
+   */
+  boolean recordFailure(JobController controller, Report.PrepareFailed report) {
+    if (!hasRequestId(report.requestId())) return false;
+    if (report.failure().haltCount() > 0) return true;
+    if (requestCount == 1) sendRequest(controller);
+    requestIdsByWorker.values().remove(report.requestId());
+    // In an outage for all workers, further requests would postpone the refusal.
+    nextRequestNanos = controller.getContext().leader().getNanos() + ANSWER_TIMEOUT.toNanos();
+    return requestIdsByWorker.isEmpty();
+  }
+
+  /** A preparation with an origin copies a savepoint, which is too expensive to hedge early. */
+  private Duration computeHedgeDelay() {
+    return (origin == null ? FIRST_HEDGE_DELAY : ANSWER_TIMEOUT)
+        .multipliedBy(1L << Math.min(requestIdsByWorker.size(), 10));
+  }
+
+  private void sendRequest(JobController controller) {
+    JobContext job = controller.getContext();
     List<WorkerSession> candidates =
         job.leader().workers().listResponsive().stream()
             .filter(candidate -> !requestIdsByWorker.containsKey(candidate))
             .toList();
     if (candidates.isEmpty()) return;
-    lastRequestNanos = job.leader().getNanos();
-    requestIdsByWorker.keySet().forEach(late -> late.recordFailedPreparation(lastRequestNanos));
-    // A worker that is cut off from a server must not get two requests in a row.
+    long nowNanos = job.leader().getNanos();
+    requestCount++;
+    nextRequestNanos = nowNanos + computeHedgeDelay().toNanos();
+    requestIdsByWorker.keySet().forEach(late -> late.recordFailedPreparation(nowNanos));
+    // A worker that is cut off from a server must not get two requests in a row. Only workers with
+    // tasks are probed, so an idle one may be cut off unnoticed.
     WorkerSession worker =
         Collections.min(
             candidates,
-            Comparator.comparingLong(WorkerSession::getFailedPreparationNanos)
-                .thenComparing(candidate -> !candidate.isPreferred()));
+            Comparator.comparing((WorkerSession candidate) -> !candidate.isPreferred())
+                .thenComparingLong(WorkerSession::getFailedPreparationNanos)
+                .thenComparing(candidate -> !controller.wasInLastAttempt(candidate)));
     String requestId = job.leader().platform().scheduler().createUniqueId();
     requestIdsByWorker.put(worker, requestId);
     worker.sendCommand(

@@ -60,7 +60,7 @@ final class Upgrade {
     if (step == Step.CHECKING) {
       job.manifests()
           .findManifest(job.getRecord().checkpoints().saved())
-          .ifPresent(manifest -> trial.ensureSent(job, manifest));
+          .ifPresent(manifest -> trial.ensureSent(controller, manifest));
     } else if (step == Step.LOADING && isLoaded(attempt)) {
       step = Step.SAVING;
       var _ =
@@ -94,7 +94,7 @@ final class Upgrade {
   }
 
   void handlePrepareFailed(Report.PrepareFailed report) {
-    if (step == Step.CHECKING && trial.hasRequestId(report.requestId()))
+    if (step == Step.CHECKING && trial.recordFailure(controller, report))
       refuseRequest(report.failure().message());
   }
 
