@@ -171,12 +171,7 @@ record DerivedEncoding(
     MethodHandle writer = empty(methodType(void.class, type, BinaryOutput.class));
     // The reader's parameters are the fields that are still unbound, the stored count and the
     // input.
-    MethodHandle reader =
-        dropArguments(
-            RecordReflection.findConstructor(type),
-            components.size(),
-            int.class,
-            BinaryInput.class);
+    MethodHandle reader = RecordReflection.findConstructor(type, int.class, BinaryInput.class);
     // A folded handle runs before its target, so the last field is folded in first.
     for (int index = components.size() - 1; index >= 0; index--) {
       RecordComponent component = components.get(index);

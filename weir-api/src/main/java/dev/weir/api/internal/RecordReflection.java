@@ -32,13 +32,22 @@ public final class RecordReflection {
     }
   }
 
-  public static MethodHandle findConstructor(Class<?> type) {
+  /** Returns the canonical constructor, with {@code ignoredTypes} appended to its parameters. */
+  public static MethodHandle findConstructor(Class<?> type, Class<?>... ignoredTypes) {
     try {
       Constructor<?> constructor =
           type.getDeclaredConstructor(
               listComponents(type).stream().map(RecordComponent::getType).toArray(Class<?>[]::new));
       constructor.setAccessible(true);
-      return MethodHandles.lookup().unreflectConstructor(constructor).asFixedArity();
+      return MethodHandles.dropArguments(
+          MethodHandles.lookup().unreflectConstructor(constructor).asFixedArity(),
+          constructor.getParameterCount(),
+          ignoredTypes);
+    } catch (IllegalArgumentException exception) { // The JVM limits a method handle's parameters.
+      throw new ConfigurationException(
+          "The record %s has more than 252 components, where a long or double counts twice. Move some into a nested record."
+              .formatted(type.getName()),
+          exception);
     } catch (ReflectiveOperationException | InaccessibleObjectException exception) {
       throw createAccessFailure(type, exception);
     }
