@@ -33,7 +33,8 @@ public interface SourceReader<T> extends AutoCloseable {
 
   /**
    * Returns the end offsets that the reader knows already. With them, the job's lag includes the
-   * backlog. It may be called from any thread, during other calls.
+   * backlog, and grows while an end is unknown or its age grows. It may be called from any thread,
+   * during other calls.
    */
   default List<EndOffset> listEndOffsets() {
     return List.of();

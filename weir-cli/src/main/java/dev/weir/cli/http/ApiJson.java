@@ -1,5 +1,7 @@
 package dev.weir.cli.http;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -11,6 +13,8 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import dev.weir.runtime.checkpoint.RecordJson;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The JSON form of the API and of {@code --json}: snake-case names, lower-case enumerations, and
@@ -27,7 +31,16 @@ public final class ApiJson {
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .build();
 
+  private static final ObjectMapper RESPONSE_MAPPER = createResponseMapper();
+
   private ApiJson() {}
+
+  private static ObjectMapper createResponseMapper() {
+    ObjectMapper mapper = MAPPER.copy();
+    for (Class<?> type : List.of(List.class, Map.class))
+      mapper.configOverride(type).setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY));
+    return mapper;
+  }
 
   public static String formatJson(Object value) {
     try {
@@ -44,10 +57,13 @@ public final class ApiJson {
     return value;
   }
 
-  /** Parses a response. Unknown fields are ignored, so that a newer server may add some. */
+  /**
+   * Parses a response. Unknown fields are ignored, so that a newer server may add some, and a list
+   * or map that an older server lacks is empty.
+   */
   static <T> T parseResponse(byte[] json, Class<T> type) {
     try {
-      return MAPPER
+      return RESPONSE_MAPPER
           .readerFor(type)
           .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .readValue(json);

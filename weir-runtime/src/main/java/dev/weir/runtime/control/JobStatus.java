@@ -71,7 +71,8 @@ public record JobStatus(
   }
 
   /**
-   * All tasks of one source or keyed function. Rates and fractions cover the last second or so.
+   * All tasks of one source or keyed function. Rates cover the last 10 s, and fractions the last
+   * half second.
    *
    * @param inputStages the names of the stages that send to this one; empty for a source
    * @param recordCount the records that the stage has received in this epoch
@@ -169,8 +170,8 @@ public record JobStatus(
    * One restart of all tasks.
    *
    * @param isPlanned whether an operator or a rebalance asked for it, not a fault
-   * @param durationMillis from the detection of the cause until all tasks ran again, or -1 until
-   *     then
+   * @param durationMillis from the detection of the cause, or the previous leader's last renewal,
+   *     until all tasks ran again, or -1 until then
    */
   public record RecoveryStatus(
       long epochMillis, String cause, boolean isPlanned, long durationMillis) {}

@@ -39,6 +39,8 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator implements ClusterControl, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration REFUSAL_LOG_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration HISTORY_WRITE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration STATUS_RETRY_DELAY = Duration.ofMillis(20);
 
   private final Platform platform;
   private final CoordinatorSettings settings;
@@ -90,22 +92,43 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     loop.execute(
         () -> {
           Leader current = leader;
-          if (current == null || !current.hasStandby()) {
-            close();
+          if (current == null) {
+            election.close();
+            standbyConnection.sendReport(new Report.Leaving());
+            closeAfterSending();
             return;
           }
-          CompletableFuture<Void> prepared = current.prepareHandover();
-          loop.scheduleEvent(Timeouts.SHUTDOWN.dividedBy(2), () -> prepared.complete(null));
-          var _ =
-              prepared.whenComplete(
-                  (_, _) -> {
-                    election.close();
-                    current.requestTakeover();
-                    endTerm();
-                    loop.scheduleEvent(Timeouts.TICK, this::close); // Closing drops unsent frames.
-                  });
+          var _ = current.recordShutdown();
+          CompletableFuture<Void> prepared =
+              current.hasStandby()
+                  ? current.prepareHandover()
+                  : CompletableFuture.completedFuture(null);
+          runAfter(prepared, Timeouts.SHUTDOWN.dividedBy(2), () -> releaseTerm(current));
         });
     return closed;
+  }
+
+  /** Records the shutdown again, because the standbys may have stopped meanwhile. */
+  private void releaseTerm(Leader current) {
+    runAfter(
+        current.equals(leader) ? current.recordShutdown() : CompletableFuture.completedFuture(null),
+        current.hasStandby() ? Duration.ZERO : HISTORY_WRITE_TIMEOUT,
+        () -> {
+          election.close();
+          current.requestTakeover();
+          endTerm();
+          closeAfterSending();
+        });
+  }
+
+  private void runAfter(CompletableFuture<Void> step, Duration timeout, Runnable action) {
+    loop.scheduleEvent(timeout, () -> step.complete(null));
+    var _ = step.whenComplete((_, _) -> action.run());
+  }
+
+  /** Closing drops unsent frames. */
+  private void closeAfterSending() {
+    loop.scheduleEvent(Timeouts.TICK, this::close);
   }
 
   /** Stops the coordinator in the background. */
@@ -132,6 +155,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     leader.recordConfirmation();
     leader.start(
         Timeouts.TICK.multipliedBy(standbyConnection.getUnreachableTickCount()),
+        election.getPreviousRenewalNanos(),
         election.isHandedOver(record.term()));
     announceTerm(record);
   }
@@ -164,31 +188,39 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
 
   @Override
   public CompletableFuture<ClusterStatus> getStatus() {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          if (leader != null && leader.awaitJobsLoaded().isDone() && !leader.mayBeReplaced())
-            return leader.buildStatus(describeSelf(true), election.findOutage());
-          List<ClusterStatus.CoordinatorStatus> coordinators =
-              new ArrayList<>(List.of(describeSelf(false)));
-          if (leaderRecord != null && !election.isSelf(leaderRecord)) {
-            coordinators.addFirst(
-                new ClusterStatus.CoordinatorStatus(
-                    leaderRecord.name(),
-                    leaderRecord.pid(),
-                    leaderRecord.address(),
-                    leaderRecord.httpAddress(),
-                    true));
-          }
-          return new ClusterStatus(
-              false,
-              platform.scheduler().getEpochMillis(),
-              coordinators,
-              List.of(),
-              List.of(),
-              List.of(),
-              staleWrites.getCounts());
-        },
-        loop);
+    return CompletableFuture.completedFuture(null).thenComposeAsync(_ -> awaitStatus(), loop);
+  }
+
+  private CompletableFuture<ClusterStatus> awaitStatus() {
+    if (leader == null || !leader.awaitsConfirmation())
+      return CompletableFuture.completedFuture(buildStatus());
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    loop.scheduleEvent(STATUS_RETRY_DELAY, () -> delay.complete(null));
+    return delay.thenCompose(_ -> awaitStatus());
+  }
+
+  private ClusterStatus buildStatus() {
+    if (leader != null && leader.awaitJobsLoaded().isDone() && !leader.mayBeReplaced())
+      return leader.buildStatus(describeSelf(true), election.findOutage());
+    List<ClusterStatus.CoordinatorStatus> coordinators =
+        new ArrayList<>(List.of(describeSelf(false)));
+    if (leaderRecord != null && !election.isSelf(leaderRecord)) {
+      coordinators.addFirst(
+          new ClusterStatus.CoordinatorStatus(
+              leaderRecord.name(),
+              leaderRecord.pid(),
+              leaderRecord.address(),
+              leaderRecord.httpAddress(),
+              true));
+    }
+    return new ClusterStatus(
+        false,
+        platform.scheduler().getEpochMillis(),
+        coordinators,
+        List.of(),
+        List.of(),
+        List.of(),
+        staleWrites.getCounts());
   }
 
   @Override

@@ -57,12 +57,15 @@ final class Leader {
 
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
 
+  /** After a pause, the loss of the workers shows a replacement within this time. */
+  private static final Duration PAUSE_CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
+
   /** For this long after the start of a term, a healthy worker may still be connecting. */
   private static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(10);
 
   private final LeaderContext context;
   private final long startNanos;
-  private final Retrier retrier;
+  private final Map<String, Retrier> retriersByJobName = new HashMap<>();
   private final LeaderStoreCheck storeCheck;
   private final ProcessHistory processHistory;
   private final SortedMap<String, JobController> jobsByName = new TreeMap<>();
@@ -71,7 +74,13 @@ final class Leader {
   private final Map<String, String> claimFailuresByName = new TreeMap<>();
   private final CompletableFuture<Void> jobsLoaded = new CompletableFuture<>();
   private final Map<String, Long> startEventNanos = new LinkedHashMap<>();
-  private boolean isHandover;
+  private long previousRenewalNanos;
+  private long lastActiveNanos;
+  private long pauseEndNanos;
+
+  /** The polls of the election that must still name this term after a pause. */
+  private int awaitedPollCount;
+
   private long confirmationNanos;
   private long confirmedLossCount;
   private int shortageTickCount;
@@ -95,7 +104,7 @@ final class Leader {
         new LeaderContext(
             platform, settings, term, loop.createScope(), workers, staleWrites, fenceHandler);
     startNanos = context.getNanos();
-    retrier = new Retrier(platform.scheduler());
+    lastActiveNanos = startNanos;
     storeCheck = new LeaderStoreCheck(context);
     processHistory = new ProcessHistory(context);
   }
@@ -110,8 +119,26 @@ final class Leader {
 
   /** Records that the metadata store has just named this term as the current one. */
   void recordConfirmation() {
+    detectPause();
+    awaitedPollCount = Math.max(0, awaitedPollCount - 1);
+    if (awaitedPollCount > 0) return;
     confirmationNanos = context.getNanos();
     confirmedLossCount = context.workers().getLossCount();
+  }
+
+  /** Returns whether the process has just been paused, and cannot know yet if it still leads. */
+  boolean awaitsConfirmation() {
+    detectPause();
+    return awaitedPollCount > 0
+        && context.getMillisSince(pauseEndNanos) < PAUSE_CONFIRMATION_TIMEOUT.toMillis();
+  }
+
+  private void detectPause() {
+    if (context.getMillisSince(lastActiveNanos) > CONFIRMATION_TIMEOUT.toMillis()) {
+      pauseEndNanos = context.getNanos();
+      awaitedPollCount = 2; // The first may have begun before the pause.
+    }
+    lastActiveNanos = context.getNanos();
   }
 
   /**
@@ -129,9 +156,13 @@ final class Leader {
     return jobsLoaded;
   }
 
-  /** {@code silence} is the time since this coordinator has last heard the previous leader. */
-  void start(Duration silence, boolean isHandover) {
-    this.isHandover = isHandover;
+  /**
+   * {@code silence} is the time since this coordinator has last heard the previous leader, which
+   * last renewed its record at {@code previousRenewalNanos}.
+   */
+  void start(Duration silence, long previousRenewalNanos, boolean isHandover) {
+    this.previousRenewalNanos = previousRenewalNanos;
+    if (isHandover) processHistory.recordHandover();
     startEventNanos.put("last ping of the previous leader", context.getNanos() - silence.toNanos());
     startEventNanos.put("term began", context.getNanos());
     loadJobs();
@@ -140,6 +171,7 @@ final class Leader {
         .repeatEvent(
             Timeouts.TICK,
             () -> {
+              detectPause();
               context.workers().handleTick();
               jobsByName.values().forEach(JobController::handleTick);
               storeCheck.handleTick();
@@ -190,13 +222,18 @@ final class Leader {
             .toArray(CompletableFuture<?>[]::new));
   }
 
+  /** Completes when the next leader can tell this one's exit from a loss. */
+  CompletableFuture<Void> recordShutdown() {
+    return processHistory.recordShutdown();
+  }
+
   void requestTakeover() {
     context.workers().releaseStandby(new Command.TakeOver(getTerm()));
   }
 
   void close() {
     context.loop().close();
-    retrier.cancelCalls();
+    retriersByJobName.values().forEach(Retrier::cancelCalls);
     jobsByName.values().forEach(job -> job.getAttempt().ifPresent(AttemptController::close));
     context.workers().closeConnections();
   }
@@ -216,12 +253,18 @@ final class Leader {
             _ -> context.loop().scheduleEvent(Timeouts.TICK, this::loadJobs));
   }
 
+  private Retrier getRetrier(String jobName) {
+    return retriersByJobName.computeIfAbsent(
+        jobName, _ -> new Retrier(context.platform().scheduler()));
+  }
+
   /** A claim that fails is forgotten, so the next listing or submission repeats it. */
   private CompletableFuture<JobController> claimJob(String name) {
     return claimsByName.computeIfAbsent(
         name,
         _ -> {
           CompletableFuture<JobController> claim = new CompletableFuture<>();
+          Retrier retrier = getRetrier(name);
           context
               .loop()
               .runBlocking(
@@ -256,8 +299,10 @@ final class Leader {
   }
 
   private void recordTakeover(JobHistory history) {
-    history.recordRestart(
-        "Coordinator %s became the leader".formatted(context.settings().name()), isHandover);
+    history.recordTakeover(
+        "Coordinator %s became the leader".formatted(context.settings().name()),
+        context.getMillisSince(previousRenewalNanos),
+        processHistory.awaitPlannedShutdown());
     startEventNanos.forEach(history::recordEarlierEvent);
   }
 
@@ -277,7 +322,17 @@ final class Leader {
         context.workers().recordHeartbeat(worker, heartbeat);
         if (!wasResponsive) jobsByName.values().forEach(JobController::reconcileJob);
       }
-      case Report.Leaving _ when worker != null -> worker.markLeaving();
+      case Report.Leaving _ when worker != null -> {
+        worker.markLeaving();
+        processHistory.recordDeparture("worker", worker.getName());
+      }
+      case Report.Leaving _ -> {
+        context
+            .workers()
+            .findStandby(connection)
+            .ifPresent(standby -> processHistory.recordDeparture("standby", standby.name()));
+        handleClose(connection, "it is stopping");
+      }
       case Report.Prepared prepared when worker != null ->
           jobsByName.values().forEach(job -> job.handlePrepared(prepared));
       case Report.PrepareFailed failed when worker != null -> {
@@ -445,7 +500,6 @@ final class Leader {
   }
 
   ClusterStatus buildStatus(ClusterStatus.CoordinatorStatus self, Optional<String> electionOutage) {
-    Optional<String> metadataOutage = retrier.findOutage().or(() -> electionOutage);
     return new ClusterStatus(
         true,
         context.platform().scheduler().getEpochMillis(),
@@ -457,7 +511,12 @@ final class Leader {
         Stream.concat(
                 jobsByName.values().stream()
                     .filter(job -> job.getContext().getRecord().configuration() != null)
-                    .map(job -> job.buildStatus(metadataOutage)),
+                    .map(
+                        job ->
+                            job.buildStatus(
+                                getRetrier(job.getContext().getRecord().name())
+                                    .findOutage()
+                                    .or(() -> electionOutage))),
                 claimFailuresByName.entrySet().stream()
                     .map(failure -> JobStatus.createUnloaded(failure.getKey(), failure.getValue())))
             .toList(),

@@ -254,7 +254,12 @@ public final class ZooKeeperMetadataStore implements MetadataStore {
     Optional<Entry> entry =
         readLinearizably(session, Op.getData(getValuePath(key)), timeout)
             .map(OpResult.GetDataResult.class::cast)
-            .map(result -> new Entry(result.getData(), result.getStat().getVersion()));
+            .map(
+                result ->
+                    new Entry(
+                        result.getData(),
+                        result.getStat().getVersion(),
+                        result.getStat().getMtime()));
     checkVersion(key, seenVersion, entry.map(Entry::version).orElse(ABSENT));
     return entry;
   }

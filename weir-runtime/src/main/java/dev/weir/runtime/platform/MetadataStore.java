@@ -16,9 +16,16 @@ public interface MetadataStore extends AutoCloseable {
   /** The longest value. It leaves room for the path in ZooKeeper's default packet of 1 MiB. */
   int MAX_VALUE_BYTES = 1_000_000;
 
-  /** A value and its version. The first version is 0, and each write adds 1. */
+  /**
+   * A value and its version. The first version is 0, and each write adds 1. {@code
+   * writeEpochMillis} is the time of the last write by the store's clock, or 0 if it is unknown.
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  record Entry(byte[] value, long version) {}
+  record Entry(byte[] value, long version, long writeEpochMillis) {
+    public Entry(byte[] value, long version) {
+      this(value, version, 0);
+    }
+  }
 
   Optional<Entry> readEntry(String key) throws IOException;
 

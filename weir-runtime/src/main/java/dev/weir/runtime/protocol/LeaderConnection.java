@@ -34,6 +34,8 @@ public final class LeaderConnection {
   /** After this many ticks a standby has replaced a dead leader, so a silent one is cut off. */
   private static final int UNREACHABLE_TICKS = 4 * Timeouts.SILENCE_TICKS;
 
+  private static final int REPORTED_CLOSE_COUNT = 10;
+
   private static final byte[] PING = MessageCodec.COMMANDS.encodeMessage(new Command.Ping());
   private static final byte[] PONG = MessageCodec.REPORTS.encodeMessage(new Report.Pong());
 
@@ -66,6 +68,7 @@ public final class LeaderConnection {
   private int ticksSinceLookup;
   private boolean isLookingUp;
   private boolean hasHeardLeader;
+  private int unansweredCloseCount;
   private @Nullable String lastRefusal;
 
   public LeaderConnection(Platform platform, EventLoop loop, Listener listener) {
@@ -156,7 +159,10 @@ public final class LeaderConnection {
   private void followLeader(LeaderRecord leader, Supplier<Connection> connector) {
     if (leader.term() > term) disconnect("term " + leader.term() + " has begun");
     if (connection != null) return;
-    if (leader.term() != term) unreachableTickCount = 0;
+    if (leader.term() != term) {
+      unreachableTickCount = 0;
+      unansweredCloseCount = 0;
+    }
     term = leader.term();
     listener
         .createHello(leader)
@@ -192,6 +198,7 @@ public final class LeaderConnection {
     } else if (source.equals(connection)) {
       if (!hasHeardLeader) LOG.info("Connected to the leader of term {}", term);
       hasHeardLeader = true;
+      unansweredCloseCount = 0;
       silentTickCount = 0;
       unreachableTickCount = 0;
       if (command instanceof Command.WatchStandby watch) watchStandby(watch.standby());
@@ -227,7 +234,16 @@ public final class LeaderConnection {
     }
 
     private void closeConnection(Connection source, String cause) {
-      if (!removeSpare(source) && source.equals(connection)) disconnect(cause);
+      if (removeSpare(source) || !source.equals(connection)) return;
+      // An earlier build closes the connection without sending its protocol version.
+      if (!hasHeardLeader && lastRefusal == null && ++unansweredCloseCount == REPORTED_CLOSE_COUNT)
+        LOG.warn(
+            "{} connections to the leader of term {} closed without an answer: {}. If it is running, see its log: it may run another build of Weir. The protocol version of this process is {}.",
+            REPORTED_CLOSE_COUNT,
+            term,
+            cause,
+            MessageCodec.VERSION_PREFIX.strip());
+      disconnect(cause);
     }
   }
 }

@@ -27,7 +27,10 @@ public sealed interface Report {
   /** The first message on a worker's spare connection to a standby. */
   record AwaitTerm() implements Report {}
 
-  /** The worker stops as soon as it has no tasks, and in any case after a few seconds. */
+  /**
+   * A standby stops. A worker stops as soon as it has no tasks, and in any case after a few
+   * seconds.
+   */
   record Leaving() implements Report {}
 
   /** Answers a ping, from the thread of the connection. */

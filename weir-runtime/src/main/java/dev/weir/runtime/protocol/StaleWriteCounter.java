@@ -37,6 +37,10 @@ public final class StaleWriteCounter {
             count + current.getOrDefault(label, 0L) - previous.getOrDefault(label, 0L));
   }
 
+  public void subtractCounts(Map<String, Long> reportedCounts) {
+    addIncrease(reportedCounts, Map.of());
+  }
+
   public synchronized Map<String, Long> getCounts() {
     return new TreeMap<>(counts);
   }

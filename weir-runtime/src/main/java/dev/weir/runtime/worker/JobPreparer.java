@@ -421,7 +421,7 @@ final class JobPreparer {
           .skip(partitions.size())
           .forEach(knownPositions::add);
     }
-    List<PartitionPosition> positions = node.source().discoverPartitions(knownPositions);
+    List<PartitionPosition> positions = TableUpgrade.discoverPartitions(node, knownPositions);
     if (positions.isEmpty())
       throw new ConfigurationException(
           "The input " + node.source().describeLocation() + " has no partitions");

@@ -1,12 +1,15 @@
 package dev.weir.runtime.worker;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.internal.table.BroadcastOperators;
 import dev.weir.api.internal.table.TableSchema;
+import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,6 +80,26 @@ final class TableUpgrade {
             states.putIfAbsent(name, JobShape.StateShape.DROPPED);
         });
     return new JobShape.OperatorShape(shape.keySchema(), states, shape.earlierValueSchemas());
+  }
+
+  /**
+   * Returns the partitions of {@code node}. A connector advises a new job if its input has changed,
+   * because it does not know whether it feeds a table.
+   */
+  static List<PartitionPosition> discoverPartitions(
+      SourceNode<?> node, List<PartitionPosition> savedPositions) throws IOException {
+    try {
+      return node.source().discoverPartitions(savedPositions);
+    } catch (JobHaltedException | ConfigurationException exception) {
+      if (!node.isTable()) throw exception;
+      throw new JobHaltedException(
+          String.valueOf(exception.getMessage())
+              .replaceFirst(
+                  "start a new job( with another state directory and output)?",
+                  "give the table %s a new name, so that it is read again from its start"
+                      .formatted(node.name())),
+          exception);
+    }
   }
 
   private static void checkState(

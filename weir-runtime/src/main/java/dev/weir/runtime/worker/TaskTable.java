@@ -29,6 +29,7 @@ final class TaskTable {
   private final int parallelism;
   private final String instanceId;
   private final Map<Integer, TaskMeter.Sample> previousSamples = new HashMap<>();
+  private final Map<Integer, RateWindow> rateWindows = new HashMap<>();
   private final List<Task> restoredTasks = new CopyOnWriteArrayList<>();
   private final List<SourceTask<?>> sourceTasks = new CopyOnWriteArrayList<>();
 
@@ -71,7 +72,7 @@ final class TaskTable {
     return sourceTasks;
   }
 
-  /** Measures each stage since the previous call. */
+  /** Measures each stage since the previous call, and its rate over a {@link RateWindow}. */
   AttemptMetrics measureTasks(
       AttemptId attempt,
       long nowNanos,
@@ -105,7 +106,9 @@ final class TaskTable {
                     merged.name(),
                     inputStages,
                     sample.recordCount(),
-                    (sample.recordCount() - previous.recordCount()) * 1e9 / elapsedNanos,
+                    rateWindows
+                        .computeIfAbsent(stage * parallelism + taskIndex, _ -> new RateWindow())
+                        .measureRate(nowNanos, sample.recordCount()),
                     Math.clamp((sample.busyNanos() - previous.busyNanos()) / elapsedNanos, 0, 1),
                     taskIndex,
                     blockedFraction,

@@ -53,6 +53,8 @@ public final class Worker implements AutoCloseable {
   private boolean isDraining;
   private boolean isLeaving;
   private long pingCount;
+  private long leaderTerm;
+  private Map<String, Long> reportedStaleWriteCounts = Map.of();
 
   public Worker(
       Platform platform,
@@ -87,6 +89,10 @@ public final class Worker implements AutoCloseable {
   private void sendReport(Report report) {
     if (report instanceof Report.Failed failed && failed.failure().isClassUnusable())
       context.catalog().forgetClasses(failed.attempt().jobId());
+    // The first publication may precede the next ping, and its lag depends on the end offsets.
+    if (report instanceof Report.Restored restored
+        && findAttempt(restored.attempt()).filter(WorkerAttempt::hasEndOffsets).isPresent())
+      sendHeartbeat();
     leader.sendReport(report);
   }
 
@@ -107,7 +113,8 @@ public final class Worker implements AutoCloseable {
           isLeaving = true;
           leader.sendReport(new Report.Leaving());
           loop.scheduleEvent(Timeouts.SHUTDOWN, this::close);
-          closeIfHandedOver();
+          loop.scheduleEvent(
+              Timeouts.TICK, this::closeIfHandedOver); // Closing drops unsent frames.
         });
     return closed;
   }
@@ -143,10 +150,11 @@ public final class Worker implements AutoCloseable {
   }
 
   private void sendHeartbeat() {
+    reportedStaleWriteCounts = context.staleWrites().getCounts();
     leader.sendReport(
         new Report.Heartbeat(
             attemptsByJobId.values().stream().map(WorkerAttempt::measureTasks).toList(),
-            context.staleWrites().getCounts(),
+            reportedStaleWriteCounts,
             isDraining,
             preloader.checkReadiness(),
             prober.measureProcessorShare()));
@@ -230,6 +238,12 @@ public final class Worker implements AutoCloseable {
   private final class LeaderListener implements LeaderConnection.Listener {
     @Override
     public Optional<Report> createHello(LeaderRecord record) {
+      if (record.term() != leaderTerm) {
+        // The leader of the earlier term has counted these.
+        context.staleWrites().subtractCounts(reportedStaleWriteCounts);
+        reportedStaleWriteCounts = Map.of();
+        leaderTerm = record.term();
+      }
       pingCount = 0;
       preloader.reset();
       return Optional.of(

@@ -344,7 +344,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             Source<?> source = nodes.get(index).source();
             hasGrown |=
                 !source.isBounded()
-                    && source.discoverPartitions(positions).size() > positions.size();
+                    && TableUpgrade.discoverPartitions(nodes.get(index), positions).size()
+                        > positions.size();
           }
           return hasGrown;
         },
@@ -383,6 +384,11 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   /** Keeps another worker's rows for this one's shards. Called on network threads. */
   void receiveOutput(OutputCopy copy) {
     stagedOutput.addCopy(copy);
+  }
+
+  boolean hasEndOffsets() {
+    return getParts().tasks().getSourceTasks().stream()
+        .anyMatch(task -> !task.listEndOffsets().isEmpty());
   }
 
   AttemptMetrics measureTasks() {

@@ -66,7 +66,7 @@ public final class SimulatedMetadataStore implements MetadataStore {
           if (loop.getTrace().isPrinted()) {
             loop.getTrace().logEvent("%s = %s", key, Trace.describeBytes(copy));
           }
-          entries.put(key, new Entry(copy, expectedVersion + 1));
+          entries.put(key, new Entry(copy, expectedVersion + 1, writer.getEpochMillis()));
           writeObservers.forEach(observer -> observer.observeWrite(writer, key, copy));
           return true;
         });

@@ -7,6 +7,8 @@ const REQUEST_TIMEOUT_MILLIS = 5000;
 const MAX_STATUS_AGE_MILLIS = 4000;
 const MAX_TABLE_ROW_COUNT = 5;
 const MAX_DATE_MILLIS = 8.64e15;
+/** Any other text is no token, and may not fit into a request header. */
+const TOKEN_PATTERN = /^[!-~]{1,256}$/;
 const ACTIVE_STATES = ['waiting', 'restoring', 'running'];
 
 const getElement = id => document.getElementById(id);
@@ -65,12 +67,13 @@ function storeStatus(newStatus) {
 
 async function refreshStatus() {
   try {
-    const response = sessionStorage.getItem('token') === null ? undefined : await fetchResource('status');
+    const token = sessionStorage.getItem('token');
+    const response = TOKEN_PATTERN.test(token ?? '') ? await fetchResource('status') : undefined;
     const needsToken = response === undefined || response.status === 401;
     getElement('sign-in').hidden = !needsToken;
     if (needsToken) {
       storeStatus(undefined);
-      failure = response && {message: 'The token does not belong to this cluster.', urls: []};
+      failure = token === null ? undefined : {message: 'The token does not belong to this cluster.', urls: []};
     } else if (response.ok) {
       storeStatus(await response.json());
       failure = undefined;
@@ -103,11 +106,22 @@ function createStateBadge(job) {
   return createBadge(job.degraded ? 'degraded' : job.state);
 }
 
+/** Without a selection, the tab keeps the job that it showed first. */
+function getSelectedName() {
+  if (status.jobs.length > 0 && !status.jobs.some(job => job.name === sessionStorage.getItem('default-job'))) {
+    sessionStorage.setItem('default-job', status.jobs[0].name);
+  }
+  return getFragmentValue('job') || sessionStorage.getItem('default-job');
+}
+
 function renderCluster() {
-  const job = status.jobs.find(candidate => candidate.name === getFragmentValue('job')) ?? status.jobs[0];
+  const selectedName = getSelectedName();
+  const job = status.jobs.find(candidate => candidate.name === selectedName);
   const coreCount = status.workers.reduce((sum, worker) => sum + worker.core_count, 0);
   const staleWriteCount = Object.values(status.stale_write_counts).reduce((sum, count) => sum + count, 0);
-  getElement('no-jobs').hidden = job !== undefined;
+  getElement('no-jobs').hidden = status.jobs.length > 0;
+  getElement('unknown-job').hidden = job !== undefined || status.jobs.length === 0;
+  setContent('unknown-job', getElement('unknown-job').hidden ? '' : `There is no job ${selectedName}. Select one above.`);
   getElement('job').hidden = job === undefined;
   setContent('summary', `Workers: ${status.workers.length} · Cores: ${coreCount} · Stale writes refused: ${formatCount(staleWriteCount)}`);
   setContent('jobs', ...status.jobs.map(other =>

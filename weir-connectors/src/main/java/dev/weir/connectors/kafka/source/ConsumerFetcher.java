@@ -400,6 +400,7 @@ final class ConsumerFetcher extends Fetcher {
           <= queue.getFetchPosition().getOffset()) {
         recordActivity(queue);
         unreadableQueues.remove(queue);
+        queue.recordEndOffset(queue.getFetchPosition().getOffset());
       }
       if (!unreadableQueues.contains(queue)) queue.clearFailure();
     }

@@ -130,7 +130,15 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   @Override
   public List<EndOffset> listEndOffsets() {
-    return fetcher.queues.stream().flatMap(queue -> queue.findEndOffset().stream()).toList();
+    long minAgeMillis =
+        fetcher.confirmation.computeOutageMillis(MonotonicTime.INSTANCE.milliseconds());
+    return fetcher.queues.stream()
+        .map(PartitionQueue::getEndOffset)
+        .map(
+            end ->
+                new EndOffset(
+                    end.partition(), end.offset(), Math.max(end.ageMillis(), minAgeMillis)))
+        .toList();
   }
 
   @Override

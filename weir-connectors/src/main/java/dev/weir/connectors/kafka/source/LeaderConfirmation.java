@@ -25,6 +25,11 @@ final class LeaderConfirmation {
     lastMillis = nowMillis;
   }
 
+  /** Returns the time since the first unconfirmed look-up of an outage, or 0 without one. */
+  synchronized long computeOutageMillis(long nowMillis) {
+    return findOutage(nowMillis).isPresent() ? nowMillis - startMillis : 0;
+  }
+
   synchronized Optional<String> findOutage(long nowMillis) {
     return lastMillis - startMillis >= OUTAGE_DELAY_MILLIS && nowMillis - lastMillis < EXPIRY_MILLIS
         ? Optional.ofNullable(cause)

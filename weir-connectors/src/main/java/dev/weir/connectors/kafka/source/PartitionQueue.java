@@ -24,6 +24,9 @@ final class PartitionQueue {
   /** A shorter failure, such as a planned leader change, is not reported as an outage. */
   private static final long OUTAGE_DELAY_MILLIS = 1_000;
 
+  /** Exceeds the longest poll of an idle partition, and the interval of its probes. */
+  private static final long MAX_CURRENT_AGE_MILLIS = 6_000;
+
   private record Failure(String cause, long startMillis) {}
 
   private record LogEnd(long offset, long observedMillis) {}
@@ -37,7 +40,8 @@ final class PartitionQueue {
   private final MemoryBudget.Lease lease;
   private volatile boolean hasBacklog = true;
   private volatile @Nullable Failure failure;
-  private volatile @Nullable LogEnd logEnd;
+  private volatile LogEnd logEnd =
+      new LogEnd(EndOffset.UNKNOWN_OFFSET, MonotonicTime.INSTANCE.milliseconds());
 
   // Guarded by this.
   private final Queue<RecordChunk> chunks = new ArrayDeque<>();
@@ -240,17 +244,16 @@ final class PartitionQueue {
             .formatted(readPosition.getTopicName(), readPosition.getPartition(), current.cause()));
   }
 
-  /** The end of a drained partition is current, since a broker answers a fetch when data comes. */
-  Optional<EndOffset> findEndOffset() {
-    boolean isCurrent = !hasBacklog && failure == null && isEmpty();
-    long nowMillis = MonotonicTime.INSTANCE.milliseconds();
-    return Optional.ofNullable(logEnd)
-        .map(
-            end ->
-                new EndOffset(
-                    readPosition.getPartition(),
-                    end.offset(),
-                    isCurrent ? 0 : nowMillis - end.observedMillis()));
+  /**
+   * The end of a drained partition is current, since a broker answers a fetch when data comes,
+   * until that answer is overdue.
+   */
+  EndOffset getEndOffset() {
+    boolean isDrained = !hasBacklog && failure == null && isEmpty();
+    LogEnd end = logEnd;
+    long ageMillis = MonotonicTime.INSTANCE.milliseconds() - end.observedMillis();
+    boolean isCurrent = isDrained && ageMillis <= MAX_CURRENT_AGE_MILLIS;
+    return new EndOffset(readPosition.getPartition(), end.offset(), isCurrent ? 0 : ageMillis);
   }
 
   synchronized void close() {

@@ -7,6 +7,7 @@ import dev.weir.state.storage.CorruptObjectException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -16,8 +17,8 @@ import org.slf4j.LoggerFactory;
  * Keeps one document of the status in the metadata store, for the next leader. Runs in the leader's
  * event loop.
  *
- * <p>Invariant: the document has its own key, and nothing waits for a read or a write of it. It is
- * written only after it was loaded, and never over that of a later term.
+ * <p>Invariant: the document has its own key, and only a shutdown waits for a read or a write of
+ * it. It is written only after it was loaded, and never over that of a later term.
  */
 public final class HistoryStore<T extends HistoryStore.Document> {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryStore.class);
@@ -33,6 +34,7 @@ public final class HistoryStore<T extends HistoryStore.Document> {
   private final DocumentFormat<T> format;
   private final Consumer<T> loadHandler;
   private final Supplier<T> documentBuilder;
+  private CompletableFuture<Void> flushed = CompletableFuture.completedFuture(null);
   private boolean isLoaded;
   private boolean isChanged;
   private boolean isBusy;
@@ -62,6 +64,18 @@ public final class HistoryStore<T extends HistoryStore.Document> {
   /** Starts the read or the write that is due, if any. */
   public void handleTick() {
     delayTickCount = Math.max(0, delayTickCount - 1);
+    startRequest();
+  }
+
+  /** Stores all changes without waiting for a tick, and completes when they are durable. */
+  public CompletableFuture<Void> flushChanges() {
+    if (flushed.isDone()) flushed = new CompletableFuture<>();
+    CompletableFuture<Void> result = flushed;
+    startRequest();
+    return result;
+  }
+
+  private void startRequest() {
     if (isBusy || delayTickCount > 0) return;
     if (!isLoaded) {
       isBusy = true;
@@ -73,6 +87,7 @@ public final class HistoryStore<T extends HistoryStore.Document> {
                 isBusy = false;
                 isLoaded = true;
                 stored.ifPresent(loadHandler);
+                if (!flushed.isDone()) startRequest();
               },
               _ -> scheduleRetry());
     } else if (isChanged) {
@@ -86,11 +101,14 @@ public final class HistoryStore<T extends HistoryStore.Document> {
               isWritten -> {
                 isBusy = false;
                 isChanged |= !isWritten;
+                if (!flushed.isDone()) startRequest();
               },
               _ -> {
                 isChanged = true;
                 scheduleRetry();
               });
+    } else {
+      flushed.complete(null);
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -172,6 +173,28 @@ public final class JobHistory {
     replaceCause(
         Stream.concat(lossCauses.values().stream(), Stream.of(cause)),
         isPlanned && lossCauses.isEmpty());
+  }
+
+  /**
+   * Opens the recovery of a new term, which began with the previous leader's last renewal, {@code
+   * outageMillis} ago. It becomes a planned one when {@code plannedShutdown} completes.
+   */
+  public void recordTakeover(
+      String cause, long outageMillis, CompletableFuture<Void> plannedShutdown) {
+    long startMillis = leader.platform().scheduler().getEpochMillis() - outageMillis;
+    recoveryStartNanos = leader.getNanos() - Duration.ofMillis(outageMillis).toNanos();
+    appendEntry(recoveries, new RecoveryStatus(startMillis, cause, false, -1));
+    recordRestart(cause, false);
+    var _ = plannedShutdown.thenRun(() -> markPlanned(startMillis, cause));
+  }
+
+  private void markPlanned(long startMillis, String cause) {
+    recoveries.replaceAll(
+        recovery ->
+            recovery.epochMillis() == startMillis && recovery.cause().equals(cause)
+                ? new RecoveryStatus(startMillis, cause, true, recovery.durationMillis())
+                : recovery);
+    isChanged = true;
   }
 
   /** Adds a worker to the cause of the open recovery. The loss explains an earlier broken link. */

@@ -59,11 +59,14 @@ public final class LeaderElection {
   private volatile Connectivity lastConnectivity = Connectivity.SUFFICIENT;
   private volatile long resignedTerm;
   private volatile long releasedTerm;
+  private volatile long previousRenewalNanos;
 
   // Used by one poll at a time, on the blocking executor.
   private final SilenceTimeout timeout = new SilenceTimeout();
   private long lastTerm;
   private long lastVersion = MetadataStore.ABSENT;
+  private long renewalNanos;
+  private long writtenTerm;
   private int unchangedReadCount;
   private boolean hasLed;
   private int deferralPollCount;
@@ -88,6 +91,8 @@ public final class LeaderElection {
     loop = new EventLoop(platform.scheduler(), platform.scheduler().getControlExecutor());
     this.leaderHandler = leaderHandler;
     instanceId = platform.scheduler().createUniqueId();
+    renewalNanos = platform.scheduler().getNanos();
+    previousRenewalNanos = renewalNanos;
   }
 
   public boolean isSelf(LeaderRecord leader) {
@@ -113,6 +118,11 @@ public final class LeaderElection {
   /** Returns whether the previous leader has asked this coordinator to begin {@code term}. */
   public boolean isHandedOver(long term) {
     return releasedTerm > 0 && term == releasedTerm + 1;
+  }
+
+  /** Returns when the leader record was last written before this coordinator's latest term. */
+  public long getPreviousRenewalNanos() {
+    return previousRenewalNanos;
   }
 
   public void close() {
@@ -167,6 +177,7 @@ public final class LeaderElection {
     } else if (leader.term() == lastTerm) {
       var _ = timeout.recordDelay(previousUnchangedCount - 1);
     }
+    if (version != lastVersion) recordRenewal(entry.get());
     lastVersion = version;
     lastTerm = leader.term();
     boolean isOwnPredecessor = !hasLed && leader.name().equals(settings.name());
@@ -181,6 +192,14 @@ public final class LeaderElection {
         : Optional.of(leader);
   }
 
+  /** Only a write from before this process started is dated by the metadata store's clock. */
+  private void recordRenewal(MetadataStore.Entry entry) {
+    renewalNanos = platform.scheduler().getNanos();
+    if (lastVersion != MetadataStore.ABSENT || hasLed || entry.writeEpochMillis() == 0) return;
+    long ageMillis = platform.scheduler().getEpochMillis() - entry.writeEpochMillis();
+    renewalNanos -= Duration.ofMillis(Math.max(0, ageMillis)).toNanos();
+  }
+
   private boolean isCutOff(Connectivity current, long term) throws IOException {
     return switch (current) {
       case SUFFICIENT -> false;
@@ -190,6 +209,7 @@ public final class LeaderElection {
   }
 
   private Optional<LeaderRecord> writeRecord(long term, long expectedVersion) throws IOException {
+    if (term != writtenTerm) previousRenewalNanos = renewalNanos;
     LeaderRecord self =
         new LeaderRecord(
             term,
@@ -203,6 +223,8 @@ public final class LeaderElection {
         .compareAndSet(LeaderRecord.KEY, expectedVersion, LeaderRecord.FORMAT.encodeDocument(self)))
       return Optional.empty();
     hasLed = true;
+    writtenTerm = term;
+    renewalNanos = platform.scheduler().getNanos();
     return Optional.of(self);
   }
 }

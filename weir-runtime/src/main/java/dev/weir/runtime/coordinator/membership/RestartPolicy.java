@@ -56,7 +56,9 @@ public final class RestartPolicy {
         Collections.frequency(failureMessages, failure.message()) >= failure.haltCount()
             || failureMessages.size() == MAX_HISTORY_SIZE;
     return isRecurring
-        ? Optional.of("Job halted after a fault that recurs. " + failure.message())
+        ? Optional.of(
+            "Job halted after a fault that recurs. Correct its cause, such as the job's code, then resume the job. "
+                + failure.message())
         : Optional.empty();
   }
 

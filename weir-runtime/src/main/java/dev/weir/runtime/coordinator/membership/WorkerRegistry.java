@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -108,6 +109,10 @@ public final class WorkerRegistry {
     candidates.removeAll(suspects);
     Collections.rotate(candidates, (int) (roundNumber * MAX_CONTROL_COUNT));
     return candidates.stream().limit(MAX_CONTROL_COUNT).toList();
+  }
+
+  public Optional<ClusterStatus.CoordinatorStatus> findStandby(Connection connection) {
+    return Optional.ofNullable(standbys.get(connection));
   }
 
   public Collection<ClusterStatus.CoordinatorStatus> getStandbys() {
@@ -203,7 +208,7 @@ public final class WorkerRegistry {
 
   public void recordHeartbeat(WorkerSession session, Report.Heartbeat heartbeat) {
     if (!session.isResponsive()) LOG.info("Worker {} is available", session.getName());
-    // A worker reports its totals, also after it has reconnected.
+    // A worker reports its totals of this term, also after it has reconnected.
     Map<String, Long> previousCounts =
         staleWriteCountsByInstance.put(
             session.getAddress().instanceId(), heartbeat.staleWriteCounts());

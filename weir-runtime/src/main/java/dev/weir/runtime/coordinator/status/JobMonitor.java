@@ -84,14 +84,7 @@ public final class JobMonitor {
       runningTickCount = 0;
       bottleneck = new SteadyMessage();
     }
-    if (store.isLoaded()) {
-      trackPublication();
-      if (attempt != null)
-        lag.recordSamples(
-            attempt.listMetrics().stream()
-                .flatMap(metrics -> Stream.ofNullable(metrics.input()))
-                .toList());
-    }
+    if (store.isLoaded() && !trackPublication() && attempt != null) recordSamples();
     boolean isLagDue =
         runningTickCount % LONG_PERIOD_TICKS == SHORT_PERIOD_TICKS
             || (attempt != null
@@ -145,21 +138,32 @@ public final class JobMonitor {
     return Optional.ofNullable(initialRef);
   }
 
-  private void trackPublication() {
+  /** Returns whether there is a new publication. Its lag needs the samples that preceded it. */
+  private boolean trackPublication() {
     CheckpointRef origin = findLagOrigin().orElse(null);
-    if (origin == null || origin.equals(trackedRef)) return;
-    job.manifests()
-        .findManifest(origin)
-        .ifPresent(
-            manifest -> {
-              trackedRef = origin;
-              lag.recordPublished(origin, manifest.sources());
-              JobHistory.appendEntry(
-                  lags,
-                  new LagStatus(
-                      job.leader().platform().scheduler().getEpochMillis(),
-                      lag.computeLagMillis(origin)));
-            });
+    if (origin == null || origin.equals(trackedRef)) return false;
+    CheckpointManifest manifest = job.manifests().findManifest(origin).orElse(null);
+    if (manifest == null) return false;
+    trackedRef = origin;
+    lag.recordPublished(origin, manifest.sources());
+    recordSamples();
+    JobHistory.appendEntry(
+        lags,
+        new LagStatus(
+            job.leader().platform().scheduler().getEpochMillis(), lag.computeLagMillis(origin)));
+    return true;
+  }
+
+  private void recordSamples() {
+    lag.recordSamples(
+        job.leader().workers().listResponsive().stream()
+            .flatMap(worker -> worker.getHeartbeat().attempts().stream())
+            .filter(
+                metrics ->
+                    metrics.attempt().jobId().equals(job.getRecord().id())
+                        && metrics.attempt().epoch() == job.getRecord().epoch())
+            .flatMap(metrics -> Stream.ofNullable(metrics.input()))
+            .toList());
   }
 
   /** Reads a manifest that an earlier leader saved. No attempt reads that of an ended job. */

@@ -52,7 +52,7 @@ public record JobStatusBuilder(
                     .flatMap(current -> findWarning(current, lagMillis, watermarks)));
     String message =
         warning
-            .or(() -> Optional.ofNullable(attempt).map(_ -> describeHealthyJob(stages, watermarks)))
+            .or(() -> Optional.ofNullable(attempt).map(_ -> describeHealthyJob()))
             .orElse(record.goal().message());
     long latestCheckpoint =
         log.unpublished().isEmpty()
@@ -148,11 +148,8 @@ public record JobStatusBuilder(
         : Optional.of("The job restarts repeatedly. " + recent.getLast().cause());
   }
 
-  private String describeHealthyJob(List<StageStatus> stages, List<WatermarkStatus> watermarks) {
-    return monitor
-        .findBottleneck()
-        .or(() -> StageWatermarks.findFunctionWithoutWatermark(stages, watermarks))
-        .orElse("Nothing holds the job up.");
+  private String describeHealthyJob() {
+    return monitor.findBottleneck().orElse("Nothing holds the job up.");
   }
 
   private Optional<String> findSlowMetadataStore() {

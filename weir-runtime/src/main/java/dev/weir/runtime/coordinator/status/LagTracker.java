@@ -7,10 +7,12 @@ import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.coordinator.status.OffsetTimeline.Point;
 import dev.weir.runtime.protocol.AttemptMetrics.InputSample;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
@@ -46,6 +48,11 @@ final class LagTracker {
   private final NavigableMap<Long, Long> skewsByFirstCheckpoint = new TreeMap<>(Map.of(0L, 0L));
   private final Map<String, OffsetTimeline> timelines = new TreeMap<>();
   private final Map<String, Long> publishedOffsets = new HashMap<>();
+
+  /** The partitions whose last reported end was not current, so that later records may exist. */
+  private final Set<String> unobservedNames = new HashSet<>();
+
+  private List<InputSample> latestSamples = List.of();
   private Map<String, Long> earlierClockOffsets = Map.of();
   private Map<String, WorkerClock> workerClocks = Map.of();
   private boolean hasSamples;
@@ -61,11 +68,13 @@ final class LagTracker {
     skewsByFirstCheckpoint.putAll(state.skewsByFirstCheckpoint());
     earlierClockOffsets = state.clockOffsets();
     state.timelines().forEach((name, points) -> timelines.put(name, new OffsetTimeline(points)));
+    unobservedNames.addAll(timelines.keySet());
   }
 
   /** Takes the latest sample of each worker. One that was passed before is ignored. */
   void recordSamples(List<InputSample> samples) {
     if (samples.isEmpty()) return;
+    latestSamples = samples;
     if (!hasSamples) alignClock(samples);
     long nowMillis = getJobMillis();
     Map<String, WorkerClock> previousClocks = workerClocks;
@@ -100,8 +109,13 @@ final class LagTracker {
 
   private void recordEnd(String source, EndOffset end, long nowMillis) {
     hasSamples = true;
+    String name = formatName(source, end.partition());
+    boolean isUnknown = end.offset() == EndOffset.UNKNOWN_OFFSET;
+    if (isUnknown || end.ageMillis() > 0) unobservedNames.add(name);
+    else unobservedNames.remove(name);
+    if (isUnknown) return;
     timelines
-        .computeIfAbsent(formatName(source, end.partition()), _ -> new OffsetTimeline(List.of()))
+        .computeIfAbsent(name, _ -> new OffsetTimeline(List.of()))
         .addPoint(new Point(nowMillis - end.ageMillis(), end.offset()));
   }
 
@@ -127,6 +141,18 @@ final class LagTracker {
       }
     }
     timelines.keySet().retainAll(publishedOffsets.keySet());
+    if (!latestSamples.isEmpty()) unobservedNames.retainAll(collectSampledNames());
+  }
+
+  private Set<String> collectSampledNames() {
+    Set<String> names = new HashSet<>();
+    for (InputSample sample : latestSamples)
+      sample
+          .endOffsetsBySource()
+          .forEach(
+              (source, ends) ->
+                  ends.forEach(end -> names.add(formatName(source, end.partition()))));
+    return names;
   }
 
   /**
@@ -141,12 +167,12 @@ final class LagTracker {
   long computeBacklogMillis(CheckpointRef published) {
     long triggerMillis = getTriggerMillis(published);
     long oldestMillis = triggerMillis;
-    for (Map.Entry<String, Long> entry : publishedOffsets.entrySet())
-      oldestMillis =
-          Math.min(
-              oldestMillis,
-              Objects.requireNonNull(timelines.get(entry.getKey()))
-                  .findAppendMillis(entry.getValue()));
+    for (Map.Entry<String, Long> entry : publishedOffsets.entrySet()) {
+      OffsetTimeline timeline = Objects.requireNonNull(timelines.get(entry.getKey()));
+      oldestMillis = Math.min(oldestMillis, timeline.findAppendMillis(entry.getValue()));
+      if (unobservedNames.contains(entry.getKey()))
+        oldestMillis = Math.min(oldestMillis, timeline.getLastMillis());
+    }
     return triggerMillis - oldestMillis;
   }
 

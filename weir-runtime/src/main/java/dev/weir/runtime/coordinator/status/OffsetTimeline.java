@@ -20,8 +20,16 @@ final class OffsetTimeline {
     initialPoints.forEach(this::addPoint);
   }
 
-  /** Ignores a point that precedes the last one in time or in offset. */
+  /**
+   * Ignores a point that precedes the last one in offset, or has a higher offset at an earlier
+   * time. An earlier time for the last offset replaces the later ones, because a reader that finds
+   * its connection dead withdraws them.
+   */
   void addPoint(Point point) {
+    while (!points.isEmpty()
+        && point.offset() == points.getLast().offset()
+        && point.millis() < points.getLast().millis()
+        && canReplaceLast(point)) points.removeLast();
     if (!points.isEmpty()
         && (point.millis() < points.getLast().millis()
             || point.offset() < points.getLast().offset())) return;
@@ -29,9 +37,20 @@ final class OffsetTimeline {
     reducePoints(points, MAX_POINT_COUNT);
   }
 
+  private boolean canReplaceLast(Point point) {
+    if (points.size() == 1) return true;
+    Point previous = points.get(points.size() - 2);
+    return previous.offset() == point.offset() || previous.millis() <= point.millis();
+  }
+
+  long getLastMillis() {
+    return points.getLast().millis();
+  }
+
   /**
    * Returns when the record at {@code offset} was appended, or {@link Long#MAX_VALUE} if it is not
-   * known to exist. A record from before the first point gets that point's time.
+   * known to exist. A record from before the first point gets that point's time, and so does the
+   * first record after any point.
    */
   long findAppendMillis(long offset) {
     for (int index = 0; index < points.size(); index++) {
@@ -39,7 +58,7 @@ final class OffsetTimeline {
       if (point.offset() > offset)
         return index == 0
             ? point.millis()
-            : interpolateMillis(points.get(index - 1), point, offset + 1);
+            : interpolateMillis(points.get(index - 1), point, offset);
     }
     return Long.MAX_VALUE;
   }

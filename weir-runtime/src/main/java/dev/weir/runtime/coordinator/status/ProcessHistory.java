@@ -12,10 +12,12 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The processes that the cluster has lost: those that were members at one tick and are not at the
- * next, in this term or across a change of leader. Runs in the leader's event loop.
+ * next, in this term or across a change of leader, and have announced no shutdown. Runs in the
+ * leader's event loop.
  */
 public final class ProcessHistory {
   static final DocumentFormat<Document> FORMAT =
@@ -36,7 +38,9 @@ public final class ProcessHistory {
   private final long startEpochMillis;
   private final List<LostProcess> losses = new ArrayList<>();
   private final Set<Member> earlierMembers = new LinkedHashSet<>();
-  private Set<Member> members = Set.of();
+  private final CompletableFuture<Void> plannedShutdown = new CompletableFuture<>();
+  private boolean isStopping;
+  private Set<Member> members = new LinkedHashSet<>();
   private int tickCount;
 
   public ProcessHistory(LeaderContext leader) {
@@ -49,9 +53,34 @@ public final class ProcessHistory {
     return List.copyOf(losses);
   }
 
+  /** Completes if the leader of the previous term has shut down on request. */
+  public CompletableFuture<Void> awaitPlannedShutdown() {
+    return plannedShutdown;
+  }
+
+  /** Records that the previous leader has asked for this term. */
+  public void recordHandover() {
+    plannedShutdown.complete(null);
+  }
+
+  /** Records that the member {@code name} has announced its shutdown. */
+  public void recordDeparture(String role, String name) {
+    for (Set<Member> known : List.of(members, earlierMembers))
+      if (known.removeIf(member -> member.role().equals(role) && member.name().equals(name)))
+        store.markChanged();
+  }
+
+  /** Removes this leader from the stored members, and completes when that is durable. */
+  public CompletableFuture<Void> recordShutdown() {
+    isStopping = true;
+    recordDeparture("leader", leader.settings().name());
+    return store.flushChanges();
+  }
+
   public void handleTick() {
     Set<Member> current = new LinkedHashSet<>();
-    current.add(new Member("leader", leader.settings().name(), leader.settings().pid()));
+    if (!isStopping)
+      current.add(new Member("leader", leader.settings().name(), leader.settings().pid()));
     leader
         .workers()
         .getStandbys()
@@ -85,11 +114,16 @@ public final class ProcessHistory {
 
   private void restoreDocument(Document stored) {
     losses.addAll(0, stored.losses());
+    boolean isPreviousTerm = stored.term() == leader.term() - 1;
+    if (isPreviousTerm
+        && stored.members().stream().noneMatch(member -> member.role().equals("leader")))
+      plannedShutdown.complete(null);
     for (Member member : stored.members()) {
       if (member.name().equals(leader.settings().name()) && member.pid() == leader.settings().pid())
         continue;
       if (member.role().equals("leader")) {
-        recordLosses(List.of(member), startEpochMillis);
+        if (!isPreviousTerm || !plannedShutdown.isDone())
+          recordLosses(List.of(member), startEpochMillis);
       } else {
         earlierMembers.add(member);
       }
@@ -99,6 +133,8 @@ public final class ProcessHistory {
   private Document buildDocument() {
     Set<Member> allMembers = new LinkedHashSet<>(members);
     allMembers.addAll(earlierMembers);
+    // Without a successor, no leader receives the announcements of the members that stop next.
+    if (isStopping && leader.workers().getStandbys().isEmpty()) allMembers.clear();
     return new Document(leader.term(), List.copyOf(allMembers), listLosses());
   }
 }

@@ -63,25 +63,6 @@ final class StageWatermarks {
                             : "its watermark is " + Instant.ofEpochMilli(status.watermark())));
   }
 
-  /** Names a keyed function that receives records and has no watermark. */
-  static Optional<String> findFunctionWithoutWatermark(
-      List<StageStatus> stages, List<WatermarkStatus> watermarks) {
-    List<String> functionNames =
-        stages.stream()
-            .filter(stage -> !stage.inputStages().isEmpty() && stage.recordCount() > 0)
-            .map(StageStatus::name)
-            .toList();
-    return watermarks.stream()
-        .filter(
-            status ->
-                status.watermark() == Long.MIN_VALUE && functionNames.contains(status.stage()))
-        .findFirst()
-        .map(
-            status ->
-                "Nothing limits the rate, but %s can fire no timer: %s has had no record with a clock."
-                    .formatted(status.stage(), status.source()));
-  }
-
   private static WatermarkStatus createStatus(
       StageStatus stage, SourceSnapshot source, PartitionState partition) {
     return new WatermarkStatus(

@@ -205,7 +205,8 @@ public final class SourceTask<T> extends Task {
   }
 
   private void checkReplayTarget() {
-    List<EndOffset> ends = listEndOffsets();
+    List<EndOffset> ends =
+        listEndOffsets().stream().filter(end -> end.offset() != EndOffset.UNKNOWN_OFFSET).toList();
     cursors.forEach(cursor -> cursor.initializeReplayTarget(backlogFraction, ends));
     hasReachedReplayTarget =
         !isBeforeFirstBarrier()
