@@ -53,6 +53,11 @@ class DashboardServersTest extends ProcessTest {
           " --coordinator https://127.0.0.1:%d --leader-timeout 3m --credentials credentials"
               .formatted(httpPort);
       weir.runCommand("submit " + COUNTING_JOB + cluster);
+      weir.runCommand(
+          "submit "
+              + COUNTING_JOB.replace("--output output", "--output other")
+              + " --name second"
+              + cluster);
       String link = weir.runCommand("dashboard" + cluster);
       assertThat(link).startsWith("https://");
 
@@ -67,6 +72,13 @@ class DashboardServersTest extends ProcessTest {
         browser.waitForParts("#message", "metadata store");
         browser.waitForText("#phases .waiting", text -> text.matches(".*waiting for [\\d.]+ s"));
         browser.saveScreenshot("paused-zookeeper");
+        waitUntil(
+            () -> weir.readJson("status" + cluster).get("jobs"),
+            jobs ->
+                jobs.valueStream()
+                    .allMatch(
+                        job ->
+                            job.get("message").asText().contains("/" + job.get("name").asText())));
 
         zooKeeper.getServer(0).resume();
         browser.waitForText("#state", "running"::equals);

@@ -184,6 +184,27 @@ class DashboardTest extends ProcessTest {
     browser.waitForText("#state", "running"::equals);
   }
 
+  @Test
+  void keepsShownJobAndRefusesUnknownJobAndLongToken() throws Exception {
+    weir.runCommand("cluster start --directory cluster --workers 1");
+    weir.runCommand("submit " + COUNTING_JOB + " --cluster cluster");
+    openDashboard();
+    weir.runCommand(
+        "submit "
+            + COUNTING_JOB.replace("--output output", "--output other")
+            + " --name added --cluster cluster");
+    browser.waitForText("#jobs button[value=added]", _ -> true);
+    assertThat(browser.readTexts("#jobs button[aria-pressed=true]").getFirst())
+        .startsWith("counting");
+
+    driver.executeScript("location.hash = 'job=nope'");
+    browser.waitForParts("#unknown-job", "There is no job nope");
+    assertThat(driver.findElement(By.id("job")).isDisplayed()).isFalse();
+
+    driver.executeScript("location.hash = 'token=' + 'a'.repeat(9000)");
+    browser.waitForParts("#notice", "The token does not belong to this cluster");
+  }
+
   private void signInWithCommandOfCard(String url) throws Exception {
     driver.get(url);
     waitUntil(() -> driver.findElement(By.id("sign-in")).isDisplayed(), isShown -> isShown);

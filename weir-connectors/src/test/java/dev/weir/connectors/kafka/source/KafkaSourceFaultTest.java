@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.Source;
@@ -110,9 +111,14 @@ final class KafkaSourceFaultTest {
       waitUntil(
           "the outage of partition 1 is reported",
           () -> driver.reader.findOutage().orElse("").contains(topic.name + " partition=1"));
+      assertThat(driver.reader.listEndOffsets().get(1).ageMillis()).isPositive();
       assertThat(driver.reader.readRecords(1, 1, driver.getCollector(1)))
           .isEqualTo(ReadStatus.FETCHING);
     }
+
+    for (ReaderDriver driver : boundedDrivers)
+      assertThat(driver.reader.listEndOffsets())
+          .anyMatch(end -> end.partition() == 1 && end.offset() == EndOffset.UNKNOWN_OFFSET);
 
     cluster.getBroker(0).restart();
     unreplicatedRecords.addAll(topic.appendValues(1, generateValues("after", 100)));

@@ -9,6 +9,7 @@ import dev.weir.runtime.protocol.SilenceTimeout;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.UnreachableLeader;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
