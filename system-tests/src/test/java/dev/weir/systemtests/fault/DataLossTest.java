@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -47,7 +46,9 @@ class DataLossTest extends FaultTest {
     broker.restart();
     try (KafkaProducer<String, String> producer =
         new KafkaProducer<>(
-            regrownTopic.createConfig(Map.of()), new StringSerializer(), new StringSerializer())) {
+            regrownTopic.createConfig(FaultTestCluster.NEW_TOPIC_PRODUCER_CONFIG),
+            new StringSerializer(),
+            new StringSerializer())) {
       for (long count = 0; count < formerOffsetCount; count++) {
         Future<?> _ = producer.send(new ProducerRecord<>(regrownTopic.topic(), 0, null, "filler"));
       }

@@ -37,6 +37,11 @@ final class FaultTestCluster implements AutoCloseable {
       "-Xms64m -Xmx1g -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2";
   static final Path LAUNCHER = Path.of("..", "bin", "weir").toAbsolutePath().normalize();
   static final int PARTITION_COUNT = 3;
+
+  /** A new partition that refuses the first batch and accepts the second rejects every retry. */
+  static final Map<String, Object> NEW_TOPIC_PRODUCER_CONFIG =
+      Map.of("max.in.flight.requests.per.connection", 1);
+
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
   private static final int ROUNDS_PER_LOAD = 70;
 

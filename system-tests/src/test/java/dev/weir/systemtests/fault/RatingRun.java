@@ -60,7 +60,8 @@ final class RatingRun implements AutoCloseable {
     admin = fixture.connectAdmin();
     producer =
         new KafkaProducer<>(
-            KafkaLocation.parseLocation(getLocation("readings"), null).createConfig(Map.of()),
+            KafkaLocation.parseLocation(getLocation("readings"), null)
+                .createConfig(FaultTestCluster.NEW_TOPIC_PRODUCER_CONFIG),
             new StringSerializer(),
             new StringSerializer());
     outputDirectory = fixture.getCluster().getDirectory().resolve("rating-output");
@@ -153,6 +154,7 @@ final class RatingRun implements AutoCloseable {
 
   /** Stops the job at the end of its input, and reproduces each checkpoint's rows. */
   void stopAndVerify() throws Exception {
+    for (Entry entry : entries) assertThat(entry.metadata().get().hasOffset()).isTrue();
     fixture.waitForJob(JOB_NAME, job -> job.consumedOffsetCount() == entries.size());
     fixture.getClient().stopJob(JOB_NAME);
     Map<Integer, Long> expectedCharges = new HashMap<>();
