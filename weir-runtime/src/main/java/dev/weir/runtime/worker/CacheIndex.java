@@ -3,7 +3,7 @@ package dev.weir.runtime.worker;
 import dev.weir.runtime.checkpoint.DocumentFormat;
 import dev.weir.runtime.protocol.CachedRange;
 import dev.weir.runtime.protocol.Command;
-import dev.weir.runtime.storage.DurableFiles;
+import dev.weir.state.table.DiskCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,7 +77,7 @@ final class CacheIndex {
   /** Writes the latest document, so the order of the calls does not matter. */
   private synchronized void writeFile(Path target) {
     try {
-      DurableFiles.createPrivateDirectory(target);
+      var _ = DiskCache.createPrivateDirectories(target);
       Files.move(
           Files.write(target.resolve(FILE_NAME + ".tmp"), FORMAT.encodeDocument(document)),
           target.resolve(FILE_NAME),

@@ -80,7 +80,7 @@ public final class DiskCache {
   }
 
   /** Also the cache's own directory may be missing, because an operator may delete it. */
-  private static Path createPrivateDirectories(Path directory) throws IOException {
+  public static Path createPrivateDirectories(Path directory) throws IOException {
     return Files.createDirectories(
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
