@@ -13,3 +13,5 @@ Found by the independent test of files and types.
 **Cost.** A quoted cell with both line breaks and exactly that many separators now halts the job.
 
 **Test.** `FileMisreadTest.haltsAtQuotesThatCouldMergeRows`.
+
+`MeterRandomInputTest` generates two such files among its 200. It expects the halt at exactly those, and compares the job with the verifier on the others.

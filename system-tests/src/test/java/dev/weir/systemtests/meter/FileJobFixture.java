@@ -61,15 +61,19 @@ abstract class FileJobFixture {
   }
 
   Result runJob(Object... flags) throws IOException, InterruptedException {
+    return runJobIn(directory, flags);
+  }
+
+  Result runJobIn(Path runDirectory, Object... flags) throws IOException, InterruptedException {
     return runWeir(
         "run",
         "meter",
         "--input",
         getInput(),
         "--output",
-        getOutput(),
+        runDirectory.resolve("output"),
         "--directory",
-        directory.resolve("state"),
+        runDirectory.resolve("state"),
         flags);
   }
 

@@ -3,12 +3,16 @@ package dev.weir.systemtests.meter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.tools.io.RowStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** The job and the verifier, which share no code, must agree on seeded, irregular input. */
@@ -51,6 +55,7 @@ class MeterRandomInputTest extends FileJobFixture {
           index + "." + extension, String.join(selectItem(List.of("\n", "\r\n", "\r")), lines));
     }
 
+    assertThat(removeAmbiguousFiles()).containsExactlyInAnyOrder("67.tsv", "92.csv");
     runAndVerifyJob();
 
     assertThat(readValues(RowStream.BILLING)).hasSizeGreaterThan(300);
@@ -88,6 +93,20 @@ class MeterRandomInputTest extends FileJobFixture {
         .contains("0 0 invalid")
         .filteredOn(row -> row.endsWith("invalid"))
         .hasSizeGreaterThan(10);
+  }
+
+  /** Removes each file at which the job halts because its quotes may be text; returns the names. */
+  private List<String> removeAmbiguousFiles() throws Exception {
+    Pattern halt = Pattern.compile("Input file (\\S+): .* are one record if quotes enclose cells");
+    List<String> names = new ArrayList<>();
+    while (true) {
+      Path trial = directory.resolve("trial-" + names.size());
+      Matcher matcher = halt.matcher(runJobIn(trial).toString());
+      if (!matcher.find()) return names;
+      Path file = Path.of(matcher.group(1));
+      Files.delete(file);
+      names.add(file.getFileName().toString());
+    }
   }
 
   private List<String> createCsvLines(String separator) {

@@ -123,8 +123,7 @@ final class CsvFile<T> extends TextFile<T> {
       lines.joinQuotedLines(scanner);
       hasLineBreak = scanner.hasLineBreak() && scanner.isWellFormed();
       if (!hasLineBreak) throw exception;
-      if (UNQUOTED_SEPARATORS.indexOf(header.separator()) >= 0
-          && scanner.isReadableWithoutQuoting()) {
+      if (mayLackQuoting() && scanner.isReadableWithoutQuoting()) {
         throw new ConfigurationException(
             ("%s: the lines from byte %d to byte %d are one record if quotes enclose cells, and several if quotes are text."
                     + " Save the file with commas and RFC 4180 quoting, and start a new job.")
@@ -132,6 +131,13 @@ final class CsvFile<T> extends TextFile<T> {
       }
       return splitLine(lines);
     }
+  }
+
+  /** A header of one column shows no separator, so only the file's name tells it. */
+  private boolean mayLackQuoting() {
+    return columnNames.size() == 1
+        ? fileName.matches("(?is).*\\.tsv(\\.gz)?")
+        : UNQUOTED_SEPARATORS.indexOf(header.separator()) >= 0;
   }
 
   private List<String> splitLine(LineReader lines) throws InvalidRecordException {
@@ -159,6 +165,10 @@ final class CsvFile<T> extends TextFile<T> {
   private boolean isRecordWithOneName(List<String> cells) {
     if (fieldNames.size() > 1 || cells.size() != columnNames.size()) return false;
     if (cells.size() > 1 && hasAllColumnNames(cells)) return false;
+    // A header of two columns has this form if it swaps them and renames the unknown one.
+    if (cells.size() == 2
+        && CsvHeader.findField(cells.get(header.fieldIndexes().indexOf(0)), fieldNames) < 0)
+      return false;
     return cells.stream()
             .filter(cell -> !cell.isBlank() && isColumnName(cell))
             .map(cell -> CsvHeader.findField(cell, columnNames))
@@ -191,7 +201,7 @@ final class CsvFile<T> extends TextFile<T> {
                     fileName, TextFields.quoteText(partialHeader), String.join(", ", fieldNames)));
       }
       String line = lines.getLineText();
-      if (CsvHeader.isPartialHeader(line, fieldNames)) partialHeader = line;
+      if (CsvHeader.isPartialHeader(lines, fieldNames)) partialHeader = line;
       if (!isValidRecord(lines)) continue;
       if (CsvHeader.isSeparatorLine(line)) continue;
       throw new ConfigurationException(

@@ -91,18 +91,24 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
                 String.join(", ", fieldNames)));
   }
 
-  /** Returns whether {@code line} has several cells, which name at least half of the fields. */
-  static boolean isPartialHeader(String line, List<String> fieldNames) {
+  /**
+   * Returns whether the current record has several cells, which name at least half of the fields.
+   */
+  static boolean isPartialHeader(LineReader lines, List<String> fieldNames) throws IOException {
     for (int index = 0; index < SEPARATORS.length(); index++) {
       char separator = SEPARATORS.charAt(index);
       try {
-        List<String> cells = new CsvSplitter(separator).splitLine(line);
+        lines.joinQuotedLines(CsvQuoteScanner.createHeaderScanner(separator));
+        List<String> cells = new CsvSplitter(separator).splitLine(lines.getLineText());
         int missingCount =
             matchCells(cells, separator, fieldNames).findMissingNames(fieldNames).size();
         if (2 * missingCount <= fieldNames.size()
             && cells.stream().filter(cell -> !cell.isBlank()).count() > 1) return true;
       } catch (CsvParseException _) {
         // The line has another separator.
+      } finally {
+        lines.seekTo(lines.getLinePosition());
+        lines.readLine();
       }
     }
     return false;

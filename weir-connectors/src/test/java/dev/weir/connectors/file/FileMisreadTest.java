@@ -84,6 +84,31 @@ class FileMisreadTest {
   }
 
   @Test
+  void refusesRowsBelowIncompleteHeaderWithLineBreak() throws IOException {
+    writeFile(directory.resolve("a.csv"), "id,\"a\nb\"\n1,x\nid,note,amount\n2,x,3\n");
+    assertRefused(directory, List.of(), "lacks one of the columns");
+  }
+
+  @Test
+  void haltsAtOnlyFieldsNameInTheOtherOfTwoColumns() throws IOException {
+    assertThatThrownBy(() -> readRecords(Text.class, "a.csv", "text,a\nx,1\nb,text\n2,y\n"))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("could also be a second CSV header");
+    assertThat(readRecords(Text.class, "b.csv", "text,a\ntext,1\na,2\ntext,text\n"))
+        .map(Text::text)
+        .containsExactly("text", "a", "text");
+  }
+
+  @Test
+  void haltsAtQuotesThatCouldMergeRowsOfOneColumn() throws IOException {
+    String content = "text\n\"a\nb\"\n";
+    assertThatThrownBy(() -> readRecords(Text.class, "a.tsv", content))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("are one record if quotes enclose cells");
+    assertThat(readRecords(Text.class, "a.csv", content)).containsExactly(new Text("a\nb"));
+  }
+
+  @Test
   void splitsAtTabBesideOnlyName() throws IOException {
     assertThat(readRecords(Text.class, "a.tsv", "\ttext\n0\tnight\n"))
         .containsExactly(new Text("night"));
