@@ -32,6 +32,11 @@ final class DerivedInputFormat<T> implements InputFormat<T> {
   }
 
   @Override
+  public List<String> getTypeNames() {
+    return records.stream().map(Class::getSimpleName).toList();
+  }
+
+  @Override
   public List<String> getFieldNames() {
     return fieldNames;
   }

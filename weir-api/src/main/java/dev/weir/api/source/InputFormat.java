@@ -62,6 +62,14 @@ public interface InputFormat<T> {
   List<String> getFieldNames();
 
   /**
+   * Returns the unqualified names of the Avro records that are this format's type. For a derived
+   * format, they are the names of its record classes.
+   */
+  default List<String> getTypeNames() {
+    return List.of();
+  }
+
+  /**
    * Creates a record from the fields of a text format, which are indexed as in {@link
    * #getFieldNames}.
    */

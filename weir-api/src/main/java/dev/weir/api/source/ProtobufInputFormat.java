@@ -11,6 +11,11 @@ record ProtobufInputFormat<T>(InputFormat<T> format, ProtobufSchema schema)
   }
 
   @Override
+  public List<String> getTypeNames() {
+    return format.getTypeNames();
+  }
+
+  @Override
   public List<String> getFieldNames() {
     return format.getFieldNames();
   }

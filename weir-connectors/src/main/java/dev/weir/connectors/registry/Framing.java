@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.avro.Schema;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** Decoders of data that follows the registry's prefix: a zero byte and a 32-bit schema id. */
@@ -88,19 +89,45 @@ public final class Framing {
     };
   }
 
-  /** The result throws {@link SchemaPendingException} until {@code registry} has the schema. */
+  /**
+   * The result throws {@link SchemaPendingException} until {@code registry} has the schema. It
+   * throws {@link UnknownSchemaException} for a record that has neither a type name of {@code
+   * format} nor the full name of one of {@code knownIds}, the value of the option {@code
+   * optionName}.
+   */
   public static <T> RecordDecoder<T> createAvroDecoder(
-      InputFormat<T> format, SchemaRegistry registry) {
+      InputFormat<T> format, SchemaRegistry registry, Set<Integer> knownIds, String optionName) {
     Map<Integer, RecordDecoder<T>> decodersBySchemaId = new HashMap<>();
     return (bytes, offset, length) -> {
       int schemaId = readSchemaId(bytes, offset, length);
       RecordDecoder<T> decoder = decodersBySchemaId.get(schemaId);
       if (decoder == null) {
-        decoder = new AvroRecordDecoder<>(format, registry.getAvroSchema(schemaId));
+        Schema schema = registry.getAvroSchema(schemaId);
+        boolean isKnown =
+            knownIds.isEmpty()
+                ? hasOnlyTypeNames(schema, format.getTypeNames())
+                : knownIds.contains(schemaId) || isVersionOfAny(schema, knownIds, registry);
+        if (!isKnown) throw new UnknownSchemaException(schemaId, optionName);
+        decoder = new AvroRecordDecoder<>(format, schema);
         decodersBySchemaId.put(schemaId, decoder);
       }
       return decoder.decodeRecord(bytes, offset + PREFIX_BYTES, length - PREFIX_BYTES);
     };
+  }
+
+  /** Data that is no record has no name, and is told apart by its Avro type. */
+  private static boolean hasOnlyTypeNames(Schema schema, List<String> typeNames) {
+    if (schema.isUnion())
+      return schema.getTypes().stream().allMatch(branch -> hasOnlyTypeNames(branch, typeNames));
+    return schema.getType() != Schema.Type.RECORD || typeNames.contains(schema.getName());
+  }
+
+  private static boolean isVersionOfAny(
+      Schema schema, Set<Integer> knownIds, SchemaRegistry registry) {
+    return schema.getType() == Schema.Type.RECORD
+        && knownIds.stream()
+            .sorted()
+            .anyMatch(id -> registry.getAvroSchema(id).getFullName().equals(schema.getFullName()));
   }
 
   private static int readSchemaId(byte[] bytes, int offset, int length)

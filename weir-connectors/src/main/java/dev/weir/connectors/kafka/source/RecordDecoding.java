@@ -171,10 +171,15 @@ final class RecordDecoding<T> {
           case FRAMED_PROTOBUF ->
               Framing.createProtobufDecoder(
                   createUnframedDecoder(partFormat, PROTOBUF), type.indexes());
-          default -> Framing.createAvroDecoder(partFormat, Objects.requireNonNull(registry));
+          default ->
+              Framing.createAvroDecoder(
+                  partFormat,
+                  Objects.requireNonNull(registry),
+                  type.schemaIds(),
+                  type.idOptionName());
         };
-    // JSON and Avro name their fields. In Protobuf, only the schema id tells two types apart.
-    if (formatName.equals(FRAMED_PROTOBUF) || !type.schemaIds().isEmpty())
+    // Without the schema, only its id tells two types apart.
+    if (!formatName.equals(FRAMED_AVRO))
       decoder = Framing.requireSchemaIds(decoder, type.schemaIds(), type.idOptionName());
     return Framing.rejectSchemaIds(decoder, invalidIds);
   }

@@ -273,6 +273,7 @@ final class KafkaInputOptionsTest {
     assertHaltsAt(query, format, 0, "schema id 7, which is not in the option schema-ids");
     assertHaltsAt(query + "&schema-ids=7", format, 1, "schema id 8");
     assertHaltsAt(query + "&schema-ids=3,7,8", keyedFormat, 0, "the option key-schema-ids");
+    assertHaltsAt("?format=confluent-json", format, 0, "schema id 7");
     assertHaltsAt("?format=confluent-json&schema-ids=7", format, 1, "schema id 8");
     try (ReaderDriver driver =
         new ReaderDriver(
@@ -439,7 +440,7 @@ final class KafkaInputOptionsTest {
     try (MockRegistry registry = new MockRegistry("a:hunter2")) {
       String location =
           topic.getLocation()
-              + "?format=confluent-avro&invalid-schema-ids=9&registry="
+              + "?format=confluent-avro&schema-ids=7&invalid-schema-ids=9&registry="
               + registry.getUrl();
       Source<String> source =
           new KafkaConnectorFactory()
@@ -469,6 +470,31 @@ final class KafkaInputOptionsTest {
   }
 
   record Price(long cents) {}
+
+  @Test
+  void haltsAtAvroRecordWithAnotherName(@TempDir Path directory) throws Exception {
+    topic.createTopic(1);
+    try (var producer = topic.createProducer(Map.of())) {
+      sendRecords(producer, "k", "\0\0\0\0\1\2", "k", "\0\0\0\0\2\4", "k", "\0\0\0\0\3\6");
+    }
+    try (MockRegistry registry = new MockRegistry("a:b")) {
+      String schema =
+          """
+          {"type":"record","name":"%s","fields":[{"name":"cents","type":"long"}]}""";
+      Map.of(1, "Price", 2, "Price", 3, "Refund")
+          .forEach(
+              (id, name) ->
+                  registry.addDocument(
+                      "/schemas/ids/" + id, Map.of("schema", schema.formatted(name))));
+      InputFormat<String> format =
+          InputFormat.forRecord(Price.class).mapMessages(message -> message.getValue().toString());
+      assertHaltsAt(createAvroStream(registry, "a:b", "", format, directory), 2, "schema id 3");
+      assertHaltsAt(
+          createAvroStream(registry, "a:b", "&schema-ids=1", format, directory), 2, "schema id 3");
+      assertHaltsAt(
+          createAvroStream(registry, "a:b", "&schema-ids=3", format, directory), 0, "schema id 1");
+    }
+  }
 
   @Test
   void decodesTableKeyWithItsKeyFormat(@TempDir Path directory) throws Exception {
@@ -588,8 +614,13 @@ final class KafkaInputOptionsTest {
   private void assertHaltsAt(
       String query, InputFormat<String> format, int expectedOffset, String expectedText)
       throws IOException {
-    try (ReaderDriver driver = new ReaderDriver(createStream(query, format, "direct"))) {
-      assertThatThrownBy(() -> driver.readToOffset(0, 2))
+    assertHaltsAt(createStream(query, format, "direct"), expectedOffset, expectedText);
+  }
+
+  private void assertHaltsAt(Source<String> source, int expectedOffset, String expectedText)
+      throws IOException {
+    try (ReaderDriver driver = new ReaderDriver(source)) {
+      assertThatThrownBy(() -> driver.readToOffset(0, expectedOffset + 1))
           .isInstanceOf(JobHaltedException.class)
           .hasMessageContainingAll(expectedText, "partition=0 offset=" + expectedOffset);
       assertThat(driver.getCollector(0).records).hasSize(expectedOffset);
@@ -599,11 +630,21 @@ final class KafkaInputOptionsTest {
   private Source<String> createAvroStream(
       MockRegistry registry, String userInfo, InputFormat<String> format, Path directory)
       throws IOException {
+    return createAvroStream(registry, userInfo, "&schema-ids=7", format, directory);
+  }
+
+  private Source<String> createAvroStream(
+      MockRegistry registry,
+      String userInfo,
+      String options,
+      InputFormat<String> format,
+      Path directory)
+      throws IOException {
     Path configFile = Files.createTempFile(directory, "config", "");
     Files.writeString(configFile, "basic.auth.user.info=" + userInfo);
     return new KafkaConnectorFactory()
         .createSource(
-            topic.getLocation() + "?format=confluent-avro&registry=" + registry.getUrl(),
+            topic.getLocation() + "?format=confluent-avro&registry=" + registry.getUrl() + options,
             format,
             new JobArguments(Map.of("kafka-config", configFile.toString())));
   }
