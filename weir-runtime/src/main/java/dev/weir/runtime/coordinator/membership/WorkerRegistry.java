@@ -124,7 +124,7 @@ public final class WorkerRegistry {
     return tickCount - lastJoinTickCount < Timeouts.countTicks(duration);
   }
 
-  /** Returns how often a worker or a standby has disconnected or become silent in this term. */
+  /** Returns how often a standby or the last worker has disconnected or become silent in this term. */
   public long getLossCount() {
     return lossCount;
   }
@@ -328,7 +328,7 @@ public final class WorkerRegistry {
   private void reportLoss(WorkerSession session, String cause) {
     if (!session.isResponsive()) return;
     session.markUnresponsive();
-    lossCount++;
+    if (listResponsive().isEmpty()) lossCount++;
     if (session.isLeaving()) LOG.info("Worker {} has shut down", session.getName());
     else LOG.warn("Worker {} was lost: {}", session.getName(), cause);
     lossHandler.accept(session, "Worker %s was lost: %s".formatted(session.getName(), cause));
