@@ -124,10 +124,15 @@ public final class Framing {
 
   private static boolean isVersionOfAny(
       Schema schema, Set<Integer> knownIds, SchemaRegistry registry) {
-    return schema.getType() == Schema.Type.RECORD
-        && knownIds.stream()
-            .sorted()
-            .anyMatch(id -> registry.getAvroSchema(id).getFullName().equals(schema.getFullName()));
+    if (schema.getType() != Schema.Type.RECORD) return false;
+    for (int knownId : knownIds) {
+      try {
+        if (registry.getAvroSchema(knownId).getFullName().equals(schema.getFullName())) return true;
+      } catch (InvalidRecordException _) {
+        // That id has no Avro schema, which says nothing about this record.
+      }
+    }
+    return false;
   }
 
   private static int readSchemaId(byte[] bytes, int offset, int length)

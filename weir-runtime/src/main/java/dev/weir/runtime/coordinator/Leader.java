@@ -143,8 +143,8 @@ final class Leader {
 
   /**
    * Returns whether nothing confirms this term any more. Workers and standbys follow the highest
-   * term, so during an outage of the metadata store they confirm it for as long as all standbys
-   * and one worker stay.
+   * term, so during an outage of the metadata store they confirm it for as long as all standbys and
+   * one worker stay.
    */
   boolean mayBeReplaced() {
     return context.getMillisSince(confirmationNanos) > CONFIRMATION_TIMEOUT.toMillis()

@@ -124,7 +124,9 @@ public final class WorkerRegistry {
     return tickCount - lastJoinTickCount < Timeouts.countTicks(duration);
   }
 
-  /** Returns how often a standby or the last worker has disconnected or become silent in this term. */
+  /**
+   * Returns how often a standby or the last worker has disconnected or become silent in this term.
+   */
   public long getLossCount() {
     return lossCount;
   }
