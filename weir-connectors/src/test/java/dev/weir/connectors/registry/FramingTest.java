@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -89,7 +90,8 @@ final class FramingTest {
           new SchemaRegistry(
               server.getUrl(), () -> Map.of("schema.registry.basic.auth.user.info", "a:b"));
       RecordDecoder<Row> decoder =
-          Framing.createAvroDecoder(InputFormat.forRecord(Row.class), registry);
+          Framing.createAvroDecoder(
+              InputFormat.forRecord(Row.class), registry, Set.of(7), "schema-ids");
 
       awaitLookup(decoder, "000000000702");
       assertThat(decodeHex(decoder, "000000000702")).isEqualTo(new Row("KWH"));
@@ -105,7 +107,8 @@ final class FramingTest {
     SchemaRegistry registry = new SchemaRegistry(server.getUrl(), Map::of);
     server.close();
     RecordDecoder<Row> decoder =
-        Framing.createAvroDecoder(InputFormat.forRecord(Row.class), registry);
+        Framing.createAvroDecoder(
+            InputFormat.forRecord(Row.class), registry, Set.of(), "schema-ids");
     awaitLookup(decoder, "000000000702");
     awaitLookup(decoder, "000000000702");
     assertThat(registry.findOutage().orElseThrow()).contains("Cannot get schema id 7");
@@ -121,7 +124,8 @@ final class FramingTest {
       Map<String, Object> properties = new HashMap<>(Map.of("basic.auth.user.info", "a:b"));
       SchemaRegistry registry = new SchemaRegistry(server.getUrl(), () -> properties);
       RecordDecoder<Row> decoder =
-          Framing.createAvroDecoder(InputFormat.forRecord(Row.class), registry);
+          Framing.createAvroDecoder(
+              InputFormat.forRecord(Row.class), registry, Set.of(), "schema-ids");
 
       awaitLookup(decoder, "00000000070261");
       assertThat(registry.findOutage().orElseThrow()).contains("SSLHandshakeException");
