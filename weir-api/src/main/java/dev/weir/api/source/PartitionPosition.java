@@ -1,5 +1,7 @@
 package dev.weir.api.source;
 
+import java.util.Objects;
+
 /**
  * The saved read position of one partition.
  *
@@ -12,6 +14,11 @@ package dev.weir.api.source;
  */
 public record PartitionPosition(
     int partition, long offset, boolean isFinished, String details, long startOffset) {
+  public PartitionPosition {
+    // A job's own source or a stored manifest may give null, which no message may contain.
+    details = Objects.requireNonNullElse(details, "");
+  }
+
   public PartitionPosition(int partition, long offset, boolean isFinished, String details) {
     this(partition, offset, isFinished, details, 0);
   }
