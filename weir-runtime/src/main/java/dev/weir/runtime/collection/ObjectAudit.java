@@ -1,6 +1,5 @@
 package dev.weir.runtime.collection;
 
-import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.state.StateHandle;
@@ -11,21 +10,26 @@ import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.store.ReadAhead;
 import dev.weir.state.table.Table;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 
 /**
  * Compares what a job's objects should be with a listing of them. It lists each prefix at most
  * once, so an instance serves one check. Its methods block.
  */
 public final class ObjectAudit {
+  private static final long MAX_READ_AHEAD_BYTES = 8 << 20;
+
   private final ObjectStore objects;
   private final Map<String, Map<String, Long>> sizesByPrefix = new HashMap<>();
 
@@ -40,25 +44,37 @@ public final class ObjectAudit {
   }
 
   /**
-   * Returns the cause for each object of {@code manifest}'s state, or of {@code output}, that is
-   * missing or too short, or has a damaged root. It reads the roots, and no table.
+   * Returns the cause for each object of the state of {@code handles}, or of {@code output}, that
+   * is missing or too short, or has a damaged root. It reads the roots, and no table.
    */
   public SortedMap<String, IOException> findLosses(
-      CheckpointManifest manifest, List<StagedPart> output) throws IOException {
+      List<StateHandle> handles, List<StagedPart> output, Executor readAheadExecutor)
+      throws IOException {
     SortedMap<String, IOException> losses = new TreeMap<>();
     Map<String, Long> minSizes = new TreeMap<>();
-    for (StateHandle handle : manifest.streamHandles().toList()) {
-      if (handle.rootObject() == null) continue;
+    List<StateHandle> storedHandles =
+        handles.stream().filter(handle -> handle.rootObject() != null).toList();
+    ReadAhead<SnapshotRoot> roots =
+        new ReadAhead<>(
+            storedHandles.stream().map(this::createRootRead).toList(),
+            MAX_READ_AHEAD_BYTES,
+            readAheadExecutor);
+    for (StateHandle handle : storedHandles) {
       try {
-        addMinSizes(SnapshotRoot.loadRoot(objects, handle), minSizes);
+        addMinSizes(roots.takeResult(), minSizes);
       } catch (ObjectNotFoundException | CorruptObjectException loss) {
-        losses.put(handle.rootObject(), loss);
+        losses.put(Objects.requireNonNull(handle.rootObject()), loss);
       }
     }
     for (StagedPart part : output)
       minSizes.merge(part.object(), (long) part.offset() + part.length(), Math::max);
     losses.putAll(findLosses(minSizes));
     return losses;
+  }
+
+  private ReadAhead.SizedRead<SnapshotRoot> createRootRead(StateHandle handle) {
+    return new ReadAhead.SizedRead<>(
+        Math.max(1, handle.rootLength()), () -> SnapshotRoot.loadRoot(objects, handle));
   }
 
   /** Adds the size that each object needs to hold the tables of {@code root}. */

@@ -34,6 +34,14 @@ public interface Scheduler {
   /** Returns the executor of actions that may block. */
   Executor getBlockingExecutor();
 
+  /**
+   * Returns an executor for reads that their consumer performs itself unless they have started. The
+   * default starts none, because the consumer waits for a started read outside this scheduler.
+   */
+  default Executor getReadAheadExecutor() {
+    return _ -> {};
+  }
+
   /** Runs a short, non-blocking {@code action} after {@code delay}. */
   void scheduleAction(Duration delay, Runnable action);
 

@@ -57,6 +57,11 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
+  public Executor getReadAheadExecutor() {
+    return getBlockingExecutor();
+  }
+
+  @Override
   public Executor getBlockingExecutor() {
     return action -> submitAction(blockingThreads, action);
   }

@@ -12,16 +12,16 @@ import java.util.concurrent.FutureTask;
  * Runs reads in parallel, ahead of their consumer and within a limit of bytes. Each read runs once.
  * The consumer waits only for a read that has started, and performs any other itself.
  */
-final class ReadAhead<T> {
+public final class ReadAhead<T> {
   private static final int MAX_WINDOW_SIZE = 32;
 
   @FunctionalInterface
-  interface Read<T> {
+  public interface Read<T> {
     T readValue() throws IOException;
   }
 
   /** {@code byteCount} is the heap of the result; a read with 0 is left to the consumer. */
-  record SizedRead<T>(long byteCount, Read<T> read) {}
+  public record SizedRead<T>(long byteCount, Read<T> read) {}
 
   private final List<SizedRead<T>> reads;
   private final long limitBytes;
@@ -30,14 +30,14 @@ final class ReadAhead<T> {
   private long windowBytes;
   private int consumedCount;
 
-  ReadAhead(List<SizedRead<T>> reads, long limitBytes, Executor executor) {
+  public ReadAhead(List<SizedRead<T>> reads, long limitBytes, Executor executor) {
     this.reads = reads;
     this.limitBytes = limitBytes;
     this.executor = executor;
   }
 
   /** Returns the result of the next read. The caller must have dropped the previous one. */
-  T takeResult() throws IOException {
+  public T takeResult() throws IOException {
     fillWindow();
     FutureTask<T> task = window.remove();
     windowBytes -= reads.get(consumedCount++).byteCount();

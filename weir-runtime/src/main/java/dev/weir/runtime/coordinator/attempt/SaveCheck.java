@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.concurrent.Executor;
 
 /**
  * Checks that the objects of a savepoint exist before it is saved, and likewise those of the first
@@ -52,14 +53,17 @@ record SaveCheck(JobContext job, EventLoop loop, Retrier retrier, AttemptListene
   private SortedMap<String, IOException> findLosses(
       CheckpointManifest saved, CheckpointManifest next, boolean isResumed, boolean isSavepoint)
       throws IOException {
+    Executor executor = job.leader().platform().scheduler().getReadAheadExecutor();
     ObjectAudit audit = new ObjectAudit(job.objects());
     SortedMap<String, IOException> savedLosses =
-        isResumed ? audit.findLosses(saved, List.of()) : Collections.emptySortedMap();
+        isResumed
+            ? audit.findLosses(saved.streamHandles().toList(), List.of(), executor)
+            : Collections.emptySortedMap();
     for (IOException loss : savedLosses.values()) {
       if (loss instanceof CorruptObjectException) throw loss;
     }
     return isSavepoint || !savedLosses.isEmpty()
-        ? audit.findLosses(next, next.output())
+        ? audit.findLosses(next.streamHandles().toList(), next.output(), executor)
         : savedLosses;
   }
 }

@@ -179,7 +179,11 @@ public record JobOperations(JobController controller) {
     CheckpointManifest manifest =
         CheckpointManifest.FORMAT.readDocument(getObjects(), ref.manifestObject());
     SortedMap<String, IOException> losses =
-        new ObjectAudit(getObjects()).findLosses(manifest, List.of());
+        new ObjectAudit(getObjects())
+            .findLosses(
+                manifest.streamHandles().toList(),
+                List.of(),
+                getScheduler().getReadAheadExecutor());
     if (!losses.isEmpty()) throw losses.firstEntry().getValue();
     return true;
   }
