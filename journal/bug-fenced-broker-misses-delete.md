@@ -10,4 +10,4 @@
 
 **Cost.** See that entry.
 
-**Test.** `FencedBrokerInputTest.keepsTombstoneWindowOfTableThatIsBehindCurrentLeader`.
+**Test.** `FencedBrokerInputTest.rereadsTableThatIsBehindCurrentLeaderToItsEnd`.

@@ -36,6 +36,7 @@ final class ChaosRun implements AutoCloseable {
   private final Path directory;
   private final long startNanos = System.nanoTime();
   private volatile @Nullable ChaosCluster startedCluster;
+  private int skippedFaultCount;
 
   ChaosRun(ChaosSettings settings, Path directory) {
     this.settings = settings;
@@ -95,6 +96,11 @@ final class ChaosRun implements AutoCloseable {
             + checkSuccess(
                 cluster.runCommand(List.of("verify", "--input=" + input, "--output=" + output))));
     runCheckCommand(input, output);
+    if (skippedFaultCount > 0) {
+      throw new VerificationException(
+          "the output is exact, but %d of %d faults were skipped; a full disk needs a user who may mount a tmpfs"
+              .formatted(skippedFaultCount, settings.faultCount()));
+    }
   }
 
   @Override
@@ -122,6 +128,7 @@ final class ChaosRun implements AutoCloseable {
       ServerProcess generator =
           cluster.startCommand(buildGenerateArguments(input, 1, Integer.MAX_VALUE));
       schedule.injectFaults(settings.faultCount());
+      skippedFaultCount = schedule.getSkippedCount();
       if (!generator.isAlive())
         throw new IOException("weir generate failed: " + generator.readLog());
       generator.kill();

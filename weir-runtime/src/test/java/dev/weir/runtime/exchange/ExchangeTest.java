@@ -69,6 +69,23 @@ class ExchangeTest {
         .isGreaterThan(minUtilization * 5 * 2000 * parallelism);
   }
 
+  /** Only the last case has flushes between its barriers, and each flush requests credit. */
+  @ParameterizedTest
+  @CsvSource({"2, 250, 0", "20, 250, 0", "200, 1000, 0", "2, 1000, 360"})
+  void sparseLoadNeedsFewCreditsAlsoAfterAnOverload(
+      int workerCount, int intervalMillis, int maxCreditCount) {
+    ClusterModel model = createModel(workerCount, workerCount);
+    model.setInputRate(5 * workerCount);
+    model.setCapacityPerTask(25_000);
+    assertThat(countCredits(model, intervalMillis)).isLessThanOrEqualTo(maxCreditCount);
+    model.setCapacityPerTask(2.5);
+    assertThat(countCredits(model, 20_000)).isPositive();
+    model.setCapacityPerTask(25_000);
+    countCredits(model, intervalMillis);
+
+    assertThat(countCredits(model, intervalMillis)).isLessThanOrEqualTo(maxCreditCount);
+  }
+
   @Test
   void boundsTheFirstBarrierOfAWideJobWithABacklog() {
     ClusterModel model = createModel(200, 512);
@@ -161,6 +178,16 @@ class ExchangeTest {
     assertThat(model.countProcessedRecords()).isGreaterThanOrEqualTo(sentCount);
     assertThat(model.receivers)
         .allSatisfy(receiver -> assertThat(receiver.watermark).isGreaterThan(2_000_000_000));
+  }
+
+  /** Runs for 100 s with a checkpoint every {@code intervalMillis}. */
+  private static long countCredits(ClusterModel model, int intervalMillis) {
+    model.creditCount = 0;
+    for (int millis = 0; millis < 100_000; millis += intervalMillis) {
+      model.triggerCheckpoint();
+      model.runFor(Duration.ofMillis(intervalMillis));
+    }
+    return model.creditCount;
   }
 
   private static ClusterModel createModel(int workerCount, int parallelism) {

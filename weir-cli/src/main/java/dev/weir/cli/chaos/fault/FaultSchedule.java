@@ -61,6 +61,7 @@ public final class FaultSchedule {
   private final Consumer<String> printer;
   private final List<FaultGroup> groups = new ArrayList<>();
   private final AtomicInteger zombieCount = new AtomicInteger();
+  private final AtomicInteger skippedCount = new AtomicInteger();
   private final AtomicInteger finishedCount = new AtomicInteger();
 
   /** {@code disksByName} are the disks that can be filled. */
@@ -115,6 +116,11 @@ public final class FaultSchedule {
     return zombieCount.get();
   }
 
+  /** Returns how many full-disk faults were drawn and could not be injected. */
+  public int getSkippedCount() {
+    return skippedCount.get();
+  }
+
   private void runRound(List<Fault> faults) throws IOException, InterruptedException {
     List<ParallelTasks.Task> tasks = new ArrayList<>();
     for (Fault fault : faults) {
@@ -142,9 +148,12 @@ public final class FaultSchedule {
     }
   }
 
-  private static String fillDisks(FaultContext context, Map<String, FillableDisk> disksByName)
+  private String fillDisks(FaultContext context, Map<String, FillableDisk> disksByName)
       throws IOException {
-    if (disksByName.isEmpty()) return "skipped: this user may not mount a tmpfs";
+    if (disksByName.isEmpty()) {
+      skippedCount.incrementAndGet();
+      return "skipped: this user may not mount a tmpfs";
+    }
     Duration duration = context.chooseOutageDuration().plusSeconds(3);
     List<ParallelTasks.Task> tasks = new ArrayList<>();
     disksByName.values().forEach(disk -> tasks.add(() -> disk.fillDisk(duration)));
