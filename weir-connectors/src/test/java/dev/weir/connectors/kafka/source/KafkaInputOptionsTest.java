@@ -478,14 +478,15 @@ final class KafkaInputOptionsTest {
       sendRecords(producer, "k", "\0\0\0\0\1\2", "k", "\0\0\0\0\2\4", "k", "\0\0\0\0\3\6");
     }
     try (MockRegistry registry = new MockRegistry("a:b")) {
-      String schema =
-          """
-          {"type":"record","name":"%s","fields":[{"name":"cents","type":"long"}]}""";
       Map.of(1, "Price", 2, "Price", 3, "Refund")
           .forEach(
-              (id, name) ->
-                  registry.addDocument(
-                      "/schemas/ids/" + id, Map.of("schema", schema.formatted(name))));
+              (id, name) -> {
+                String schema =
+                    """
+                    {"type":"record","name":"%s","fields":[{"name":"cents","type":"long"}]}"""
+                        .formatted(name);
+                registry.addDocument("/schemas/ids/" + id, Map.of("schema", schema));
+              });
       InputFormat<String> format =
           InputFormat.forRecord(Price.class).mapMessages(message -> message.getValue().toString());
       assertHaltsAt(createAvroStream(registry, "a:b", "", format, directory), 2, "schema id 3");
