@@ -4,6 +4,7 @@ import static dev.weir.cli.testing.CountingJobFiles.verifyOutput;
 import static dev.weir.cli.testing.CountingJobFiles.waitForProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.cli.testing.ProcessTest;
 import dev.weir.cli.testing.Weir;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
@@ -39,6 +40,55 @@ class SnapshotDirectoryTest extends ProcessTest {
     weir.runCommand("state inspect counting --cluster cluster");
     assertThat(listFiles("original/snapshots")).isEqualTo(originalFiles);
     verifyOutput(output, 0);
+  }
+
+  @Test
+  void copyWithVersionOneSettingsKeepsCheckpointsThatItSavedInTheOriginalStore() throws Exception {
+    try {
+      weir.runCommand("cluster start --directory original --workers 1");
+      weir.runCommand("submit " + COUNTING_JOB + " --cluster original");
+      waitForProgress(output);
+      weir.runCommand("stop counting --cluster original");
+      copyDirectory("original/snapshots", "stale");
+      weir.runCommand("resume counting --cluster original");
+      waitForProgress(output);
+    } finally {
+      weir.runCommand("cluster stop --directory original");
+    }
+    // The copy has the latest metadata, and the store as it was before the resume.
+    downgradeSettings("original");
+    copyDirectory("original", "cluster");
+    Files.move(directory.resolve("cluster/snapshots"), directory.resolve("removed"));
+    Files.move(directory.resolve("stale"), directory.resolve("cluster/snapshots"));
+    List<Path> originalFiles = listFiles("original/snapshots");
+
+    Files.move(directory.resolve("original"), directory.resolve("unmounted"));
+    weir.tryCommand("cluster start --directory cluster").assertFailure(3, "lacks the checkpoint");
+    Files.move(directory.resolve("unmounted"), directory.resolve("original"));
+
+    weir.runCommand("cluster start --directory cluster");
+    waitForProgress(output);
+    weir.runCommand("stop counting --cluster cluster");
+    assertThat(listFiles("original/snapshots")).isEqualTo(originalFiles);
+    verifyOutput(output, 0);
+  }
+
+  @Test
+  void movedClusterWithVersionOneSettingsIgnoresAnEmptyStoreAtItsFormerPath() throws Exception {
+    weir.runCommand("cluster start --directory original --workers 1");
+    weir.runCommand("cluster stop --directory original");
+    downgradeSettings("original");
+    Files.move(directory.resolve("original"), directory.resolve("cluster"));
+    // The release that wrote version 1 created this directory in a failed start.
+    Files.createDirectories(directory.resolve("original/snapshots/.temporary"));
+
+    weir.runCommand("cluster start --directory cluster");
+  }
+
+  private void downgradeSettings(String name) throws IOException {
+    Path file = directory.resolve(name).resolve("cluster.json");
+    ObjectNode settings = (ObjectNode) Weir.JSON.readTree(file.toFile());
+    Files.writeString(file, settings.put("version", 1).without("directory").toString());
   }
 
   @Test

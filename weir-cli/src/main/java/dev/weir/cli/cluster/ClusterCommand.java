@@ -129,6 +129,10 @@ public final class ClusterCommand {
       if (snapshots != null && !location.equals(ownLocation)) {
         throw SnapshotLocation.createMismatchFailure(location, ownLocation);
       }
+      if (previous.directory() == null && !ownLocation.equals(previous.snapshots())) {
+        SnapshotImport.importCheckpoints(
+            directory, Path.of(previous.snapshots()), /* acceptsLoss= */ snapshots != null);
+      }
       if (workerMemory != null && workerMemory.value() < MIN_WORKER_MEMORY_BYTES) {
         throw new ConfigurationException("--worker-memory is below the minimum of 256m");
       }

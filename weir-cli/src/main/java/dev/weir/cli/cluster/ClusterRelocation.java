@@ -2,10 +2,12 @@ package dev.weir.cli.cluster;
 
 import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
+import dev.weir.cli.node.SnapshotLocation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Selects the snapshot store of a cluster directory that may have been moved or copied. A copy of
@@ -40,17 +42,26 @@ final class ClusterRelocation {
 
   /** Version 1 of the settings names its directory only as the parent of the default store. */
   private static Optional<ClusterDirectory> findFormerDirectory(
-      ClusterDirectory directory, ClusterSettings saved) {
+      ClusterDirectory directory, ClusterSettings saved) throws IOException {
     if (saved.directory() != null)
       return Optional.of(new ClusterDirectory(Path.of(saved.directory())));
+    Optional<Path> marker = findMarker(directory.getSnapshotDirectory());
     return Optional.ofNullable(Path.of(saved.snapshots()).getParent())
         .map(ClusterDirectory::new)
         .filter(former -> isSelfContained(former, saved))
-        .filter(_ -> Files.isDirectory(directory.getSnapshotDirectory()))
+        .filter(_ -> marker.isPresent())
         .filter(
             former ->
                 Files.exists(former.getSettingsFile())
-                    || !Files.exists(former.getSnapshotDirectory()));
+                    || !Files.exists(former.getSnapshotDirectory().resolve(marker.orElseThrow())));
+  }
+
+  private static Optional<Path> findMarker(Path store) throws IOException {
+    Path markerDirectory = store.resolve(SnapshotLocation.MARKER_PREFIX);
+    if (!Files.isDirectory(markerDirectory)) return Optional.empty();
+    try (Stream<Path> markers = Files.list(markerDirectory)) {
+      return markers.map(store::relativize).findFirst();
+    }
   }
 
   private static boolean usesStore(ClusterDirectory directory, String location) throws IOException {

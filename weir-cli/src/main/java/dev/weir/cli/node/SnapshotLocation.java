@@ -26,6 +26,8 @@ public final class SnapshotLocation {
   /** Every cluster has this entry from its first start on. */
   public static final String KEY = "snapshot-store";
 
+  public static final String MARKER_PREFIX = "clusters/";
+
   private static final int VERSION = 1;
 
   private record Entry(int version, String location, String markerObject) {}
@@ -73,10 +75,18 @@ public final class SnapshotLocation {
     }
   }
 
+  /** Returns the name of the cluster's marker object, or empty before its first start. */
+  public static Optional<String> readMarkerName(MetadataStore metadata) throws IOException {
+    Optional<MetadataStore.Entry> stored = metadata.readEntry(KEY);
+    return stored.isEmpty()
+        ? Optional.empty()
+        : Optional.of(parseEntry(stored.get().value()).markerObject());
+  }
+
   private static void createStore(MetadataStore metadata, String location) throws IOException {
     try (ObjectStore store = ObjectStores.openStore(location)) {
       String marker =
-          store.uploadObject(() -> "clusters/" + UUID.randomUUID(), location.getBytes(UTF_8));
+          store.uploadObject(() -> MARKER_PREFIX + UUID.randomUUID(), location.getBytes(UTF_8));
       if (!writeEntry(metadata, MetadataStore.ABSENT, location, marker))
         store.deleteObjects(List.of(marker));
     }

@@ -93,12 +93,7 @@ public final class LocalEngine implements AutoCloseable {
   }
 
   private static boolean hasAcceptedJob(MetadataStore metadata) throws IOException {
-    for (String name : metadata.listChildren(JobRecord.PARENT_KEY)) {
-      String key = JobRecord.getKey(name);
-      byte[] record = metadata.readEntry(key).orElseThrow().value();
-      if (JobRecord.FORMAT.decodeDocument(key, record).configuration() != null) return true;
-    }
-    return false;
+    return JobRecord.readRecords(metadata).stream().anyMatch(job -> job.configuration() != null);
   }
 
   public ClusterControl getControl() {

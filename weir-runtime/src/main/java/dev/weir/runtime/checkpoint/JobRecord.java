@@ -3,9 +3,11 @@ package dev.weir.runtime.checkpoint;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -85,6 +87,15 @@ public record JobRecord(
 
   public static String getKey(String jobName) {
     return PARENT_KEY + "/" + jobName;
+  }
+
+  public static List<JobRecord> readRecords(MetadataStore metadata) throws IOException {
+    List<JobRecord> records = new ArrayList<>();
+    for (String name : metadata.listChildren(PARENT_KEY)) {
+      String key = getKey(name);
+      records.add(FORMAT.decodeDocument(key, metadata.readEntry(key).orElseThrow().value()));
+    }
+    return records;
   }
 
   /** Returns the prefix of the job's objects in the snapshot store. */
