@@ -142,7 +142,7 @@ final class Database implements AutoCloseable {
               SELECT CASE
                 WHEN wait_event = 'SyncRep' THEN 'the server waits for a synchronous standby'
                 WHEN wait_event_type = 'Lock' THEN 'the server waits for a lock'
-                WHEN wait_event_type = 'Client' OR state <> 'active' THEN 'the connection is silent'
+                WHEN wait_event_type = 'Client' OR state LIKE 'idle%' THEN 'the connection is silent'
                   || coalesce(' after ' || bytes_processed || ' bytes of a COPY', '')
               END FROM pg_stat_activity LEFT JOIN pg_stat_progress_copy USING (pid)
               WHERE application_name = ?

@@ -113,9 +113,12 @@ final class StreamTable {
             .formatted(table));
   }
 
-  /** Excludes changes of the table's definition, but no reader or writer, until the commit. */
+  /**
+   * Excludes changes of the table's definition, but no reader or writer, until the commit.
+   * Partitions stay unlocked, because their columns and key change only through the parent.
+   */
   void lockTable(Database database) throws SQLException {
-    database.executeStatement("LOCK TABLE " + table + " IN ROW EXCLUSIVE MODE");
+    database.executeStatement("LOCK TABLE ONLY " + table + " IN ROW EXCLUSIVE MODE");
   }
 
   /** Halts unless the table's columns and primary key fit this stream. */
@@ -225,9 +228,10 @@ final class StreamTable {
                 AND NOT atthasdef AND attidentity = '' AND typdefaultbin IS NULL
                 AND NOT EXISTS (
                   SELECT FROM pg_trigger WHERE tgtype & ? = ? AND tgenabled IN ('O', 'A')
-                  AND (tgrelid = attrelid OR tgrelid IN (SELECT relid FROM pg_partition_tree(attrelid))))
+                  AND tgrelid IN (%s))
                 ORDER BY attnum
-                """,
+                """
+                    .formatted(formatPartitionQuery("SELECT attrelid")),
                 table,
                 BEFORE_INSERT_ROW_TRIGGER,
                 BEFORE_INSERT_ROW_TRIGGER)
@@ -249,10 +253,11 @@ final class StreamTable {
     List<String> unloggedTables =
         database.queryValues(
             """
-            SELECT oid::regclass::text FROM pg_class WHERE relpersistence = 'u' AND oid = ANY (ARRAY(
-              SELECT coalesce(relid, to_regclass(name))::oid
-              FROM unnest(?::text[]) name LEFT JOIN pg_partition_tree(to_regclass(name)) ON true))
-            """,
+            SELECT oid::regclass::text FROM pg_class WHERE relpersistence = 'u' AND oid = ANY (ARRAY(%s))
+            """
+                .formatted(
+                    formatPartitionQuery(
+                        "SELECT to_regclass(name)::oid FROM unnest(?::text[]) name")),
             (Object) names.toArray(String[]::new));
     if (unloggedTables.isEmpty()) return;
     String message =
@@ -264,6 +269,21 @@ final class StreamTable {
               + " restore them from a backup before you resume, or start a new job with another schema.";
     }
     throw new JobHaltedException(message);
+  }
+
+  /**
+   * Returns a query for the OIDs of {@code tableQuery} and of their partitions at every level.
+   * Unlike {@code pg_partition_tree}, it locks no partition.
+   */
+  private static String formatPartitionQuery(String tableQuery) {
+    return """
+        WITH RECURSIVE tree(relid) AS (
+          %s UNION ALL
+          SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = relid
+          JOIN pg_class ON pg_class.oid = inhrelid WHERE relispartition)
+        SELECT relid FROM tree
+        """
+        .formatted(tableQuery);
   }
 
   /** {@code ON CONFLICT} cannot use a deferrable key, so that counts as another key. */

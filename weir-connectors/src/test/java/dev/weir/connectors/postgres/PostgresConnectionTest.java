@@ -20,7 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.copy.CopyIn;
 
 /** Slow, silent and refused connections, all with TLS. */
@@ -61,11 +61,21 @@ class PostgresConnectionTest {
     }
   }
 
+  @Test
+  void waitsForStatementWithoutActivityTracking() throws Exception {
+    try (Database database = openConnection()) {
+      database.executeStatement("SET track_activities = off");
+      assertThat(database.queryValues("SELECT 'done' FROM pg_sleep(7)")).containsExactly("done");
+    }
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void endsCallOnSilentConnection(boolean isBlockedInWrite) throws Exception {
+  @CsvSource({"true, on", "false, on", "false, off"})
+  void endsCallOnSilentConnection(boolean isBlockedInWrite, String trackActivities)
+      throws Exception {
     try (Database database = openConnection();
         Database observer = openConnection()) {
+      database.executeStatement("SET track_activities = " + trackActivities);
       String pid = database.queryValues("SELECT pg_backend_pid()").getFirst();
       CopyIn copy = database.beginCopy("COPY texts FROM STDIN");
       Polling.waitUntil(

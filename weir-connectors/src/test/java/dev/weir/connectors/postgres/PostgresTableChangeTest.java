@@ -126,6 +126,24 @@ class PostgresTableChangeTest {
   }
 
   @Test
+  void publishesWhileUnusedPartitionIsLocked() throws Exception {
+    database.executeStatement(
+        """
+        ALTER TABLE events RENAME TO part;
+        CREATE TABLE events (LIKE part) PARTITION BY RANGE (id);
+        ALTER TABLE events ATTACH PARTITION part FOR VALUES FROM (0) TO (MAXVALUE);
+        CREATE TABLE unused PARTITION OF events FOR VALUES FROM (MINVALUE) TO (0)
+        """);
+    database.beginTransaction();
+    database.executeStatement("LOCK TABLE unused IN ACCESS EXCLUSIVE MODE");
+    sink.prepareStreams(STREAMS, 1);
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      stageRows(sink, session, 1, createRows(1, 10)).commitTransaction();
+    }
+    assertThat(database.queryValues("SELECT count(*) FROM events")).containsExactly("10");
+  }
+
+  @Test
   void continuesAfterPrimaryKeyIsRebuiltUnderAnotherName() throws Exception {
     try (SinkSession session = sink.openSession(createContext(1))) {
       stageRows(sink, session, 1, createRows(1, 10)).commitTransaction();
