@@ -76,7 +76,7 @@ final class S3EndpointMonitor implements AutoCloseable {
   }
 
   private void handleFailedProbe(S3Endpoint endpoint, long probeNanos, int failedProbeCount) {
-    S3Endpoint control = router.selectEndpoint(null, endpoint);
+    S3Endpoint control = router.selectEndpoint(null, endpoint, null);
     if (control.equals(endpoint) || !respondsPromptly(control)) {
       latestOutage = new Outage(probeNanos, endpoint.getName());
     } else if (!endpoint.hasRespondedSince(probeNanos)) {

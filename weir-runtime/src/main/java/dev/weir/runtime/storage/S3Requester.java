@@ -108,7 +108,10 @@ final class S3Requester implements AutoCloseable {
     return sendAttempts(description, MAX_ATTEMPTS, null, () -> request);
   }
 
-  /** Like {@link #sendRequest}, for a request that must not be repeated. */
+  /**
+   * Like {@link #sendRequest}, for a request that must not be repeated, except after a refusal,
+   * which has no effect.
+   */
   <T> T sendOnce(String description, Request<T> request) throws IOException {
     return sendAttempts(description, 1, null, () -> request);
   }
@@ -130,10 +133,12 @@ final class S3Requester implements AutoCloseable {
       Supplier<Request<T>> requests)
       throws IOException {
     S3Endpoint refusingEndpoint = null;
+    boolean isAfterRefusal = false;
     try {
       for (int attemptIndex = 0; ; attemptIndex++) {
         RunningAttempt<T> attempt =
-            new Race<>(attemptIndex, hedging, requests, refusingEndpoint).runAttempts();
+            new Race<>(attemptIndex, hedging, requests, isAfterRefusal ? refusingEndpoint : null)
+                .runAttempts();
         try {
           T result = attempt.getResult();
           if (refusingEndpoint != null && !refusingEndpoint.equals(attempt.endpoint))
@@ -145,14 +150,16 @@ final class S3Requester implements AutoCloseable {
           String message =
               "Cannot %s at %s: %s"
                   .formatted(description, attempt.endpoint.getName(), describeFailure(e));
-          if (!isTransient(e)) {
+          isAfterRefusal = !isTransient(e);
+          boolean isLastAttempt = attemptIndex + 1 >= maxAttemptCount;
+          if (isAfterRefusal) {
             // One server may be misconfigured, so a second one must agree.
-            if (refusingEndpoint != null
-                || clients.endpoints().size() == 1
-                || attemptIndex + 1 == maxAttemptCount) throw new StoreRefusedException(message, e);
+            if ((refusingEndpoint != null && !refusingEndpoint.equals(attempt.endpoint))
+                || clients.endpoints().size() == 1) throw new StoreRefusedException(message, e);
+            if (refusingEndpoint == null) isLastAttempt = false;
             refusingEndpoint = attempt.endpoint;
           }
-          if (attemptIndex + 1 == maxAttemptCount) throw new IOException(message, e);
+          if (isLastAttempt) throw new IOException(message, e);
           LOG.debug("{}; retrying after attempt {}", message, attemptIndex + 1);
         }
         Thread.sleep(ThreadLocalRandom.current().nextLong(BASE_BACKOFF_MILLIS << attemptIndex));
@@ -246,9 +253,7 @@ final class S3Requester implements AutoCloseable {
     /** {@code slowEndpoint} is null unless the attempt is a hedge. */
     private RunningAttempt<T> startAttempt(@Nullable S3Endpoint slowEndpoint) {
       Request<T> request = requests.get();
-      S3Endpoint endpoint =
-          router.selectEndpoint(
-              request.getKey(), slowEndpoint == null ? refusingEndpoint : slowEndpoint);
+      S3Endpoint endpoint = router.selectEndpoint(request.getKey(), slowEndpoint, refusingEndpoint);
       int doublingCount =
           Math.max(attemptIndex, hedging == null ? 0 : MIN_HEDGED_TIMEOUT_DOUBLINGS);
       Attempt attempt = new Attempt(endpoint.getClient(), attemptIndex, doublingCount);

@@ -49,9 +49,13 @@ final class S3Router {
 
   /**
    * Returns the first usable endpoint in the order of preference for {@code key}, which is null for
-   * a request about no single object. If there is none, it returns the best unusable one.
+   * a request about no single object. If there is none, it returns the best unusable one. It never
+   * returns {@code refusingEndpoint}, which must not be the only endpoint.
    */
-  S3Endpoint selectEndpoint(@Nullable String key, @Nullable S3Endpoint slowEndpoint) {
+  S3Endpoint selectEndpoint(
+      @Nullable String key,
+      @Nullable S3Endpoint slowEndpoint,
+      @Nullable S3Endpoint refusingEndpoint) {
     int rotation = requestCounter.getAndIncrement();
     List<S3Endpoint> candidates = new ArrayList<>(endpoints);
     Collections.rotate(candidates, rotation);
@@ -62,6 +66,7 @@ final class S3Router {
     } else if (layout != null) {
       candidates.addAll(0, candidates.stream().filter(this::isInHealthySet).toList());
     }
+    candidates.removeIf(endpoint -> endpoint.equals(refusingEndpoint));
     S3Endpoint best = candidates.getFirst();
     S3Endpoint usableEndpoint = null;
     for (S3Endpoint endpoint : candidates) {

@@ -100,6 +100,31 @@ class S3RequesterTest {
   }
 
   @Test
+  void requiresExcludedEndpointToConfirmRefusal() throws Exception {
+    first.refusal = "no backend";
+    second.refusal = "<Error><Code>NoSuchBucket</Code></Error>";
+    try (S3Requester requester = createRequester(first, second)) {
+      assertThatThrownBy(() -> requester.sendRequest("write", createUpload(1)))
+          .isExactlyInstanceOf(IOException.class);
+      first.refusal = "";
+      int failedUploadCount = first.uploadCount.get();
+      requester.sendRequest("write", createUpload(1));
+      assertThat(first.uploadCount).hasValueGreaterThan(failedUploadCount);
+    }
+  }
+
+  @Test
+  void movesRefusedSingleAttemptRequestToOtherEndpoint() throws Exception {
+    first.refusal = "<Error><Code>NoSuchBucket</Code></Error>";
+    try (S3Requester requester = createRequester(first, second)) {
+      int requestCount = 0;
+      for (; first.uploadCount.get() == 0; requestCount++)
+        requester.sendOnce("write", createUpload(1));
+      assertThat(second.uploadCount).hasValue(requestCount);
+    }
+  }
+
+  @Test
   void repeatsRequestWhoseCredentialsCannotBeRefreshed(@TempDir Path directory) throws Exception {
     Path credentialsFile =
         Files.writeString(
