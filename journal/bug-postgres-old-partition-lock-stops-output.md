@@ -6,7 +6,7 @@ Found by the independent test of the output fixes.
 
 **Cause.** Each transaction's `LOCK TABLE` locked every partition. So did `pg_partition_tree`, in a weaker mode, in the checks for unlogged tables and for triggers.
 
-**Fix.** `LOCK TABLE ONLY`, because columns and the primary key change only through the parent. Both checks read `pg_inherits`, which locks no partition.
+**Fix.** `LOCK TABLE ONLY`, because columns and the primary key change only through the parent. Both checks read `pg_inherits`, which locks no partition. The check for rows of another writer must read all partitions, so it runs only before the first commit.
 
 **Cost.** None.
 

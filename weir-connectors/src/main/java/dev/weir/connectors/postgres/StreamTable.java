@@ -102,8 +102,10 @@ final class StreamTable {
 
   /** Halts if the table has rows although its schema has no commit record. */
   void checkNoForeignRows(Database database, ProgressTable progress) throws SQLException {
-    // Rows are read first: those of a concurrent first commit then come with their commit record.
+    // The query for rows locks every partition, so only a schema without a commit record runs it.
+    // The record is read again, because the rows may be those of a concurrent first commit.
     if (!database.hasTable(table)
+        || progress.readLastCommit().isPresent()
         || database.queryValues("SELECT 1 FROM " + table + " LIMIT 1").isEmpty()
         || progress.readLastCommit().isPresent()) {
       return;

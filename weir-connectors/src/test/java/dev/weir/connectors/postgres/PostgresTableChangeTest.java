@@ -134,13 +134,16 @@ class PostgresTableChangeTest {
         ALTER TABLE events ATTACH PARTITION part FOR VALUES FROM (0) TO (MAXVALUE);
         CREATE TABLE unused PARTITION OF events FOR VALUES FROM (MINVALUE) TO (0)
         """);
-    database.beginTransaction();
-    database.executeStatement("LOCK TABLE unused IN ACCESS EXCLUSIVE MODE");
-    sink.prepareStreams(STREAMS, 1);
     try (SinkSession session = sink.openSession(createContext(1))) {
       stageRows(sink, session, 1, createRows(1, 10)).commitTransaction();
     }
-    assertThat(database.queryValues("SELECT count(*) FROM events")).containsExactly("10");
+    database.beginTransaction();
+    database.executeStatement("LOCK TABLE unused IN ACCESS EXCLUSIVE MODE");
+    sink.prepareStreams(STREAMS, 1);
+    try (SinkSession session = sink.openSession(createContext(2))) {
+      stageRows(sink, session, 2, createRows(2, 10)).commitTransaction();
+    }
+    assertThat(database.queryValues("SELECT count(*) FROM events")).containsExactly("20");
   }
 
   @Test
