@@ -18,7 +18,7 @@ Wrong clocks, and a leader change to a more compacted replica during a load, had
 - A gap after the load fails the reader, and the next attempt loads. The saved offsets never move back.
 
 **Cost.** The first load of a topic with gaps reads it twice and writes its rows twice, and so does a start after compaction has passed the saved position. A running job that falls behind compaction recovers once.
-A stored row grows by 4 bytes after a reread, and a hidden row of a keyed table stays in state until its key changes. A reread also deletes rows whose records retention has removed, as a new load would lack them.
+A stored row grows by 4 bytes after a reread, and a hidden row of a keyed table stays in state until its key changes. It also deleted expired rows, which was [a bug](bug-reread-deletes-expired-rows.md).
 The position has version 2; a position of version 1 is trusted. The consumer reader fetches the batches around a table's gaps twice, to tell them from transaction markers.
 
 **Tests.** `KafkaInputOptionsTest.rereadsTableThatHasMissedARemovedTombstone`, `KafkaTableReaderTest` for leader changes, and `TableLifecycleTest.deletesRowsThatRereadOfTheirPartitionLacks`.

@@ -31,17 +31,13 @@ public final class BroadcastTable<K, V> extends Table<K, V> {
 
   /** Returns the row of {@code key}, or null if there is none. */
   public @Nullable V getRow(K key, KeyedContext<?, ?> context) {
-    TableChange<K, V> entry =
-        TableFunction.getReader(context, schema)
-            .getBroadcastRows(schema)
-            .get(schema.createLookupKey(key));
-    return entry == null ? null : entry.row();
+    return TableFunction.getReader(context, schema).getBroadcastRow(schema, key, context);
   }
 
   /** Visits all rows in an unspecified order. */
   public void forEachRow(KeyedContext<?, ?> context, BiConsumer<? super K, ? super V> action) {
     for (TableChange<K, V> entry :
-        TableFunction.getReader(context, schema).getBroadcastRows(schema).values())
+        TableFunction.getReader(context, schema).getBroadcastRows(schema, context))
       action.accept(entry.key(), Objects.requireNonNull(entry.row()));
   }
 }

@@ -12,14 +12,32 @@ public interface RecordConsumer<T> {
   boolean acceptInvalidRecord(long offset, String detail);
 
   /**
-   * Receives a record of a table's reread; see {@link Source#getTableGeneration}.
+   * Receives a record of a table's reread; see {@link Source#getRereadHistory}.
    *
    * @param offset that of the reader's position, which a reread does not move
    * @param record a change of which only the key, and whether it has a row, are used
    */
   default void acceptRereadRecord(long offset, T record) {
-    throw new JobHaltedException(
-        "A table must be reread, but its RecordConsumer lacks acceptRereadRecord. A source that wraps another must forward that method and getTableGeneration.");
+    throw createRereadFailure();
+  }
+
+  /**
+   * Like {@link #acceptRereadRecord}, for a record with an invalid value. Compaction removes the
+   * earlier changes of its key for it, so the table may have missed one.
+   *
+   * @param record a change of which only the key is used
+   * @param gapOffset no unverified gap starts between this offset and the record; -1 if none
+   *     precedes the record
+   * @param isFirstLoad whether no stream has read the partition's rows yet
+   */
+  default void acceptInvalidRereadRecord(
+      long offset, T record, long gapOffset, boolean isFirstLoad) {
+    throw createRereadFailure();
+  }
+
+  private static JobHaltedException createRereadFailure() {
+    return new JobHaltedException(
+        "A table must be reread, but its RecordConsumer lacks acceptRereadRecord or acceptInvalidRereadRecord. A source that wraps another must forward those methods and getRereadHistory.");
   }
 
   /** Names the record whose format has thrown. The reader throws that exception next. */

@@ -43,14 +43,15 @@ public interface Source<T> {
   }
 
   /**
-   * Returns how many rereads of a table's partition were complete at {@code position}. A reader
+   * Returns the rereads of a table's partition that were complete at {@code position}. A reader
    * that may have missed a deletion passes its partition's records to {@link
-   * RecordConsumer#acceptRereadRecord}, and raises this number at the end of that read. The table
-   * then loses each row of the partition whose last reread record, if any, has no row. All of that
-   * must precede the reader's first {@link ReadStatus#CAUGHT_UP} or {@link ReadStatus#FINISHED}.
+   * RecordConsumer#acceptRereadRecord}, and extends this history at the end of that read. The table
+   * then loses each row of the partition whose last reread record, if any, has no row, unless the
+   * row is below the reread's start. All of that must precede the reader's first {@link
+   * ReadStatus#CAUGHT_UP} or {@link ReadStatus#FINISHED}.
    */
-  default long getTableGeneration(PartitionPosition position) {
-    return 0;
+  default RereadHistory getRereadHistory(PartitionPosition position) {
+    return RereadHistory.EMPTY;
   }
 
   /** Returns whether every partition has an end, and no partition is ever added. */

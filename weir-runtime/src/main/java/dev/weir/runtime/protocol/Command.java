@@ -2,6 +2,7 @@ package dev.weir.runtime.protocol;
 
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.Shard;
+import dev.weir.api.source.RereadHistory;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
@@ -152,7 +153,7 @@ public sealed interface Command {
    *
    * @param generations those of all workers' {@link Report.TablesLoaded}
    */
-  record EndTableLoad(AttemptId attempt, long checkpoint, Map<String, Long> generations)
+  record EndTableLoad(AttemptId attempt, long checkpoint, Map<String, RereadHistory> generations)
       implements AttemptCommand {}
 
   /** Checks that the output is not ahead of {@code checkpoints}. */

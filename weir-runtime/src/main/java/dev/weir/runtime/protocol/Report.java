@@ -1,5 +1,6 @@
 package dev.weir.runtime.protocol;
 
+import dev.weir.api.source.RereadHistory;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
@@ -92,7 +93,8 @@ public sealed interface Report {
    *
    * @param generations those of the worker's partitions, by {@code TABLE/PARTITION}
    */
-  record TablesLoaded(AttemptId attempt, Map<String, Long> generations) implements AttemptReport {}
+  record TablesLoaded(AttemptId attempt, Map<String, RereadHistory> generations)
+      implements AttemptReport {}
 
   /** A {@link Command.CheckOutput} has passed. */
   record OutputChecked(AttemptId attempt) implements AttemptReport {}

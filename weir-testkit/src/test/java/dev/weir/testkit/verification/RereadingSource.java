@@ -3,6 +3,7 @@ package dev.weir.testkit.verification;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
+import dev.weir.api.source.RereadHistory;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import java.io.IOException;
@@ -13,10 +14,17 @@ import java.util.Map;
 /**
  * A table's source whose readers begin with the rereads of a partition that its position lacks.
  *
- * @param rereads the records of each reread of {@code rereadPartition}
+ * @param rereads each reread of {@code rereadPartition}
  */
-record RereadingSource<T>(Source<T> log, int rereadPartition, List<List<T>> rereads)
+record RereadingSource<T>(Source<T> log, int rereadPartition, List<Reread<T>> rereads)
     implements Source<T> {
+  /** The {@code invalidRecords} follow the {@code records}, and the gap at {@code gapOffset}. */
+  record Reread<T>(List<T> records, List<T> invalidRecords, long startOffset, long gapOffset) {
+    Reread(List<T> records) {
+      this(records, List.of(), 0, 0);
+    }
+  }
+
   @Override
   public String describeLocation() {
     return log.describeLocation();
@@ -35,8 +43,11 @@ record RereadingSource<T>(Source<T> log, int rereadPartition, List<List<T>> rere
 
   /** The details have one character for each reread. */
   @Override
-  public long getTableGeneration(PartitionPosition position) {
-    return position.details().length();
+  public RereadHistory getRereadHistory(PartitionPosition position) {
+    RereadHistory history = RereadHistory.EMPTY;
+    for (Reread<T> reread : rereads.subList(0, position.details().length()))
+      history = history.addReread(reread.startOffset(), reread.gapOffset());
+    return history;
   }
 
   @Override
@@ -53,8 +64,10 @@ record RereadingSource<T>(Source<T> log, int rereadPartition, List<List<T>> rere
         int generation = position.details().length();
         if (partition != rereadPartition || generation == rereads.size())
           return reader.readRecords(partition, maxRecordCount, consumer);
-        for (T record : rereads.get(generation))
-          consumer.acceptRereadRecord(position.offset(), record);
+        Reread<T> reread = rereads.get(generation);
+        for (T record : reread.records()) consumer.acceptRereadRecord(position.offset(), record);
+        for (T record : reread.invalidRecords())
+          consumer.acceptInvalidRereadRecord(position.offset(), record, reread.gapOffset(), false);
         detailsByPartition.put(partition, position.details() + "+");
         return ReadStatus.AVAILABLE;
       }

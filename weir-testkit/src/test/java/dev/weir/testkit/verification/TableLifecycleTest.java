@@ -29,6 +29,7 @@ import dev.weir.testkit.simulation.LogEntry;
 import dev.weir.testkit.simulation.SimulatedCluster;
 import dev.weir.testkit.simulation.SimulatedSink;
 import dev.weir.testkit.simulation.SimulatedSource;
+import dev.weir.testkit.verification.RereadingSource.Reread;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,7 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Stops, upgrades and overloads a job that writes the table's row for each key of its stream. */
@@ -56,7 +58,7 @@ final class TableLifecycleTest {
   private SimulatedSource<Long> keys;
   private SimulatedSource<Long> otherKeys;
   private SimulatedSource<TableChange<Long, Long>> changes;
-  private final List<List<TableChange<Long, Long>>> rereads = new ArrayList<>();
+  private final List<Reread<TableChange<Long, Long>>> rereads = new ArrayList<>();
   private SimulatedSink sink;
   private SimulatedSink otherSink;
   private String jobName = "lookup";
@@ -299,12 +301,13 @@ final class TableLifecycleTest {
           stopJob();
           // A reread lacks the keys above 4, ends with a deletion of 3, and has an old row of 4.
           rereads.add(
-              List.of(
-                  new TableChange<>(2L, 20L),
-                  new TableChange<>(3L, 30L),
-                  TableChange.createDeletion(3L),
-                  TableChange.createDeletion(4L),
-                  new TableChange<>(4L, 0L)));
+              new Reread<>(
+                  List.of(
+                      new TableChange<>(2L, 20L),
+                      new TableChange<>(3L, 30L),
+                      TableChange.createDeletion(3L),
+                      TableChange.createDeletion(4L),
+                      new TableChange<>(4L, 0L))));
           addPartition(keys, allKeys);
           submitJob();
           assertThat(readRows("first")).hasSize(41);
@@ -313,13 +316,52 @@ final class TableLifecycleTest {
               .containsExactlyInAnyOrder(10L, 10L, 20L, 40L);
 
           stopJob();
-          rereads.add(createChanges(3, 38)); // A less compacted replica has the deleted rows.
+          rereads.add(
+              new Reread<>(createChanges(3, 38))); // A less compacted replica has the deleted rows.
           submitJob();
           addPartition(keys, allKeys);
           assertThat(readRows("first")).hasSize(81);
           assertThat(readRows("first").subList(41, 81))
               .filteredOn(row -> !row.equals(NO_ROW))
               .containsExactlyInAnyOrder(10L, 40L);
+        });
+  }
+
+  /** The keys 9 to 2 have the offsets 0 to 7, and the key 10 has no record. */
+  @ParameterizedTest
+  @CsvSource({
+    "KEYED, 9, retention has removed",
+    "BROADCAST, 9, retention has removed",
+    "KEYED, 6, invalid record",
+    "BROADCAST, 6, invalid record",
+    "KEYED, 10, invalid record",
+    "BROADCAST, 10, invalid record"
+  })
+  void haltsOnlyAtLookupOfRowThatRereadCannotDetermine(Kind tableKind, long key, String cause) {
+    runScript(
+        tableKind,
+        () -> {
+          addPartition(changes, createChanges(2, 8));
+          stopJob();
+          // 8 is deleted, the record of 7 precedes its invalid one, and 3 follows the gap.
+          List<TableChange<Long, Long>> records =
+              List.of(new TableChange<>(7L, 70L), new TableChange<>(5L, 50L));
+          List<TableChange<Long, Long>> invalidRecords =
+              LongStream.of(7, 6, 3, 10).mapToObj(each -> new TableChange<>(each, 0L)).toList();
+          rereads.add(new Reread<>(records, invalidRecords, 1, 4));
+          submitJob();
+          stopJob();
+          // Retention has passed 8, whose deletion is known, and 3, which follows all gaps.
+          rereads.add(new Reread<>(List.of(new TableChange<>(5L, 50L)), List.of(), 7, 4));
+          submitJob();
+          addPartition(keys, List.of(8L, 5L, 3L, 2L));
+          assertThat(readRows("first")).containsExactlyInAnyOrder(10L, NO_ROW, 50L, 30L, NO_ROW);
+
+          addPartition(keys, List.of(key));
+
+          assertThat(getStatus().state()).isEqualTo(JobState.HALTED);
+          assertThat(getStatus().message()).contains("key " + key + " in the table prices", cause);
+          assertThat(readRows("first")).hasSize(5);
         });
   }
 

@@ -4,6 +4,8 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
 import dev.weir.api.TableChange;
+import dev.weir.api.codec.BinaryInput;
+import dev.weir.api.codec.BinaryOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.graph.KeyedNode;
@@ -11,11 +13,12 @@ import dev.weir.api.graph.LongKeySelector;
 import dev.weir.api.graph.Partitioning;
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
-import dev.weir.api.internal.table.TableSchema.StoredRow;
+import dev.weir.api.source.RereadHistory;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BroadcastOperators {
   /** A change on its way to the worker that owns {@code workerKey}. */
-  private record Delivery<K, V>(long workerKey, TableChange<K, V> change) {}
+  private record Delivery<K, V>(
+      long workerKey, TableChange<K, V> change, @Nullable UnknownCause unknownCause) {}
 
   private BroadcastOperators() {}
 
@@ -50,7 +54,7 @@ public final class BroadcastOperators {
                 }
                 case TableUpdate.RereadEnd end -> {
                   output.writeByte(2);
-                  output.writeVarLong(end.generation());
+                  writeHistory(end.history(), output);
                 }
                 default -> output.writeByte(0);
               }
@@ -58,7 +62,7 @@ public final class BroadcastOperators {
             input ->
                 switch (input.readByte()) {
                   case 1 -> schema.readUpdate(input);
-                  case 2 -> new TableUpdate.RereadEnd(input.readVarLong());
+                  case 2 -> new TableUpdate.RereadEnd(readHistory(input));
                   default -> SourceNode.TABLE_START;
                 });
     return new KeyedNode<Long, Object, Delivery<K, V>>(
@@ -68,12 +72,30 @@ public final class BroadcastOperators {
         registry -> new StoreFunction<>(schema, maxBytes, registry));
   }
 
+  private static void writeHistory(RereadHistory history, BinaryOutput output) {
+    output.writeVarLong(history.countRereads());
+    history.startOffsets().forEach(output::writeVarLong);
+    output.writeVarLong(history.lastGapOffset() + 1);
+  }
+
+  private static RereadHistory readHistory(BinaryInput input) {
+    List<Long> startOffsets = new ArrayList<>();
+    for (long count = input.readVarLong(); count > 0; count--)
+      startOffsets.add(input.readVarLong());
+    return new RereadHistory(startOffsets, input.readVarLong() - 1);
+  }
+
   public static <K, V> KeyedNode<?, ?, ?> createReplicaNode(TableSchema<K, V> schema, Port input) {
     Codec<Delivery<K, V>> codec =
         Codecs.createCodec(
             "table-delivery",
-            (delivery, output) -> schema.writeChange(delivery.change(), output),
-            bytes -> new Delivery<>(0, schema.readChange(bytes)));
+            (delivery, output) -> {
+              schema.writeChange(delivery.change(), output);
+              output.writeByte(TableSchema.encodeUnknownCause(delivery.unknownCause()));
+            },
+            bytes ->
+                new Delivery<>(
+                    0, schema.readChange(bytes), TableSchema.decodeUnknownCause(bytes.readByte())));
     return new KeyedNode<Long, Delivery<K, V>, Object>(
         listFunctionNames(schema.name()).getLast(),
         List.of(input),
@@ -112,47 +134,60 @@ public final class BroadcastOperators {
         workerKeys = Objects.requireNonNull(runtime).listWorkerKeys();
         rows.forEachEntry(
             (key, stored) -> {
-              if (stored.row() != null) sendChange(new TableChange<>(key, stored.row()), context);
+              if (stored.row() != null || stored.unknownCause() != null)
+                sendChange(key, stored, context);
             });
       }
       if (record instanceof TableUpdate<?, ?> update)
         applyUpdate((TableUpdate<K, V>) update, context);
-      if (record instanceof TableUpdate.RereadEnd end) deleteUnseenRows(end.generation(), context);
+      if (record instanceof TableUpdate.RereadEnd end) deleteUnseenRows(end.history(), context);
     }
 
     private void applyUpdate(TableUpdate<K, V> update, KeyedContext<Long, Delivery<K, V>> context) {
       StoredRow<V> previous = rows.getValue(update.key());
-      if (update.isReread()) {
-        StoredRow<V> next = schema.computeRereadRow(previous, update, context);
-        if (next != null) rows.putValue(update.key(), next);
-        return;
+      StoredRow<V> next =
+          update.isReread()
+              ? schema.computeRereadRow(previous, update, context)
+              : schema.computeStoredRow(previous, update, context);
+      if (next == null) return;
+      if (update.isReread() && next.unknownCause() == null) {
+        rows.putValue(update.key(), next);
+      } else {
+        replaceRow(update.key(), next, context);
       }
-      rows.putValue(update.key(), schema.computeStoredRow(previous, update, context));
-      if (previous != null && previous.row() != null)
-        byteCount -= schema.measureEntry(update.key(), previous.row());
-      sendChange(new TableChange<>(update.key(), update.row()), context);
     }
 
-    private void deleteUnseenRows(long generation, KeyedContext<Long, Delivery<K, V>> context) {
-      List<K> unseenKeys = new ArrayList<>();
+    private void deleteUnseenRows(
+        RereadHistory history, KeyedContext<Long, Delivery<K, V>> context) {
+      List<Map.Entry<K, StoredRow<V>>> replacements = new ArrayList<>();
       rows.forEachEntry(
           (key, stored) -> {
-            if (stored.row() != null
-                && stored.partition() == context.getPartition()
-                && stored.generation() < generation) unseenKeys.add(key);
+            if (stored.row() == null || stored.partition() != context.getPartition()) return;
+            StoredRow<V> next = stored.applyRereads(history);
+            if (next.row() == null) replacements.add(Map.entry(key, next));
           });
-      for (K key : unseenKeys)
-        applyUpdate(new TableUpdate<>(TableUpdate.Kind.DELETION, key, null, generation), context);
+      replacements.forEach(entry -> replaceRow(entry.getKey(), entry.getValue(), context));
     }
 
-    private void sendChange(TableChange<K, V> change, KeyedContext<Long, Delivery<K, V>> context) {
+    private void replaceRow(K key, StoredRow<V> next, KeyedContext<Long, Delivery<K, V>> context) {
+      StoredRow<V> previous = rows.getValue(key);
+      if (previous != null && previous.row() != null)
+        byteCount -= schema.measureEntry(key, previous.row());
+      rows.putValue(key, next);
+      sendChange(key, next, context);
+    }
+
+    private void sendChange(
+        K key, StoredRow<V> stored, KeyedContext<Long, Delivery<K, V>> context) {
+      TableChange<K, V> change = new TableChange<>(key, stored.row());
       if (change.row() != null) byteCount += schema.measureEntry(change.key(), change.row());
       if (byteCount > maxBytes) {
         throw new JobHaltedException(
             "The broadcast table %s exceeds its limit of maxBytes=%d at the key %s. Resume with a job that passes a higher maxBytes to readBroadcastTable, or that reads a keyed table with a new name."
                 .formatted(schema.name(), maxBytes, change.key()));
       }
-      for (long workerKey : workerKeys) context.emitRecord(new Delivery<>(workerKey, change));
+      for (long workerKey : workerKeys)
+        context.emitRecord(new Delivery<>(workerKey, change, stored.unknownCause()));
     }
   }
 
@@ -173,7 +208,9 @@ public final class BroadcastOperators {
     @Override
     public void processRecord(Delivery<K, V> delivery, KeyedContext<Long, Object> context) {
       TableRuntime bound = Objects.requireNonNull(runtime);
-      bound.getReplica(schema).applyChange(delivery.change(), bound.getCheckpoint());
+      bound
+          .getReplica(schema)
+          .applyChange(delivery.change(), delivery.unknownCause(), bound.getCheckpoint());
     }
   }
 }

@@ -1,7 +1,7 @@
 package dev.weir.api.internal.table;
 
 import dev.weir.api.KeyedContext;
-import dev.weir.api.internal.table.TableSchema.StoredRow;
+import dev.weir.api.source.RereadHistory;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.ValueState;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ final class KeyedRows<K, V> {
   /**
    * The rows that the changes of one checkpoint replaced, by lookup key; null if there was none.
    */
-  private record ReplacedRows<V>(long checkpoint, Map<Object, @Nullable V> rowsByKey) {}
+  private record ReplacedRows<V>(long checkpoint, Map<Object, @Nullable StoredRow<V>> rowsByKey) {}
 
   final TableSchema<K, V> schema;
   private final ValueState<StoredRow<V>> state;
@@ -30,8 +30,8 @@ final class KeyedRows<K, V> {
   /** Read-only callbacks of one checkpoint run between the changes of the next. */
   private ReplacedRows<V> earlier = latest;
 
-  /** Caches the generation of each partition, which is constant after the load. */
-  private final List<Long> generations = new ArrayList<>();
+  /** Caches the rereads of each partition, which are constant after the load. */
+  private final List<RereadHistory> histories = new ArrayList<>();
 
   KeyedRows(TableSchema<K, V> schema, StateRegistry registry) {
     this.schema = schema;
@@ -46,18 +46,23 @@ final class KeyedRows<K, V> {
       return;
     }
     StoredRow<V> next = schema.computeStoredRow(previous, change, context);
-    if (!runtime.isLoading()) retainRow(change.key(), findValidRow(previous, runtime), runtime);
+    if (!runtime.isLoading()) retainRow(change.key(), previous, runtime);
     state.setValue(next);
   }
 
-  private @Nullable V findValidRow(@Nullable StoredRow<V> stored, TableRuntime runtime) {
-    if (stored == null || stored.row() == null) return null;
-    while (generations.size() <= stored.partition())
-      generations.add(runtime.getGeneration(schema.name(), generations.size()));
-    return stored.generation() < generations.get(stored.partition()) ? null : stored.row();
+  /** Halts the job if the row is unknown. */
+  private @Nullable V findValidRow(K key, @Nullable StoredRow<V> stored, TableRuntime runtime) {
+    if (stored == null) return null;
+    while (histories.size() <= stored.partition())
+      histories.add(runtime.getRereadHistory(schema.name(), histories.size()));
+    StoredRow<V> current =
+        stored.row() == null ? stored : stored.applyRereads(histories.get(stored.partition()));
+    UnknownCause cause = current.unknownCause();
+    if (cause != null) throw cause.createHalt(schema.name(), key);
+    return current.row();
   }
 
-  private void retainRow(K key, @Nullable V row, TableRuntime runtime) {
+  private void retainRow(K key, @Nullable StoredRow<V> row, TableRuntime runtime) {
     if (latest.checkpoint() != runtime.getCheckpoint()) {
       earlier = latest;
       latest = new ReplacedRows<>(runtime.getCheckpoint(), new HashMap<>());
@@ -65,7 +70,7 @@ final class KeyedRows<K, V> {
     Object lookupKey = schema.createLookupKey(key);
     if (latest.rowsByKey().containsKey(lookupKey)) return;
     latest.rowsByKey().put(lookupKey, row);
-    runtime.addRetainedBytes(schema.measureEntry(key, row));
+    runtime.addRetainedBytes(schema.measureEntry(key, row == null ? null : row.row()));
   }
 
   @Nullable V getRow(KeyedContext<K, ?> context, TableRuntime runtime) {
@@ -73,8 +78,9 @@ final class KeyedRows<K, V> {
     ReplacedRows<V> replaced = latest.checkpoint() == checkpoint ? latest : earlier;
     if (replaced.checkpoint() == checkpoint) {
       Object lookupKey = schema.createLookupKey(context.getKey());
-      if (replaced.rowsByKey().containsKey(lookupKey)) return replaced.rowsByKey().get(lookupKey);
+      if (replaced.rowsByKey().containsKey(lookupKey))
+        return findValidRow(context.getKey(), replaced.rowsByKey().get(lookupKey), runtime);
     }
-    return findValidRow(state.getValue(), runtime);
+    return findValidRow(context.getKey(), state.getValue(), runtime);
   }
 }

@@ -7,8 +7,8 @@ import dev.weir.api.KeyedFunction;
 import dev.weir.api.TableChange;
 import dev.weir.api.state.StateRegistry;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -64,16 +64,41 @@ public final class TableFunction<K, T, R>
   }
 
   public <L, V> @Nullable V getKeyedRow(TableSchema<L, V> schema, KeyedContext<L, ?> context) {
-    return getKeyedRows(schema).getRow(context, getRuntime());
+    try {
+      return getKeyedRows(schema).getRow(context, getRuntime());
+    } catch (JobHaltedException halt) {
+      throw recordHalt(halt, context);
+    }
   }
 
-  /** Returns the rows by lookup key. */
-  public <L, V> Map<Object, TableChange<L, V>> getBroadcastRows(TableSchema<L, V> schema) {
+  public <L, V> @Nullable V getBroadcastRow(
+      TableSchema<L, V> schema, L key, KeyedContext<?, ?> context) {
+    try {
+      return getReplica(schema).getRow(key, getRuntime().getCheckpoint());
+    } catch (JobHaltedException halt) {
+      throw recordHalt(halt, context);
+    }
+  }
+
+  public <L, V> Collection<TableChange<L, V>> getBroadcastRows(
+      TableSchema<L, V> schema, KeyedContext<?, ?> context) {
+    try {
+      return getReplica(schema).getRows(getRuntime().getCheckpoint());
+    } catch (JobHaltedException halt) {
+      throw recordHalt(halt, context);
+    }
+  }
+
+  private static JobHaltedException recordHalt(
+      JobHaltedException halt, KeyedContext<?, ?> context) {
+    ((TableRuntime.Context) context).recordFailure(halt);
+    return halt;
+  }
+
+  private <L, V> BroadcastReplica<L, V> getReplica(TableSchema<L, V> schema) {
     for (int index = 0; index < broadcastSchemas.size(); index++) {
-      if (broadcastSchemas.get(index) == schema) {
-        return ((BroadcastReplica<L, V>) replicas.get(index))
-            .getEntries(getRuntime().getCheckpoint());
-      }
+      if (broadcastSchemas.get(index) == schema)
+        return (BroadcastReplica<L, V>) replicas.get(index);
     }
     throw createUnconnectedException(schema);
   }

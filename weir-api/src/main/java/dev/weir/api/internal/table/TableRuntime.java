@@ -1,5 +1,6 @@
 package dev.weir.api.internal.table;
 
+import dev.weir.api.source.RereadHistory;
 import java.util.List;
 
 /** What the operators of tables need from their keyed task. */
@@ -23,8 +24,8 @@ public interface TableRuntime {
   /** Returns whether that checkpoint has no stream record and no timer. */
   boolean isLoading();
 
-  /** Returns the generation of a table's partition, after the load; see {@link TableUpdate}. */
-  long getGeneration(String tableName, int partition);
+  /** Returns the rereads of a table's partition, after the load; see {@link TableUpdate}. */
+  RereadHistory getRereadHistory(String tableName, int partition);
 
   /**
    * Counts heap memory that the next checkpoint releases. Above its share, the task waits for that

@@ -30,13 +30,12 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
   private static final int GENERATION_SHIFT = Integer.SIZE + 1;
   private static final List<TableUpdate.Kind> UPDATE_KINDS = List.of(TableUpdate.Kind.values());
 
-  /**
-   * A key's last change, with the partition that it came from. A deletion is stored too, because a
-   * row of another partition may be read after it although it was written before.
-   *
-   * @param generation see {@link TableUpdate}
-   */
-  record StoredRow<V>(int partition, long generation, @Nullable V row) {}
+  /** In that number, marks a second one with the offset and the {@link UnknownCause}. */
+  private static final int OFFSET_FLAG = Integer.MIN_VALUE;
+
+  private static final int UNKNOWN_CAUSE_BITS = 2;
+  private static final List<UnknownCause> UNKNOWN_CAUSES =
+      List.of(UnknownCause.EXPIRED, UnknownCause.INVALID);
 
   public TableSchema {
     Codecs.checkKeyCodec(keyCodec);
@@ -60,18 +59,35 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
   private void writeStoredRow(StoredRow<V> stored, BinaryOutput output) {
     V row = stored.row();
     output.writeVarLong(
-        Integer.toUnsignedLong(stored.partition())
+        Integer.toUnsignedLong(stored.partition() | OFFSET_FLAG)
             | (row == null ? DELETION_FLAG : 0)
             | (stored.generation() << GENERATION_SHIFT));
+    if (stored.partition() != SEVERAL_PARTITIONS) {
+      output.writeVarLong(
+          (stored.offset() << UNKNOWN_CAUSE_BITS) | encodeUnknownCause(stored.unknownCause()));
+    }
     if (row != null) rowCodec.writeValue(row, output);
   }
 
   private StoredRow<V> readStoredRow(BinaryInput input) {
     long header = input.readVarLong();
+    int partition = (int) header;
+    boolean hasOffset = partition != SEVERAL_PARTITIONS && (partition & OFFSET_FLAG) != 0;
+    long offsetAndCause = hasOffset ? input.readVarLong() : 0;
     return new StoredRow<>(
-        (int) header,
+        hasOffset ? partition & ~OFFSET_FLAG : partition,
         header >>> GENERATION_SHIFT,
-        (header & DELETION_FLAG) != 0 ? null : rowCodec.readValue(input));
+        offsetAndCause >>> UNKNOWN_CAUSE_BITS,
+        (header & DELETION_FLAG) != 0 ? null : rowCodec.readValue(input),
+        decodeUnknownCause((int) (offsetAndCause & ((1 << UNKNOWN_CAUSE_BITS) - 1))));
+  }
+
+  static int encodeUnknownCause(@Nullable UnknownCause cause) {
+    return cause == null ? 0 : UNKNOWN_CAUSES.indexOf(cause) + 1;
+  }
+
+  static @Nullable UnknownCause decodeUnknownCause(int code) {
+    return code == 0 ? null : UNKNOWN_CAUSES.get(code - 1);
   }
 
   /**
@@ -82,9 +98,10 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
       @Nullable StoredRow<V> previous, TableUpdate<K, V> change, RecordContext<?> context) {
     int partition = context.getPartition();
     if (previous == null || previous.partition() == partition)
-      return new StoredRow<>(partition, change.generation(), change.row());
+      return new StoredRow<>(
+          partition, change.generation(), context.getOffset(), change.row(), null);
     if (previous.row() == null && change.row() == null)
-      return new StoredRow<>(SEVERAL_PARTITIONS, 0, null);
+      return new StoredRow<>(SEVERAL_PARTITIONS, 0, 0, null, null);
     String conflict =
         previous.row() == null
             ? "a deletion from another partition"
@@ -100,12 +117,30 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
    */
   @Nullable StoredRow<V> computeRereadRow(
       @Nullable StoredRow<V> previous, TableUpdate<K, V> reread, RecordContext<?> context) {
-    if (previous == null
-        || previous.row() == null
-        || previous.partition() != context.getPartition()
-        || previous.generation() < reread.generation()) return null;
-    long generation = reread.generation() + (reread.kind() == TableUpdate.Kind.REREAD_ROW ? 1 : 0);
-    return new StoredRow<>(previous.partition(), generation, previous.row());
+    int partition = context.getPartition();
+    if (previous != null && previous.partition() != partition) return null;
+    if (mayHaveMissedChange(previous, reread)) {
+      // An unconfirmed row is deleted, which is right only if a new load would be right too.
+      return reread.kind() == TableUpdate.Kind.FIRST_LOAD_INVALID
+          ? null
+          : new StoredRow<>(partition, reread.generation(), 0, null, UnknownCause.INVALID);
+    }
+    if (previous == null) return null;
+    if (previous.row() == null) return previous.withGeneration(reread.generation() + 1);
+    if (previous.generation() < reread.generation()) return null;
+    return previous.withGeneration(
+        reread.generation() + (reread.kind() == TableUpdate.Kind.REREAD_DELETION ? 0 : 1));
+  }
+
+  /**
+   * Returns whether a gap between {@code previous} and an invalid record may have changed the key.
+   * It has not if the reread has seen an earlier record of the key, which compaction removes first.
+   */
+  private boolean mayHaveMissedChange(@Nullable StoredRow<V> previous, TableUpdate<K, V> reread) {
+    return reread.gapOffset() != TableUpdate.NO_GAP
+        && (previous == null
+            || (previous.offset() <= reread.gapOffset()
+                && previous.generation() <= reread.generation()));
   }
 
   @SuppressWarnings("EnumOrdinal") // All workers run one version, and no update is saved.
@@ -113,6 +148,7 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
     keyCodec.writeValue(update.key(), output);
     output.writeByte(update.kind().ordinal());
     output.writeVarLong(update.generation());
+    output.writeVarLong(update.gapOffset() + 1);
     V row = update.row();
     if (row != null) rowCodec.writeValue(row, output);
   }
@@ -121,8 +157,9 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
     K key = keyCodec.readValue(input);
     TableUpdate.Kind kind = UPDATE_KINDS.get(input.readByte());
     long generation = input.readVarLong();
+    long gapOffset = input.readVarLong() - 1;
     V row = kind == TableUpdate.Kind.ROW ? rowCodec.readValue(input) : null;
-    return new TableUpdate<>(kind, key, row, generation);
+    return new TableUpdate<>(kind, key, row, generation, gapOffset);
   }
 
   void writeChange(TableChange<K, V> change, BinaryOutput output) {

@@ -1,6 +1,7 @@
 package dev.weir.connectors.kafka.source;
 
 import dev.weir.api.JobHaltedException;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 
 /** The causes for which both readers halt the job, with one wording for each. */
 final class InputFailures {
@@ -11,7 +12,13 @@ final class InputFailures {
     return new JobHaltedException(
         ("Kafka topic %s partition=%d: offset=%d was deleted before the job read it (the log now"
                 + " starts at offset %d); raise the topic's retention and start a new job")
-            .formatted(topicName, partition, offset, firstOffset));
+            .formatted(topicName, partition, offset, firstOffset),
+        new OffsetOutOfRangeException("offset=" + offset));
+  }
+
+  /** Returns whether {@code halt} is from {@link #createDeleted}. */
+  static boolean isDeleted(JobHaltedException halt) {
+    return halt.getCause() instanceof OffsetOutOfRangeException;
   }
 
   static JobHaltedException createCompacted(ReadPosition position, long offset) {

@@ -141,8 +141,8 @@ final class KafkaTableReader<T> implements SourceReader<T> {
   @Override
   public PartitionPosition getPosition(int partition) {
     TablePartition state = getEntry(partitions, partition);
-    return new TablePosition(
-            state.getGeneration(), state.hasUnverifiedGap(), reader.getPosition(partition))
+    return state
+        .createPosition(reader.getPosition(partition))
         .encodePosition(isBounded && state.isLoaded);
   }
 

@@ -5,6 +5,7 @@ import dev.weir.api.internal.table.TableFormats;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.OffsetListener;
 import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.RereadHistory;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import dev.weir.connectors.kafka.BrokerClient;
@@ -64,7 +65,8 @@ public final class KafkaTableSource<T> implements Source<T> {
     if (isBounded && !savedPositions.isEmpty()) return savedPositions;
     List<PartitionPosition> positions = new ArrayList<>(savedPositions);
     for (PartitionPosition added : found.subList(savedPositions.size(), found.size()))
-      positions.add(new TablePosition(0, false, added).encodePosition(false));
+      positions.add(
+          TablePosition.createStart(added, savedPositions.isEmpty()).encodePosition(false));
     return positions;
   }
 
@@ -89,8 +91,8 @@ public final class KafkaTableSource<T> implements Source<T> {
   }
 
   @Override
-  public long getTableGeneration(PartitionPosition position) {
-    return TablePosition.decodePosition(position).generation();
+  public RereadHistory getRereadHistory(PartitionPosition position) {
+    return TablePosition.decodePosition(position).history();
   }
 
   private static List<PartitionPosition> unwrapPositions(List<PartitionPosition> positions) {

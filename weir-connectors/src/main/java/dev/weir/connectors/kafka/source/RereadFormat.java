@@ -10,10 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes the records of a {@link TableReread}. A record with an invalid value leaves the earlier
- * row in the table, although compaction removes that row's record. It therefore counts as a row.
+ * row in the table, although compaction removes that row's record. Its key is therefore needed.
  */
 final class RereadFormat {
+  private enum Marker {
+    INVALID_VALUE
+  }
+
   private RereadFormat() {}
+
+  static boolean hasInvalidValue(Object record) {
+    return record instanceof TableChange<?, ?> change && change.row() instanceof Marker;
+  }
 
   static <T> InputFormat<T> createFormat(InputFormat<T> format) {
     return format instanceof MessageFormat<?, T> messages ? wrapMapper(messages) : format;
@@ -30,7 +38,7 @@ final class RereadFormat {
             if (message.hasValue()
                 && format.mapper().mapMessage(new Tombstone<>(message))
                     instanceof TableChange<?, ?> deletion)
-              return (T) new TableChange<>(deletion.key(), true);
+              return (T) new TableChange<>(deletion.key(), Marker.INVALID_VALUE);
             throw exception;
           }
         });

@@ -1,7 +1,10 @@
 package dev.weir.connectors.kafka.source;
 
 import static dev.weir.connectors.kafka.source.KafkaPosition.NO_EPOCH;
+import static dev.weir.connectors.kafka.source.TablePosition.NO_GAP;
 
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.RereadHistory;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -23,22 +26,30 @@ final class TablePartition {
   long loadEndOffset;
 
   /** The fetcher's thread may record a gap too. */
-  private final AtomicLong lastGapOffset = new AtomicLong(-1);
+  private final AtomicLong lastGapOffset = new AtomicLong(NO_GAP);
+
+  private final AtomicLong firstGapOffset = new AtomicLong(Long.MAX_VALUE);
+  private final boolean wasFirstLoad;
 
   private long verifiedOffset;
-  private long generation;
+  private RereadHistory history;
 
   /** A leader epoch that began before each unverified gap was last seen, or {@code NO_EPOCH}. */
   private int gapLeaderEpoch;
 
   TablePartition(TablePosition saved, TableLog.Observation first) {
-    generation = saved.generation();
+    history = saved.history();
+    wasFirstLoad = saved.isFirstLoad();
     loadEndOffset = first.endOffset();
-    gapLeaderEpoch = saved.hasUnverifiedGap() ? NO_EPOCH : first.leaderEpoch();
-    if (saved.hasUnverifiedGap()) recordGap(saved.logPosition().offset() - 1);
+    gapLeaderEpoch = saved.lastGapOffset() == NO_GAP ? first.leaderEpoch() : NO_EPOCH;
+    if (saved.lastGapOffset() != NO_GAP) {
+      recordGap(saved.firstGapOffset());
+      recordGap(saved.lastGapOffset());
+    }
   }
 
   void recordGap(long firstOffset) {
+    firstGapOffset.accumulateAndGet(firstOffset, Math::min);
     lastGapOffset.accumulateAndGet(firstOffset, Math::max);
   }
 
@@ -46,12 +57,37 @@ final class TablePartition {
     return lastGapOffset.get() >= verifiedOffset;
   }
 
-  long getGeneration() {
-    return generation;
+  /** Returns an upper bound of the unverified gaps before {@code offset}, or {@code NO_GAP}. */
+  long findGapBefore(long offset) {
+    return hasUnverifiedGap() && getFirstUnverifiedOffset() < offset
+        ? Math.min(lastGapOffset.get(), offset - 1)
+        : NO_GAP;
   }
 
-  void raiseGeneration() {
-    generation++;
+  private long getFirstUnverifiedOffset() {
+    return Math.max(verifiedOffset, firstGapOffset.get());
+  }
+
+  boolean isFirstLoad() {
+    return wasFirstLoad && !isLoaded;
+  }
+
+  TablePosition createPosition(PartitionPosition logPosition) {
+    long gapOffset = findGapBefore(logPosition.offset());
+    return new TablePosition(
+        history,
+        gapOffset == NO_GAP ? NO_GAP : getFirstUnverifiedOffset(),
+        gapOffset,
+        isFirstLoad(),
+        logPosition);
+  }
+
+  /**
+   * Adds a reread that began at {@code logStartOffset}. During the first load, the table also loses
+   * the rows that have expired since it read them, like a job that was started later.
+   */
+  void raiseGeneration(long logStartOffset) {
+    history = history.addReread(isFirstLoad() ? 0 : logStartOffset, lastGapOffset.get());
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.source;
 
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.SourceReader;
@@ -76,13 +77,23 @@ final class TableReread<T> implements AutoCloseable {
       throws IOException {
     Opened<T> current = BackgroundCalls.findResult(opened);
     if (current == null || !unreadPartitions.contains(partition)) return false;
-    ReadStatus status =
-        current
-            .reader()
-            .readRecords(partition, maxRecordCount, new Forwarder<>(readerOffset, consumer));
+    TablePartition state = getEntry(partitions, partition);
+    ReadStatus status;
+    try {
+      status =
+          current
+              .reader()
+              .readRecords(
+                  partition, maxRecordCount, new Forwarder<>(state, readerOffset, consumer));
+    } catch (JobHaltedException halt) {
+      if (!InputFailures.isDeleted(halt)) throw halt;
+      throw new IOException(
+          "retention has overtaken the reread of partition=%d at offset=%d, so the table is read again"
+              .formatted(partition, current.reader().getPosition(partition).offset()));
+    }
     if (current.reader().getPosition(partition).offset() < readerOffset)
       return status == ReadStatus.AVAILABLE;
-    getEntry(partitions, partition).raiseGeneration();
+    state.raiseGeneration(getEntry(current.before(), partition).start().offset());
     unreadPartitions.remove(partition);
     if (unreadPartitions.isEmpty()) {
       after = calls.startCall(log::observePartitions);
@@ -118,11 +129,16 @@ final class TableReread<T> implements AutoCloseable {
     var _ = opened.thenAccept(current -> current.reader().close());
   }
 
-  private record Forwarder<T>(long readerOffset, RecordConsumer<T> consumer)
+  private record Forwarder<T>(TablePartition state, long readerOffset, RecordConsumer<T> consumer)
       implements RecordConsumer<T> {
     @Override
     public boolean acceptRecord(long offset, T record) {
-      consumer.acceptRereadRecord(readerOffset, record);
+      if (RereadFormat.hasInvalidValue(record)) {
+        consumer.acceptInvalidRereadRecord(
+            readerOffset, record, state.findGapBefore(offset), state.isFirstLoad());
+      } else {
+        consumer.acceptRereadRecord(readerOffset, record);
+      }
       return true;
     }
 

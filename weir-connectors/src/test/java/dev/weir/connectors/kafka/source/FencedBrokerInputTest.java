@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.RereadHistory;
 import dev.weir.api.source.Source;
 import dev.weir.connectors.kafka.FenceableCluster;
 import java.io.IOException;
@@ -109,7 +110,8 @@ final class FencedBrokerInputTest {
       driver.readRecords(0, 10);
       position = TablePosition.decodePosition(driver.reader.getPosition(0)).logPosition();
     }
-    PartitionPosition unverified = new TablePosition(0, true, position).encodePosition(false);
+    PartitionPosition unverified =
+        new TablePosition(RereadHistory.EMPTY, 0, 0, false, position).encodePosition(false);
     try (ReaderDriver driver = new ReaderDriver(table, List.of(unverified))) {
       assertThat(driver.reader.getPosition(0)).isEqualTo(unverified);
       assertThat(driver.readToEnd(0)).isEqualTo(RECORDS.subList(10, 20));

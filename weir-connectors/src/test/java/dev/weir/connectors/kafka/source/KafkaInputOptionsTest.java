@@ -42,6 +42,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -188,10 +189,37 @@ final class KafkaInputOptionsTest {
           .containsExactly("b:2");
       positions = List.of(driver.reader.getPosition(0));
     }
-    assertThat(source.getTableGeneration(positions.getFirst())).isEqualTo(1);
+    assertThat(source.getRereadHistory(positions.getFirst()).countRereads()).isEqualTo(1);
     try (ReaderDriver driver = new ReaderDriver(source, positions)) {
       driver.readToOffset(0, endOffset);
       assertThat(driver.reader.getPosition(0)).isEqualTo(positions.getFirst());
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void recordsOffsetBelowWhichRereadProvesNoDeletion(String readerName) throws Exception {
+    createCompactedTopic(Duration.ofDays(1));
+    setTopicConfig("cleanup.policy", "compact,delete");
+    Source<String> source = createTable(readerName, false);
+    List<PartitionPosition> positions;
+    try (var producer = topic.createProducer(Map.of())) {
+      sendRecords(producer, "a", "1");
+      try (ReaderDriver driver = new ReaderDriver(source)) {
+        driver.readToOffset(0, 1);
+        positions = List.of(driver.reader.getPosition(0));
+      }
+      admin
+          .deleteRecords(Map.of(new TopicPartition(topic.name, 0), RecordsToDelete.beforeOffset(1)))
+          .all()
+          .get();
+      sendRecords(producer, "b", "1", "b", "2");
+      compactPast(producer, 1);
+    }
+    try (ReaderDriver driver = new ReaderDriver(source, positions)) {
+      driver.readToOffset(0, findOffset(OffsetSpec.latest()));
+      assertThat(source.getRereadHistory(driver.reader.getPosition(0)).startOffsets())
+          .containsExactly(1L);
     }
   }
 
@@ -211,12 +239,16 @@ final class KafkaInputOptionsTest {
     Source<String> source = createTable(readerName, false);
     try (ReaderDriver driver = new ReaderDriver(source)) {
       assertThat(driver.readToOffset(0, 4)).containsExactly("2=a:2");
-      assertThat(source.getTableGeneration(driver.reader.getPosition(0))).isZero();
+      assertThat(source.getRereadHistory(driver.reader.getPosition(0)).countRereads()).isZero();
     }
   }
 
   private void setTombstoneRetention(Duration retention) throws Exception {
-    ConfigEntry entry = new ConfigEntry("delete.retention.ms", "" + retention.toMillis());
+    setTopicConfig("delete.retention.ms", "" + retention.toMillis());
+  }
+
+  private void setTopicConfig(String name, String value) throws Exception {
+    ConfigEntry entry = new ConfigEntry(name, value);
     admin
         .incrementalAlterConfigs(
             Map.of(

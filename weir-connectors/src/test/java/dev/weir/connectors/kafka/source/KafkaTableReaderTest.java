@@ -11,6 +11,7 @@ import dev.weir.api.source.MessageFormat;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
+import dev.weir.api.source.RereadHistory;
 import dev.weir.api.source.SourceReader;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
@@ -25,9 +26,12 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compacts a log and moves its leader at exact records, which a broker does not allow. */
 final class KafkaTableReaderTest {
@@ -38,6 +42,7 @@ final class KafkaTableReaderTest {
   private final AtomicInteger leaderEpoch = new AtomicInteger();
   private final RecordCollector collector = new RecordCollector();
   private final Semaphore notifications = new Semaphore(0);
+  private volatile long logStartOffset;
 
   @Test
   void rereadsWhenLoadContinuesOnMoreCompactedReplica() throws Exception {
@@ -64,7 +69,8 @@ final class KafkaTableReaderTest {
       readUntil(reader, () -> false);
 
       assertThat(collector.rereadRecords).containsExactly("a:1", "b:1", "b:1", "b:1");
-      assertThat(TablePosition.decodePosition(reader.getPosition(0)).generation()).isEqualTo(3);
+      assertThat(TablePosition.decodePosition(reader.getPosition(0)).history().countRereads())
+          .isEqualTo(3);
     }
   }
 
@@ -115,7 +121,65 @@ final class KafkaTableReaderTest {
     assertThat(
             TablePosition.decodePosition(
                 new PartitionPosition(0, 0, true, "kafkatable1 1000 86400000 log")))
-        .isEqualTo(new TablePosition(0, false, START));
+        .isEqualTo(TablePosition.createStart(START, false));
+  }
+
+  @Test
+  void readsPositionOfSecondVersion() {
+    assertThat(
+            TablePosition.decodePosition(
+                new PartitionPosition(0, 9, false, "kafkatable2 2 true log")))
+        .isEqualTo(
+            new TablePosition(
+                new RereadHistory(List.of(0L, 0L), -1),
+                0,
+                8,
+                false,
+                new PartitionPosition(0, 9, false, "log")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 2"})
+  void recordsLogStartOnlyAfterTheFirstLoad(boolean isFirstLoad, long expectedStartOffset)
+      throws Exception {
+    records.remove(1L);
+    try (SourceReader<String> reader = openReader(TablePosition.createStart(START, isFirstLoad))) {
+      reader.readRecords(0, 1, collector);
+      reader.readRecords(0, 1, collector);
+      logStartOffset = 2;
+      readUntil(reader, () -> false);
+
+      TablePosition position = TablePosition.decodePosition(reader.getPosition(0));
+      assertThat(position.history()).isEqualTo(new RereadHistory(List.of(expectedStartOffset), 1));
+      assertThat(position.isFirstLoad()).isFalse();
+    }
+  }
+
+  @Test
+  void failsRecoverablyWhenRetentionOvertakesReread() throws Exception {
+    records.remove(1L);
+    try (SourceReader<String> reader = openReader()) {
+      readUntil(reader, () -> !collector.rereadRecords.isEmpty());
+      logStartOffset = 2;
+
+      assertThatThrownBy(() -> readUntil(reader, () -> false))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("retention has overtaken the reread");
+    }
+  }
+
+  @Test
+  void boundsUnverifiedGapsBeforeRecordAcrossRestart() {
+    TableLog.Observation observation = new TableLog.Observation(0, START, 20);
+    TablePartition first = new TablePartition(TablePosition.createStart(START, false), observation);
+    first.recordGap(5);
+    first.recordGap(10);
+    PartitionPosition saved =
+        first.createPosition(new PartitionPosition(0, 20, false, "log")).encodePosition(false);
+
+    TablePartition restored = new TablePartition(TablePosition.decodePosition(saved), observation);
+
+    assertThat(LongStream.of(4, 8, 15).map(restored::findGapBefore)).containsExactly(-1L, 7L, 10L);
   }
 
   @Test
@@ -145,7 +209,7 @@ final class KafkaTableReaderTest {
             .applyMapper(rereadFormat.mapper());
 
     assertThat(change.key()).isEqualTo("a");
-    assertThat((Object) change.row()).isNotNull();
+    assertThat(RereadFormat.hasInvalidValue(change)).isTrue();
   }
 
   private void changeLeader(Map<Long, String> replica) {
@@ -166,27 +230,29 @@ final class KafkaTableReaderTest {
   }
 
   private SourceReader<String> openReader() throws IOException {
+    return openReader(TablePosition.createStart(START, true));
+  }
+
+  private SourceReader<String> openReader(TablePosition position) throws IOException {
     return new KafkaTableReader<>(
-        new ScriptedLog(),
-        List.of(new TablePosition(0, false, START)),
-        false,
-        notifications::release);
+        new ScriptedLog(), List.of(position), false, notifications::release);
   }
 
   private final class ScriptedLog implements TableLog<String> {
     @Override
     public Map<Integer, Observation> observePartitions() {
-      return Map.of(0, new Observation(leaderEpoch.get(), START, records.lastKey() + 1));
+      PartitionPosition start = new PartitionPosition(0, logStartOffset, false, "log");
+      return Map.of(0, new Observation(leaderEpoch.get(), start, records.lastKey() + 1));
     }
 
     @Override
     public SourceReader<String> openReader(List<PartitionPosition> positions, GapPolicy gapPolicy) {
-      return new LogReader(gapPolicy);
+      return new LogReader(positions.getFirst(), gapPolicy);
     }
 
     @Override
     public SourceReader<String> openRereader(List<PartitionPosition> positions) {
-      return new LogReader((_, _) -> true);
+      return new LogReader(positions.getFirst(), (_, _) -> true);
     }
   }
 
@@ -194,12 +260,15 @@ final class KafkaTableReaderTest {
     private final GapPolicy gapPolicy;
     private long offset;
 
-    LogReader(GapPolicy gapPolicy) {
+    LogReader(PartitionPosition start, GapPolicy gapPolicy) {
+      offset = start.offset();
       this.gapPolicy = gapPolicy;
     }
 
     @Override
     public ReadStatus readRecords(int partition, int maxCount, RecordConsumer<String> consumer) {
+      if (offset < logStartOffset)
+        throw InputFailures.createDeleted("topic", partition, offset, logStartOffset);
       Map.Entry<Long, String> record = records.ceilingEntry(offset);
       if (record == null) return ReadStatus.CAUGHT_UP;
       if (maxCount == 0) return ReadStatus.AVAILABLE;

@@ -1,6 +1,7 @@
 package dev.weir.runtime.coordinator.attempt;
 
 import dev.weir.api.Durations;
+import dev.weir.api.source.RereadHistory;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
@@ -58,7 +59,7 @@ public final class AttemptController {
   private final RecoveryTrace trace;
   private final BitSet restoredWorkers = new BitSet();
   private final BitSet workersWithTables = new BitSet();
-  private final Map<String, Long> tableGenerations = new TreeMap<>();
+  private final Map<String, RereadHistory> tableGenerations = new TreeMap<>();
   private @Nullable CheckpointManifest savedManifest;
   private @Nullable PendingCheckpoint pending;
   private boolean isOutputChecked;

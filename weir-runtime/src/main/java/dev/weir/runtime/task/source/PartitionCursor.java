@@ -120,6 +120,14 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   }
 
   @Override
+  public void acceptInvalidRereadRecord(
+      long offset, T record, long gapOffset, boolean isFirstLoad) {
+    movePosition(offset);
+    recordCount++;
+    ((TableFeed) consumer).processInvalidRereadRecord(record, gapOffset, isFirstLoad);
+  }
+
+  @Override
   public boolean acceptInvalidRecord(long offset, String detail) {
     if (!outputs.hasConsumer(SourceNode.INVALID_RECORDS)) {
       haltMessage =

@@ -4,6 +4,7 @@ import dev.weir.api.TableChange;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.internal.table.TableUpdate;
 import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.RereadHistory;
 import dev.weir.runtime.operator.Operator;
 import dev.weir.runtime.task.table.WorkerTables;
 
@@ -22,8 +23,9 @@ final class TableFeed implements Operator<Object> {
     this.node = node;
     this.tables = tables;
     this.consumer = consumer;
-    generation = node.source().getTableGeneration(restored);
-    tables.recordGeneration(node.name(), restored.partition(), generation);
+    RereadHistory history = node.source().getRereadHistory(restored);
+    generation = history.countRereads();
+    tables.recordGeneration(node.name(), restored.partition(), history);
   }
 
   @Override
@@ -35,12 +37,18 @@ final class TableFeed implements Operator<Object> {
     consumer.processRecord(TableUpdate.fromReread((TableChange<?, ?>) change, generation));
   }
 
+  void processInvalidRereadRecord(Object change, long gapOffset, boolean isFirstLoad) {
+    consumer.processRecord(
+        TableUpdate.fromInvalidReread(
+            (TableChange<?, ?>) change, generation, gapOffset, isFirstLoad));
+  }
+
   /** Ends a reread if the last read has completed one. No barrier may come between the two. */
   void updateGeneration(PartitionPosition position) {
-    long current = node.source().getTableGeneration(position);
-    if (current == generation) return;
-    generation = current;
-    tables.recordGeneration(node.name(), position.partition(), generation);
-    consumer.processRecord(new TableUpdate.RereadEnd(generation));
+    RereadHistory history = node.source().getRereadHistory(position);
+    if (history.countRereads() == generation) return;
+    generation = history.countRereads();
+    tables.recordGeneration(node.name(), position.partition(), history);
+    consumer.processRecord(new TableUpdate.RereadEnd(history));
   }
 }

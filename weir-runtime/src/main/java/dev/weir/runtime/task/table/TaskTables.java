@@ -3,6 +3,7 @@ package dev.weir.runtime.task.table;
 import dev.weir.api.internal.table.BroadcastReplica;
 import dev.weir.api.internal.table.TableRuntime;
 import dev.weir.api.internal.table.TableSchema;
+import dev.weir.api.source.RereadHistory;
 import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.spill.BufferBudget;
 import dev.weir.state.KeyGroups;
@@ -53,8 +54,8 @@ public final class TaskTables implements TableRuntime {
   }
 
   @Override
-  public long getGeneration(String tableName, int partition) {
-    return workerTables.getGeneration(tableName, partition);
+  public RereadHistory getRereadHistory(String tableName, int partition) {
+    return workerTables.getRereadHistory(tableName, partition);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.weir.runtime.task.table;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.internal.table.BroadcastReplica;
 import dev.weir.api.internal.table.TableSchema;
+import dev.weir.api.source.RereadHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class WorkerTables {
   private final Map<String, BroadcastReplica<?, ?>> replicasByName = new ConcurrentHashMap<>();
-  private final Map<String, Long> generationsByPartitionName = new ConcurrentHashMap<>();
+  private final Map<String, RereadHistory> generationsByPartitionName = new ConcurrentHashMap<>();
   private final boolean hasTables;
   private volatile long lastLoadCheckpoint;
 
@@ -35,17 +36,19 @@ public final class WorkerTables {
   }
 
   /** Records the generation of a partition that this worker reads. */
-  public void recordGeneration(String tableName, int partition, long generation) {
-    if (generation > 0) generationsByPartitionName.put(tableName + "/" + partition, generation);
+  public void recordGeneration(String tableName, int partition, RereadHistory history) {
+    if (history.countRereads() > 0)
+      generationsByPartitionName.put(tableName + "/" + partition, history);
   }
 
   /** Returns the generations above 0, by {@code TABLE/PARTITION}. */
-  public Map<String, Long> getGenerations() {
+  public Map<String, RereadHistory> getGenerations() {
     return new TreeMap<>(generationsByPartitionName);
   }
 
-  long getGeneration(String tableName, int partition) {
-    return generationsByPartitionName.getOrDefault(tableName + "/" + partition, 0L);
+  RereadHistory getRereadHistory(String tableName, int partition) {
+    return generationsByPartitionName.getOrDefault(
+        tableName + "/" + partition, RereadHistory.EMPTY);
   }
 
   /**
@@ -53,7 +56,7 @@ public final class WorkerTables {
    *
    * @param generations those of all workers
    */
-  public void endLoad(long checkpoint, Map<String, Long> generations) {
+  public void endLoad(long checkpoint, Map<String, RereadHistory> generations) {
     generationsByPartitionName.putAll(generations);
     lastLoadCheckpoint = checkpoint;
   }
