@@ -6,10 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.testing.CountingJobFiles;
+import dev.weir.cli.testing.CountingLibraryJob;
 import dev.weir.cli.testing.CountingRateJob;
 import dev.weir.cli.testing.ProcessTest;
 import dev.weir.cli.testing.Weir;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -46,6 +49,34 @@ class JobEnvironmentTest extends ProcessTest {
     Files.writeString(directory.resolve("rate.conf"), "output = third\n");
     weir.tryCommand(submit + "--settings rate.conf")
         .assertFailure(2, "--settings is a flag of weir submit");
+  }
+
+  @Test
+  void findsTheJarsJdbcDriverAfterEachResumeAndReleasesEarlierClasses() throws Exception {
+    Path jarFile =
+        CountingJobFiles.writeJar(directory, CountingLibraryJob.class, "library.jar", "Counting");
+    try (FileSystem jar = FileSystems.newFileSystem(jarFile)) {
+      Files.createDirectories(jar.getPath("META-INF/services"));
+      Files.writeString(
+          jar.getPath("META-INF/services/java.sql.Driver"),
+          CountingLibraryJob.JarDriver.class.getName());
+    }
+    weir.runCommand(START_CLUSTER);
+    weir.runCommand(
+        "submit library --cluster cluster --jar library.jar --checkpoint-interval 200ms --output output");
+    waitForProgress(output);
+    for (int resumeCount = 0; resumeCount < 2; resumeCount++) {
+      weir.runCommand("stop library --cluster cluster");
+      // With unchanged flags, a worker keeps the classes through a short stop.
+      weir.runCommand("resume library --cluster cluster --note " + resumeCount);
+      waitForProgress(output);
+    }
+    assertThat(readDistinctRows(output)).allMatch(row -> row.contains("\"has_driver\":true"));
+
+    Set<String> earlierRows = readDistinctRows(output);
+    Weir.waitUntil(
+        () -> readDistinctRows(output).stream().filter(row -> !earlierRows.contains(row)).toList(),
+        rows -> rows.stream().anyMatch(row -> row.endsWith("\"loader_count\":1}")));
   }
 
   @Test

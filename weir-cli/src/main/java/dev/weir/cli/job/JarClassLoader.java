@@ -1,10 +1,13 @@
 package dev.weir.cli.job;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +63,15 @@ final class JarClassLoader extends URLClassLoader {
           SHARED_PREFIXES.stream().noneMatch(name::startsWith)
               && findResource(getFileName(name)) != null;
       return isInJar ? findClass(name) : super.loadClass(name, resolve);
+    }
+  }
+
+  /** Defines a class of the engine in this loader, once for each {@code engineClass}. */
+  Class<?> defineCopy(Class<?> engineClass) throws IOException {
+    String name = engineClass.getName();
+    try (InputStream input = engineClass.getResourceAsStream("/" + getFileName(name))) {
+      byte[] bytes = Objects.requireNonNull(input, name).readAllBytes();
+      return defineClass(name, bytes, 0, bytes.length);
     }
   }
 

@@ -11,11 +11,14 @@ import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,10 @@ public final class JarJobLoader implements JobLoader {
 
   private final JarCache cache;
   private final Map<String, JarClassLoader> loadersByObjectName = new ConcurrentHashMap<>();
+
+  /** The loaders of this scope, also the forgotten ones that something still references. */
+  private final Set<JarClassLoader> openLoaders =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
   public JarJobLoader(JarFetcher fetcher, Path cacheDirectory) {
     this(
@@ -56,6 +63,20 @@ public final class JarJobLoader implements JobLoader {
   @Override
   public JarJobLoader createScope() {
     return new JarJobLoader(cache);
+  }
+
+  @Override
+  public void closeScope() {
+    List<JarClassLoader> loaders = List.copyOf(openLoaders);
+    if (loaders.isEmpty()) return;
+    // A driver may block while it is deregistered.
+    Thread thread =
+        Thread.ofPlatform()
+            .daemon()
+            .name("weir-jar-release")
+            .unstarted(() -> loaders.forEach(JarDrivers::deregisterDrivers));
+    thread.setContextClassLoader(JarJobLoader.class.getClassLoader());
+    thread.start();
   }
 
   @Override
@@ -121,6 +142,8 @@ public final class JarJobLoader implements JobLoader {
     JarClassLoader loader = loadersByObjectName.get(objectName);
     if (loader == null) {
       loader = cache.createClassLoader(objectName);
+      openLoaders.add(loader);
+      JarDrivers.registerDrivers(loader);
       loadersByObjectName.put(objectName, loader);
     }
     return loader;

@@ -18,6 +18,12 @@ public interface JobLoader {
     return this;
   }
 
+  /**
+   * Removes the process-wide references to the classes of this scope, which has no further users.
+   * Does not block.
+   */
+  default void closeScope() {}
+
   /** Returns the context class loader for calls into the code of {@code definition}. May block. */
   default ClassLoader getContextClassLoader(JobDefinition definition) throws IOException {
     return Thread.currentThread().getContextClassLoader();

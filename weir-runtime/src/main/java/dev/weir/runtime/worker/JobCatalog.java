@@ -11,18 +11,24 @@ import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.task.ExecutionPlan;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the graphs of jobs from their stored definitions. Thread-safe.
  *
  * <p>Invariant: each definition of each job has its own classes. Of one job, the catalog keeps at
- * most the deployed definition and one other.
+ * most the deployed definition and one other. The scope of a definition is closed once, when
+ * neither the catalog nor a {@link Lease} has it.
  */
 final class JobCatalog {
   /**
@@ -51,7 +57,27 @@ final class JobCatalog {
     }
   }
 
+  /** Keeps the scopes of the jobs that were loaded with it open, even after their eviction. */
+  static final class Lease implements AutoCloseable {
+    private final List<CachedDefinition> definitions = new ArrayList<>();
+    private boolean isClosed;
+
+    /** Takes over one reference to {@code definition}. */
+    private synchronized void addDefinition(CachedDefinition definition) {
+      if (isClosed) definition.releaseReference();
+      else definitions.add(definition);
+    }
+
+    @Override
+    public synchronized void close() {
+      isClosed = true;
+      definitions.forEach(CachedDefinition::releaseReference);
+      definitions.clear();
+    }
+  }
+
   private static final class CachedDefinition {
+    private final AtomicInteger referenceCount = new AtomicInteger();
     final JobDefinition definition;
     final JobLoader loader;
     final Map<Integer, Long> windowBytesByStage = new ConcurrentHashMap<>();
@@ -63,26 +89,53 @@ final class JobCatalog {
       this.definition = definition;
       this.loader = loader;
     }
+
+    CachedDefinition acquireReference() {
+      referenceCount.incrementAndGet();
+      return this;
+    }
+
+    void releaseReference() {
+      if (referenceCount.decrementAndGet() == 0) loader.closeScope();
+    }
   }
 
-  /** The cached definitions of one job. Its methods do not block. */
+  /**
+   * The cached definitions of one job. Its methods do not block, and the caller gets one reference
+   * to each definition that they return.
+   */
   private static final class CachedJob {
     private final Map<String, CachedDefinition> definitionsByObject = new HashMap<>();
     private String deployedObject = "";
+    private boolean isForgotten;
 
     synchronized @Nullable CachedDefinition findDefinition(String objectName) {
-      return definitionsByObject.get(objectName);
+      CachedDefinition cached = definitionsByObject.get(objectName);
+      return cached == null ? null : cached.acquireReference();
     }
 
     synchronized CachedDefinition addDefinition(String objectName, CachedDefinition definition) {
+      if (isForgotten) return definition.acquireReference();
       if (!objectName.equals(deployedObject))
-        definitionsByObject.keySet().retainAll(Set.of(objectName, deployedObject));
-      return definitionsByObject.computeIfAbsent(objectName, _ -> definition);
+        evictDefinitions(name -> !name.equals(objectName) && !name.equals(deployedObject));
+      return definitionsByObject
+          .computeIfAbsent(objectName, _ -> definition.acquireReference())
+          .acquireReference();
     }
 
     synchronized void recordDeployment(String objectName) {
-      if (!objectName.equals(deployedObject)) definitionsByObject.remove(deployedObject);
+      if (!objectName.equals(deployedObject)) evictDefinitions(deployedObject::equals);
       deployedObject = objectName;
+    }
+
+    synchronized void forgetDefinitions() {
+      isForgotten = true;
+      evictDefinitions(_ -> true);
+    }
+
+    private void evictDefinitions(Predicate<String> isEvicted) {
+      for (String name : definitionsByObject.keySet().stream().filter(isEvicted).toList())
+        Objects.requireNonNull(definitionsByObject.remove(name)).releaseReference();
     }
 
     synchronized void forgetClasses() {
@@ -95,25 +148,34 @@ final class JobCatalog {
   private final JobLoader loader;
   private final Map<String, CachedJob> jobsById;
   private final @Nullable Scheduler retryScheduler;
+  private final @Nullable Lease lease;
 
   JobCatalog(ObjectStore objects, JobLoader loader) {
-    this(objects, loader, new ConcurrentHashMap<>(), null);
+    this(objects, loader, new ConcurrentHashMap<>(), null, null);
   }
 
   private JobCatalog(
       ObjectStore objects,
       JobLoader loader,
       Map<String, CachedJob> jobsById,
-      @Nullable Scheduler retryScheduler) {
+      @Nullable Scheduler retryScheduler,
+      @Nullable Lease lease) {
     this.objects = objects;
     this.loader = loader;
     this.jobsById = jobsById;
     this.retryScheduler = retryScheduler;
+    this.lease = lease;
   }
 
   /** Returns a view that reads definitions and jars through an outage of the snapshot store. */
   JobCatalog withRetries(Scheduler scheduler) {
-    return new JobCatalog(new RetryingObjectStore(objects, scheduler), loader, jobsById, scheduler);
+    return new JobCatalog(
+        new RetryingObjectStore(objects, scheduler), loader, jobsById, scheduler, lease);
+  }
+
+  /** Returns a view for a caller that runs the code of the jobs that it loads. */
+  JobCatalog withLease(Lease newLease) {
+    return new JobCatalog(objects, loader, jobsById, retryScheduler, newLease);
   }
 
   /** Blocks. {@code savedParameterNames} are those of the checkpoint to continue from, if known. */
@@ -121,6 +183,16 @@ final class JobCatalog {
       String jobId, String definitionObject, @Nullable Set<String> savedParameterNames)
       throws IOException {
     CachedDefinition cached = loadDefinition(jobId, definitionObject);
+    try {
+      return buildJob(cached, savedParameterNames);
+    } finally {
+      if (lease == null) cached.releaseReference();
+      else lease.addDefinition(cached);
+    }
+  }
+
+  private LoadedJob buildJob(CachedDefinition cached, @Nullable Set<String> savedParameterNames)
+      throws IOException {
     if (savedParameterNames != null) cached.savedParameterNames = savedParameterNames;
     Set<String> names =
         savedParameterNames == null ? cached.savedParameterNames : savedParameterNames;
@@ -169,11 +241,14 @@ final class JobCatalog {
   }
 
   void forgetJob(String jobId) {
-    jobsById.remove(jobId);
+    CachedJob job = jobsById.remove(jobId);
+    if (job != null) job.forgetDefinitions();
   }
 
   /** Forgets all other jobs. */
   void retainJobs(Collection<String> jobIds) {
-    jobsById.keySet().retainAll(jobIds);
+    for (String jobId : jobsById.keySet()) {
+      if (!jobIds.contains(jobId)) forgetJob(jobId);
+    }
   }
 }

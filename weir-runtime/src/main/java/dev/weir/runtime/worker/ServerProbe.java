@@ -22,9 +22,13 @@ final class ServerProbe {
       throws IOException {
     var _ = StoreProbe.probeWrites(platform);
     var _ = platform.metadata().readEntry(JobRecord.getKey(probe.jobName()));
-    JobCatalog.LoadedJob job = catalog.loadJob(probe.jobId(), probe.definitionObject(), null);
-    return JobScheduler.callWithClassLoader(
-        job.classLoader(), () -> probeConnectors(job.plan().orderSources(probe.sources()), probe));
+    try (JobCatalog.Lease lease = new JobCatalog.Lease()) {
+      JobCatalog.LoadedJob job =
+          catalog.withLease(lease).loadJob(probe.jobId(), probe.definitionObject(), null);
+      return JobScheduler.callWithClassLoader(
+          job.classLoader(),
+          () -> probeConnectors(job.plan().orderSources(probe.sources()), probe));
+    }
   }
 
   private static Report.ProbePassed probeConnectors(ExecutionPlan plan, Command.Probe probe)

@@ -170,7 +170,13 @@ public final class Worker implements AutoCloseable {
         platform.withObjects(new RetryingObjectStore(platform.objects(), platform.scheduler()));
     JobCatalog catalog = context.catalog().withRetries(platform.scheduler());
     loop.runBlocking(
-        () -> new JobPreparer(retryingPlatform, catalog, command, address.name()).prepareJob(),
+        () -> {
+          try (JobCatalog.Lease lease = new JobCatalog.Lease()) {
+            return new JobPreparer(
+                    retryingPlatform, catalog.withLease(lease), command, address.name())
+                .prepareJob();
+          }
+        },
         restorePoint -> leader.sendReport(new Report.Prepared(command.requestId(), restorePoint)),
         thrown -> {
           Failure failure = Failure.classifyFailure("start the job", thrown);

@@ -84,6 +84,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private final IntakeGate gate;
   private final RestoreMeter restoreMeter;
   private final List<WorkerAddress> peers;
+  private final JobCatalog.Lease lease = new JobCatalog.Lease();
 
   /** The commands that arrived before the job was loaded. */
   private final List<Command.AttemptCommand> earlyCommands = new ArrayList<>();
@@ -160,6 +161,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     JobCatalog.LoadedJob job =
         context
             .catalog()
+            .withLease(lease)
             .loadJob(
                 getId().jobId(),
                 deployment.configuration().definitionObject(),
@@ -422,6 +424,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     phase = Phase.ENDED;
     loop.close();
     retrier.cancelCalls();
+    lease.close();
     Parts current = parts;
     if (current == null) return;
     current.environment().exchange().stopTimers();
