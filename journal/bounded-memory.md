@@ -112,6 +112,5 @@ private fields of the consumer. Every test of that reader fails if a new version
 
 ## Still unbounded
 
-- The state that one call changes, and the rows of the keys that timers mark for a checkpoint callback.
 - The manifest, by one entry for each shard of each output object.
 

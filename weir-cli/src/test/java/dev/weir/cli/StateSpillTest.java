@@ -31,6 +31,15 @@ class StateSpillTest extends ProcessTest {
 
   @Test
   void boundsNativeMemoryBetweenTriggerAndBarrier() throws Exception {
+    runBurst("");
+  }
+
+  @Test
+  void boundsNativeMemoryWithinOneCall() throws Exception {
+    runBurst(" --one-call");
+  }
+
+  private void runBurst(String jobFlags) throws Exception {
     Files.writeString(
         directory.resolve("input.csv"),
         IntStream.range(0, KEY_COUNT)
@@ -43,7 +52,8 @@ class StateSpillTest extends ProcessTest {
     Weir.Command command =
         weir.startCommand(
             "run state-burst --jar burst.jar --input input.csv --output output --directory state"
-                + " --parallelism 2 --cores 1 --state-memory 32m --disk-cache 64m");
+                + " --parallelism 2 --cores 1 --state-memory 32m --disk-cache 64m"
+                + jobFlags);
     long peakBytes = measurePeakResidentBytes(command.process());
 
     Weir.Outcome outcome = command.waitForExit();

@@ -121,6 +121,12 @@ public interface KeyedStore extends StateRegistry, AutoCloseable {
   void beginSpill(long checkpoint);
 
   /**
+   * Lets a change of state or timers block and spill, once the changes since the last {@link
+   * #needsCheckpoint} alone meet the condition of {@link #needsSpill}.
+   */
+  default void setSpillHandler(SpillHandler handler) {}
+
+  /**
    * Copies some frozen rows, without remote I/O. Returns the snapshot once all are copied and no
    * mark is due, and otherwise null.
    */

@@ -4,8 +4,9 @@ import java.io.IOException;
 import java.util.Set;
 
 /**
- * The state at a barrier, frozen but not yet stored. The caller uses one of the two uploads. Each
- * blocks, runs beside the task, and may be called again after an exception.
+ * The state at a barrier, frozen but not yet stored. Each of the two uploads blocks, runs beside
+ * the task, and may be repeated or follow the other, but no calls may overlap. The first to
+ * complete decides the handle.
  */
 @FunctionalInterface
 public interface PendingSnapshot {

@@ -20,4 +20,11 @@ class StoreModelTest {
   void matchesModelThroughFaults(long seed, @TempDir Path cacheDirectory) throws IOException {
     new StoreSimulation(seed, cacheDirectory).runCheckpoints(60);
   }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void matchesModelWithSpillsInsideChanges(long seed, @TempDir Path cacheDirectory)
+      throws IOException {
+    new StoreSimulation(seed, cacheDirectory).enableStepSpills().runCheckpoints(20);
+  }
 }

@@ -46,6 +46,7 @@ final class StoreSimulation {
   private long epoch;
   private long checkpoint;
   private boolean isInterleaving;
+  private boolean hasStepSpills;
 
   StoreSimulation(long seed, Path cacheDirectory) {
     this.cacheDirectory = cacheDirectory;
@@ -61,6 +62,13 @@ final class StoreSimulation {
     double putFailureRate = random.nextBoolean() ? 0 : 0.15;
     objects.failsPut = () -> random.nextDouble() < putFailureRate;
     objects.beforePut = this::interleaveOperations;
+  }
+
+  /** Lets stores spill inside their changes. Their uploads then must not run further changes. */
+  StoreSimulation enableStepSpills() {
+    hasStepSpills = true;
+    objects.beforePut = () -> {};
+    return this;
   }
 
   void runCheckpoints(int checkpointCount) throws IOException {
@@ -121,6 +129,9 @@ final class StoreSimulation {
               checkpoint + 1,
               handles);
       tasks.add(TestTask.declareStates(backend.openStore(spec)));
+      if (hasStepSpills)
+        TestStores.enableStepSpills(
+            tasks.getLast().store(), () -> checkpoint + 1, StoreSimulation::uploadWithRetries);
     }
     oldTasks.forEach(task -> task.store().close());
     models = copyModels(savedModels);

@@ -7,6 +7,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** One task that is checkpointed and restored, with background jobs that the test runs. */
 final class TestStores implements AutoCloseable {
@@ -103,5 +105,22 @@ final class TestStores implements AutoCloseable {
   public void close() {
     stores.forEach(KeyedStore::close);
     backend.close();
+  }
+
+  /** Gives {@code store} a {@link SpillHandler} that passes each snapshot to {@code uploader}. */
+  static void enableStepSpills(
+      KeyedStore store, LongSupplier nextCheckpoint, Consumer<PendingSnapshot> uploader) {
+    store.setSpillHandler(
+        new SpillHandler() {
+          @Override
+          public long getCheckpoint() {
+            return nextCheckpoint.getAsLong();
+          }
+
+          @Override
+          public void uploadSnapshot(PendingSnapshot snapshot) {
+            uploader.accept(snapshot);
+          }
+        });
   }
 }

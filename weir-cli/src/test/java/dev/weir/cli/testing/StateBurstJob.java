@@ -12,10 +12,12 @@ import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes all of its state from the timers of one watermark, at the end of the input. Each key's
  * checkpoint callback, which the first timer requests, then emits how many values read back intact.
+ * With {@code --one-call}, the record of key 0 first writes another 512 MB.
  */
 public final class StateBurstJob implements Job {
   /** The number of values of each key. Each has 4,000 bytes that hardly compress. */
@@ -33,13 +35,14 @@ public final class StateBurstJob implements Job {
   @Override
   public Pipeline buildPipeline(JobArguments arguments) {
     Pipeline pipeline = new Pipeline(Connectors.createSink(arguments, "output"));
+    boolean hasOneCall = arguments.getBoolean("one-call");
     pipeline
         .readSource(
             "requests",
             Connectors.createSource(arguments, "input", Request.class),
             EventTime.fromClock(_ -> 0, Duration.ZERO))
         .partitionByKey(Request::key, Long.class, Request.class)
-        .applyFunction("write", WriteFunction::new)
+        .applyFunction("write", registry -> new WriteFunction(registry, hasOneCall))
         .writeAppends("rows", Row.class);
     return pipeline;
   }
@@ -48,13 +51,23 @@ public final class StateBurstJob implements Job {
     private final MapState<Long, String> oddValues;
     private final TimeMapState<String> evenValues;
 
-    WriteFunction(StateRegistry registry) {
+    private final @Nullable TimeMapState<String> bulkValues;
+
+    WriteFunction(StateRegistry registry, boolean hasOneCall) {
+      bulkValues =
+          hasOneCall
+              ? registry.declareTimeMapState("bulk", Codecs.STRING, Duration.ofDays(1))
+              : null;
       oddValues = registry.declareMapState("odd", Codecs.LONG, Codecs.STRING);
       evenValues = registry.declareTimeMapState("even", Codecs.STRING, Duration.ofDays(1));
     }
 
     @Override
     public void processRecord(Request request, KeyedContext<Long, Row> context) {
+      if (bulkValues != null && request.key() == 0) {
+        for (long time = 0; time < 1000 * VALUE_COUNT; time++)
+          bulkValues.putValue(time, createValue(0, time));
+      }
       for (long time = 1; time <= VALUE_COUNT; time++) context.registerTimer(time);
     }
 

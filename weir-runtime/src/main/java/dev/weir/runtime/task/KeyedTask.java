@@ -69,7 +69,8 @@ public final class KeyedTask<K, T, R> extends Task {
             chain, environment.plan().getNodeIndex(stage), node, store, deferred);
     operator.setJobWatermark(restored.watermark());
     operator.chainGuard.recordInputTime(restored.getLatestInputTime());
-    spiller = new StateSpiller(environment, stage, store, this::wakeUp);
+    spiller = new StateSpiller(environment, stage, store, () -> checkpoint, this::wakeUp);
+    store.setSpillHandler(spiller);
     tables =
         new TaskTables(
             environment.tables(),
@@ -193,7 +194,9 @@ public final class KeyedTask<K, T, R> extends Task {
     completeCheckpoint(
         current.checkpoint(),
         new TaskSnapshot.KeyedState(
-            current.watermark(), operator.chainGuard.getLatestInputTime(), snapshot),
+            current.watermark(),
+            operator.chainGuard.getLatestInputTime(),
+            spiller.shareSnapshot(snapshot)),
         new CheckpointTimings(
             0,
             current.alignmentMillis(),

@@ -3,17 +3,20 @@ package dev.weir.runtime.task;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.PendingSnapshot;
+import dev.weir.state.SpillHandler;
+import java.io.IOException;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds a keyed task's changed state between a trigger and its barrier, where the task cannot wait
  * for a checkpoint. It uploads a snapshot that no acknowledgement names, while the task waits
- * without its thread (journal/bounded-memory.md).
+ * without its thread (journal/bounded-memory.md). If one step changes too much, the store spills
+ * from inside it, before or after the trigger, and the task keeps its thread.
  *
- * <p>Invariant: a spill begins only after the trigger, so the previous snapshot is saved. Its
- * objects are named for the triggered checkpoint, so none is collected before that one is
- * published.
+ * <p>Invariant: a spill begins only after the previous snapshot is uploaded. Its objects are named
+ * for the next barrier's checkpoint, so none is collected before that one is published.
  */
-final class StateSpiller {
+final class StateSpiller implements SpillHandler {
   private enum Phase {
     IDLE,
     COPYING,
@@ -24,9 +27,18 @@ final class StateSpiller {
   private final int stage;
   private final KeyedStore store;
   private final Runnable uploadListener;
+  private final LongSupplier nextCheckpoint;
+  private final SnapshotLock lock;
   private volatile Phase phase = Phase.IDLE;
 
-  StateSpiller(TaskEnvironment environment, int stage, KeyedStore store, Runnable uploadListener) {
+  StateSpiller(
+      TaskEnvironment environment,
+      int stage,
+      KeyedStore store,
+      LongSupplier nextCheckpoint,
+      Runnable uploadListener) {
+    this.nextCheckpoint = nextCheckpoint;
+    lock = new SnapshotLock(environment.platform().scheduler());
     this.environment = environment;
     this.stage = stage;
     this.store = store;
@@ -57,9 +69,24 @@ final class StateSpiller {
     return true;
   }
 
+  /** Returns the view of a barrier's snapshot that the worker may upload. */
+  PendingSnapshot shareSnapshot(PendingSnapshot snapshot) {
+    return lock.guardSnapshot(snapshot);
+  }
+
+  @Override
+  public long getCheckpoint() {
+    return nextCheckpoint.getAsLong();
+  }
+
+  @Override
+  public void uploadSnapshot(PendingSnapshot snapshot) throws IOException {
+    environment.spills().uploadState(lock.guardSnapshot(snapshot));
+  }
+
   private void uploadSpill(PendingSnapshot snapshot) {
     try {
-      environment.spills().uploadState(snapshot);
+      uploadSnapshot(snapshot);
       phase = Phase.IDLE;
       uploadListener.run();
     } catch (Throwable thrown) {

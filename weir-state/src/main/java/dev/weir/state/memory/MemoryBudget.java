@@ -25,6 +25,7 @@ public final class MemoryBudget {
   /** The changed bytes of one job's open accounts. */
   private static final class JobChanges {
     long byteCount;
+    long evictedMarkBytes;
     volatile boolean isOverLimit;
     volatile boolean isOverSpillLimit;
   }
@@ -106,7 +107,9 @@ public final class MemoryBudget {
     private long ownUsedBytes;
     private long ownChangedBytes;
     private long ownCopyBytes;
+    private long ownEvictedMarkBytes;
     private long reservedBytes;
+    private volatile boolean hasAllocated;
     private boolean isClosed;
 
     private Account(String jobId, long epoch) {
@@ -115,7 +118,15 @@ public final class MemoryBudget {
       jobChanges = changesByJobId.computeIfAbsent(jobId, _ -> new JobChanges());
     }
 
+    /** Returns whether this account has allocated since the last call. */
+    public boolean takeAllocationFlag() {
+      if (!hasAllocated) return false;
+      hasAllocated = false;
+      return true;
+    }
+
     long allocateBytes(long byteCount) {
+      hasAllocated = true;
       synchronized (MemoryBudget.this) {
         allocatedBytes += byteCount;
         long coveredBytes = Math.min(byteCount, reservedBytes);
@@ -182,6 +193,20 @@ public final class MemoryBudget {
         ownChangedBytes = byteCount;
         applyChangeLimit();
       }
+    }
+
+    /** Reports the bytes of marks without a row, and returns their sum for this account's job. */
+    public long reportEvictedMarkBytes(long byteCount) {
+      synchronized (MemoryBudget.this) {
+        if (isClosed) return 0;
+        jobChanges.evictedMarkBytes += byteCount - ownEvictedMarkBytes;
+        ownEvictedMarkBytes = byteCount;
+        return jobChanges.evictedMarkBytes;
+      }
+    }
+
+    public long getLimitBytes() {
+      return limitBytes;
     }
 
     /** Reports which part of the used bytes is a frozen snapshot. */
@@ -262,6 +287,7 @@ public final class MemoryBudget {
         if (accounts.stream().noneMatch(other -> other.jobId.equals(jobId)))
           changesByJobId.remove(jobId);
         setChangedBytes(0);
+        reportEvictedMarkBytes(0);
         isClosed = true;
         usedBytes = usedBytes - ownUsedBytes;
         copyBytes = copyBytes - ownCopyBytes;

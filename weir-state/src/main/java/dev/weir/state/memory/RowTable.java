@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
-import java.util.function.LongPredicate;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -248,12 +248,28 @@ public final class RowTable {
     return markedRows.addRow(row);
   }
 
-  /**
-   * Unmarks and returns a row, or returns {@link #NO_ROW}. During a copy it takes only due marks,
-   * and the row may be frozen.
-   */
+  public void setDue(int row) {
+    dueRows.addRow(row);
+  }
+
+  /** Unmarks and returns a row, or returns {@link #NO_ROW}. */
   public int takeMarkedRow() {
-    return (copy == null ? markedRows : dueRows).takeNextRow();
+    return markedRows.takeNextRow();
+  }
+
+  /** Like {@link #takeMarkedRow}, for a due mark. The row may be frozen. */
+  public int takeDueRow() {
+    return dueRows.takeNextRow();
+  }
+
+  public boolean hasDueMarks() {
+    return !dueRows.isEmpty();
+  }
+
+  /** Moves the mark of {@code row}, which may be due, to {@code targetRow} of {@code target}. */
+  public void moveMark(int row, RowTable target, int targetRow) {
+    if (markedRows.removeRow(row)) target.markedRows.addRow(targetRow);
+    if (dueRows.removeRow(row)) target.dueRows.addRow(targetRow);
   }
 
   /** Removes the due mark of {@code row}, and returns whether it had one. */
@@ -303,11 +319,11 @@ public final class RowTable {
     return NO_ROW;
   }
 
-  /** Copies some frozen rows, and returns whether none is left and no mark is due. */
+  /** Copies some frozen rows, and returns whether none is left. */
   public boolean copyFrozenRows() {
     long endBytes = Math.max(0, frozenRows.getByteCount() - COPY_STEP_BYTES);
     while (frozenRows.getByteCount() > endBytes) copyRow(frozenRows.takeNextRow());
-    return frozenRows.isEmpty() && dueRows.isEmpty();
+    return frozenRows.isEmpty();
   }
 
   public void endCopy() {
@@ -334,16 +350,16 @@ public final class RowTable {
           victim = page;
         }
       }
-      if (victim != null) evacuatePage(victim, address -> false);
+      if (victim != null) evacuatePage(victim, _ -> false);
     }
   }
 
-  /** Frees the oldest page. It removes the rows whose address passes {@code isEvicted}. */
-  public void evictOldestPage(LongPredicate isEvicted) {
+  /** Frees the oldest page. It removes the rows that pass {@code isEvicted}. */
+  public void evictOldestPage(IntPredicate isEvicted) {
     evacuatePage(arena.getPagesByAge().iterator().next(), isEvicted);
   }
 
-  private void evacuatePage(Page page, LongPredicate isEvicted) {
+  private void evacuatePage(Page page, IntPredicate isEvicted) {
     List.of(dirtyRows, frozenRows, markedRows, dueRows).forEach(RowSet::moveListToBits);
     arena.evacuatePage(page, new Evacuation(page, isEvicted)::addRow);
   }
@@ -351,14 +367,14 @@ public final class RowTable {
   /** Moves or removes a page's rows in groups, so that the misses of their index slots overlap. */
   private final class Evacuation {
     private final Page page;
-    private final LongPredicate isEvicted;
+    private final IntPredicate isEvicted;
     private final int[] rows = new int[EVACUATION_GROUP_SIZE];
     private final long[] hashes = new long[EVACUATION_GROUP_SIZE];
     private final long[] slotAddresses = new long[EVACUATION_GROUP_SIZE];
     private int count;
     private int byteCount;
 
-    Evacuation(Page page, LongPredicate isEvicted) {
+    Evacuation(Page page, IntPredicate isEvicted) {
       this.page = page;
       this.isEvicted = isEvicted;
     }
@@ -376,7 +392,7 @@ public final class RowTable {
       index.prefetchSlots(hashes, slotAddresses, count);
       for (int i = 0; i < count; i++) {
         long address = arena.getAddress(rows[i]);
-        if (isEvicted.test(address)) {
+        if (isEvicted.test(rows[i])) {
           removeRow(rows[i]);
         } else {
           moveRow(rows[i], Rows.getRowBytes(address), (int) hashes[i]);

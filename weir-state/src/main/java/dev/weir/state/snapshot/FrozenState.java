@@ -2,6 +2,7 @@ package dev.weir.state.snapshot;
 
 import dev.weir.state.table.Run;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A store at a barrier or a spill, relative to its previous snapshot.
@@ -11,6 +12,8 @@ import java.util.List;
  * @param isResident whether all rows of the key tree are in memory
  * @param rowCount see {@link SnapshotRoot}
  * @param rowBytes see {@link SnapshotRoot}
+ * @param heldExpiredTimes by tree, the earlier times up to which the upload may drop entries, if it
+ *     precedes due callbacks that still read them
  */
 public record FrozenState(
     long checkpoint,
@@ -21,8 +24,11 @@ public record FrozenState(
     long timerStartTime,
     boolean isResident,
     long rowCount,
-    long rowBytes) {
+    long rowBytes,
+    Map<Integer, Long> heldExpiredTimes) {
   long getExpiredTime(int treeId) {
+    Long heldTime = heldExpiredTimes.get(treeId);
+    if (heldTime != null) return heldTime;
     for (StateDescriptor state : states) {
       if (state.getId() == treeId) return state.expiredTime();
     }

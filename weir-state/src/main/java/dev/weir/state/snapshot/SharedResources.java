@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * What all stores of a backend share.
  *
- * @param restoreExecutor runs the reads that a restore may wait for
+ * @param restoreExecutor runs the reads that a restore or a task may wait for
  * @param lookupExecutor runs a limited number of remote lookups at a time
  * @param restoringCount the stores that are being opened, which share the heap for their reads
  */

@@ -173,6 +173,8 @@ public final class SnapshotWriter {
     @Override
     public SnapshotPart uploadLargeTables() throws IOException {
       checkOpen();
+      StateHandle completed = handle;
+      if (completed != null) return new SnapshotPart(new byte[0], (_, _) -> completed);
       if (followsSavedSnapshot && !hasStarted) {
         // No recovery can return to the files that only earlier snapshots used.
         pinUsedNames();

@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,8 @@ final class ColdReader {
   /** Each waiting record may hold this much heap. Larger results are only in the caches. */
   private static final int MAX_RETAINED_VALUE_BYTES = 2048;
 
+  private static final int MAX_READ_AHEAD_BYTES = 256 << 10;
+
   private record MissingEntry(int treeId, EntryKey key) {}
 
   /** The result of a lookup; {@code valueLength} is -1 if the key has no value. */
@@ -34,12 +37,14 @@ final class ColdReader {
 
   private final SnapshotWriter writer;
   private final Executor executor;
+  private final Executor readAheadExecutor;
   private final List<MissingEntry> missingEntries = new ArrayList<>();
   private final Queue<BackgroundRead<List<LoadedEntry>>> completedLoads =
       new ConcurrentLinkedQueue<>();
   private @Nullable RunLookup lookup;
 
-  ColdReader(SnapshotWriter writer, Executor executor) {
+  ColdReader(SnapshotWriter writer, Executor executor, Executor readAheadExecutor) {
+    this.readAheadExecutor = readAheadExecutor;
     this.writer = writer;
     this.executor = executor;
   }
@@ -132,6 +137,21 @@ final class ColdReader {
     missingEntries.clear();
     return CompletableFuture.allOf(jobs.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> jobs.stream().flatMap(job -> job.resultNow().stream()).toList());
+  }
+
+  /** Looks up the keys of {@code marks} in parallel, and blocks for remote reads. */
+  void loadEntries(int treeId, List<EvictedMarks.Mark> marks, Consumer<LoadedEntry> action) {
+    List<ReadAhead.SizedRead<LoadedEntry>> reads = new ArrayList<>();
+    for (EvictedMarks.Mark mark : marks) {
+      MissingEntry entry = new MissingEntry(treeId, mark.key());
+      reads.add(new ReadAhead.SizedRead<>(mark.rowBytes(), () -> loadEntry(entry)));
+    }
+    var results = new ReadAhead<>(reads, MAX_READ_AHEAD_BYTES, readAheadExecutor);
+    try {
+      for (int index = 0; index < reads.size(); index++) action.accept(results.takeResult());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private LoadedEntry loadEntry(MissingEntry entry) {

@@ -33,6 +33,7 @@ final class HotTree {
   private final ColdReader coldReader;
   private final RowTable table;
   private final DroppedStates droppedStates;
+  private final EvictedMarks evictedMarks;
 
   /** Tombstones of timers, which the next snapshot takes without visiting the index again. */
   private RowArena deletedRows;
@@ -64,7 +65,42 @@ final class HotTree {
     this.account = account;
     this.coldReader = coldReader;
     table = new RowTable(account);
+    evictedMarks = new EvictedMarks(account);
     deletedRows = table.createArena();
+  }
+
+  EvictedMarks getEvictedMarks() {
+    return evictedMarks;
+  }
+
+  /** Unmarks and returns a row, which it may have to load, or returns {@code NO_ROW}. */
+  int takeMarkedRow(boolean isDue) {
+    int row = isDue ? table.takeDueRow() : table.takeMarkedRow();
+    return row == NO_ROW && !isResident && loadMarkedRows(isDue) ? takeMarkedRow(isDue) : row;
+  }
+
+  /** Gives some evicted marks their rows again, and returns false if there are none. */
+  private boolean loadMarkedRows(boolean isDue) {
+    List<EvictedMarks.Mark> marks = evictedMarks.takeMarks(isDue, account.getSmallStoreBytes() / 2);
+    coldReader.loadEntries(
+        treeId,
+        marks.stream().filter(mark -> !isInMemory(mark.key())).toList(),
+        this::addLoadedEntry);
+    for (EvictedMarks.Mark mark : marks) {
+      int row = loadRow(mark.key(), true);
+      if (isDue) table.setDue(row);
+      else table.setMarked(row);
+    }
+    return !marks.isEmpty();
+  }
+
+  void makeMarksDue() {
+    table.makeMarksDue();
+    evictedMarks.makeMarksDue();
+  }
+
+  boolean hasDueMarks() {
+    return table.hasDueMarks() || evictedMarks.hasDueMarks();
   }
 
   RowTable getTable() {
@@ -183,8 +219,12 @@ final class HotTree {
     return rows;
   }
 
-  /** Returns the bytes that only a checkpoint can make evictable. */
+  /** Returns the bytes that wait for a checkpoint. */
   long getChangedBytes() {
+    return getPinnedBytes() + evictedMarks.getMarkedBytes();
+  }
+
+  private long getPinnedBytes() {
     return Math.max(table.getDirtyBytes(), table.getMarkedBytes()) + deletedRows.getLiveBytes();
   }
 
@@ -197,20 +237,29 @@ final class HotTree {
   void reclaimMemory() {
     int durableSequence = coldReader.getDurableSequence();
     boolean isUploading = durableSequence < frozenSequence;
-    long pinnedBytes = getChangedBytes() + (isUploading ? frozenBytes : 0);
+    // Each evicted mark costs a read at the barrier, so it is the last resort, like a spill.
+    boolean evictsMarks = account.isOverSpillLimit();
+    long pinnedBytes =
+        (evictsMarks ? getUnsavedBytes() : getPinnedBytes()) + (isUploading ? frozenBytes : 0);
     for (int i = 0; i < MAX_EVICTED_PAGE_COUNT && !(isResident && isUploading); i++) {
       long liveBytes = table.getLiveBytes();
       if (liveBytes - pinnedBytes <= liveBytes / 8 || !account.shouldEvict(liveBytes)) break;
       isResident = false;
-      table.evictOldestPage(address -> isEvictable(address, durableSequence));
+      table.evictOldestPage(row -> prepareEviction(row, durableSequence, evictsMarks));
     }
+    evictedMarks.reclaimMemory();
     table.collectGarbage();
   }
 
-  private static boolean isEvictable(long address, int durableSequence) {
-    boolean isInUse = Rows.hasAnyFlag(address, Rows.DIRTY | Rows.MARKED | Rows.REFERENCED);
+  /** Returns whether {@code row} may be removed, and if so, moves its mark. */
+  private boolean prepareEviction(int row, int durableSequence, boolean evictsMarks) {
+    long address = table.getAddress(row);
+    boolean isInUse = Rows.hasAnyFlag(address, Rows.DIRTY | Rows.REFERENCED);
     Rows.removeFlag(address, Rows.REFERENCED);
-    return !isInUse && Rows.getSequence(address) <= durableSequence;
+    if (isInUse || Rows.getSequence(address) > durableSequence) return false;
+    if (!Rows.hasAnyFlag(address, Rows.MARKED)) return true;
+    if (evictsMarks) evictedMarks.addMark(table, row);
+    return evictsMarks;
   }
 
   /** Freezes the changes, which {@link #continueCopy} then copies. */
@@ -280,6 +329,7 @@ final class HotTree {
 
   void closeTree() {
     table.closeTable();
+    evictedMarks.closeTable();
     deletedRows.releaseReference();
     if (copiedRows != null) copiedRows.releaseReference();
   }

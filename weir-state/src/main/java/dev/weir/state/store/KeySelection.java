@@ -12,6 +12,7 @@ import dev.weir.state.memory.NativeValue;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.memory.Rows;
 import dev.weir.state.table.EntryKey;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class KeySelection {
   private final HotTree tree;
   private final RowTable table;
   private final KeyBatch batch;
+  private final BooleanSupplier spillAction;
   private final EntryKey key = new EntryKey();
   private final EntryKey scratchKey = new EntryKey();
   private final byte[] longKeyBuffer = new byte[Long.BYTES];
@@ -34,6 +36,8 @@ final class KeySelection {
 
   /** The only view that may be valid. */
   private NativeValue slotValue = new NativeValue();
+
+  private int slotValueId;
 
   /** The selected key's row, or {@code NO_ROW} if it has none or must be looked up again. */
   private int row;
@@ -54,7 +58,9 @@ final class KeySelection {
    */
   private int batchIndex = -1;
 
-  KeySelection(HotTree tree) {
+  /** Creates a selection whose {@code spillAction} spills if needed, and returns whether it did. */
+  KeySelection(HotTree tree, BooleanSupplier spillAction) {
+    this.spillAction = spillAction;
     this.tree = tree;
     table = tree.getTable();
     batch = new KeyBatch(tree);
@@ -116,8 +122,14 @@ final class KeySelection {
     slotValue.invalidateRange();
   }
 
-  boolean selectMarkedKey() {
-    int markedRow = table.takeMarkedRow();
+  /** Must follow each change that one step can repeat without a bound. It may move all rows. */
+  void limitChanges() {
+    boolean hasView = slotValue.getLength() > 0;
+    if (spillAction.getAsBoolean() && hasView) editSlot(slotValueId, slotValue);
+  }
+
+  boolean selectMarkedKey(boolean isDue) {
+    int markedRow = tree.takeMarkedRow(isDue);
     if (markedRow == NO_ROW) {
       forgetRow();
       return false;
@@ -129,7 +141,8 @@ final class KeySelection {
 
   boolean takeDueMark() {
     int dueRow = table.findRow(getKey());
-    if (dueRow == NO_ROW || !table.takeDueMark(dueRow)) return false;
+    if (dueRow == NO_ROW || !table.takeDueMark(dueRow))
+      return tree.getEvictedMarks().takeDueMark(key);
     selectUnmarkedRow(dueRow);
     return true;
   }
@@ -145,6 +158,7 @@ final class KeySelection {
   }
 
   private boolean markRow() {
+    if (!tree.isResident() && tree.getEvictedMarks().hasMark(getKey())) return false;
     if (getRow() == NO_ROW) setRow(table.insertRow(key, Rows.TOMBSTONE));
     return table.setMarked(row);
   }
@@ -256,6 +270,7 @@ final class KeySelection {
       slotValue.invalidateRange();
       slotValue = view;
     }
+    slotValueId = slotId;
     view.resetTo(slot + SLOT_HEADER_BYTES, foundLength);
     return view;
   }

@@ -85,12 +85,14 @@ final class StoredMapState<K, V> implements SortableMapState<K, V> {
     ValueBuffers.checkValueLength(encodedValue.getLength());
     replaceEntry(key, true);
     dropOversizedBuffers();
+    selection.limitChanges();
   }
 
   @Override
   public void removeValue(K key) {
     replaceEntry(key, false);
     dropOversizedBuffers();
+    selection.limitChanges();
   }
 
   private void dropOversizedBuffers() {
@@ -162,7 +164,10 @@ final class StoredMapState<K, V> implements SortableMapState<K, V> {
   public void clearEntries() {
     int bucketCount = readBucketCount();
     output.truncateTo(0);
-    for (int index = 0; index < bucketCount; index++) writeBucket(index, output);
+    for (int index = 0; index < bucketCount; index++) {
+      writeBucket(index, output);
+      selection.limitChanges();
+    }
     selection.removeSlot(stateId);
   }
 

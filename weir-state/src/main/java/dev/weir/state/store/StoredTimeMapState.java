@@ -72,6 +72,7 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
     selection.checkWritable();
     codec.writeValue(value, writes.startValue());
     writes.addWrite(activeTable, time, selection.getKey());
+    selection.limitChanges();
   }
 
   private void writeEntry(int row, EntryKey key, byte[] value, int offset, int length) {
@@ -121,6 +122,14 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
       frozenTable.closeTable();
       frozenTable = null;
     }
+  }
+
+  int getTreeId() {
+    return treeId;
+  }
+
+  long getExpiredTime() {
+    return expiredTime;
   }
 
   void setExpiredTime(long newExpiredTime) {

@@ -36,6 +36,7 @@ final class StoredValueState<V> implements ValueState<V> {
     ValueBuffers.checkValueLength(encodedValue.getLength());
     selection.writeSlot(stateId, encodedValue.getArray(), encodedValue.getLength());
     if (ValueBuffers.isOversized(encodedValue)) encodedValue = ValueBuffers.createBuffer();
+    selection.limitChanges();
   }
 
   /** Writes the encoding of {@code value} to {@code address}, which must have room for it. */

@@ -6,6 +6,7 @@ import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.PendingSnapshot;
+import dev.weir.state.SpillHandler;
 import dev.weir.state.StoreSpec;
 import dev.weir.state.StoredSchemas;
 import dev.weir.state.memory.MemoryBudget;
@@ -21,8 +22,10 @@ import dev.weir.state.snapshot.StateDescriptor.Kind;
 import dev.weir.state.table.DiskCache;
 import dev.weir.state.table.Run;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -61,6 +64,19 @@ public final class TieredStore implements KeyedStore {
   /** The snapshot that is being copied, still without the key tree and the timers. */
   private @Nullable FrozenState frozenState;
 
+  private @Nullable PendingSnapshot latestSnapshot;
+
+  /** The snapshot of a barrier that a spill has uploaded before its owner received it. */
+  private @Nullable PendingSnapshot earlySnapshot;
+
+  /** Whether {@link #continueSnapshot} has yet to return the snapshot of a barrier. */
+  private boolean hasOpenSnapshot;
+
+  private @Nullable SpillHandler spillHandler;
+
+  /** The unsaved bytes at the last {@link #needsCheckpoint} or snapshot. */
+  private long stepStartBytes;
+
   private @Nullable Runnable keyMigration;
   private int sequence;
   private long watermark = Long.MIN_VALUE;
@@ -72,12 +88,12 @@ public final class TieredStore implements KeyedStore {
     schemas = spec.schemas();
     DroppedStates droppedStates = new DroppedStates(restored.states(), schemas.droppedNames());
     writer = new SnapshotWriter(spec, resources, account, restored.runs(), droppedStates);
-    coldReader = new ColdReader(writer, resources.lookupExecutor());
+    coldReader = new ColdReader(writer, resources.lookupExecutor(), resources.restoreExecutor());
     catalog = new StateCatalog(restored.states(), schemas.droppedNames());
     keyTree = new HotTree(Run.KEY_TREE, account, coldReader, droppedStates);
     keyTable = keyTree.getTable();
     timerTree = new HotTree(Run.TIMER_TREE, account, coldReader, DroppedStates.NONE);
-    selection = new KeySelection(keyTree);
+    selection = new KeySelection(keyTree, this::spillWithinStep);
     scanContext =
         new BucketScan.Context(
             selection, keyTree, coldReader, resources.memoryBudget().getLimitBytes());
@@ -278,12 +294,14 @@ public final class TieredStore implements KeyedStore {
   public void registerTimer(long timestamp) {
     selection.checkWritable();
     timers.registerTimer(timestamp, selection.getKey());
+    selection.limitChanges();
   }
 
   @Override
   public void deleteTimer(long timestamp) {
     selection.checkWritable();
     timers.deleteTimer(timestamp, selection.getKey());
+    selection.limitChanges();
   }
 
   @Override
@@ -312,7 +330,7 @@ public final class TieredStore implements KeyedStore {
   @Override
   public boolean selectMarkedKey() {
     prepareSelection();
-    return selection.selectMarkedKey();
+    return selection.selectMarkedKey(/* isDue= */ hasOpenSnapshot);
   }
 
   @Override
@@ -323,6 +341,7 @@ public final class TieredStore implements KeyedStore {
   @Override
   public boolean needsCheckpoint() {
     reclaimMemory();
+    stepStartBytes = countUnsavedBytes();
     return reportChangedBytes() > 0 && account.hasTooManyChanges();
   }
 
@@ -333,9 +352,43 @@ public final class TieredStore implements KeyedStore {
 
   /** Unlike the changed bytes, this excludes rows that are only marked, which no spill releases. */
   private long countUnsavedBytes() {
-    return keyTree.getUnsavedBytes()
-        + TIMER_WEIGHT * timerTree.getUnsavedBytes()
-        + timeMaps.stream().mapToLong(StoredTimeMapState::getChangedBytes).sum();
+    long unsavedBytes = keyTree.getUnsavedBytes() + TIMER_WEIGHT * timerTree.getUnsavedBytes();
+    for (StoredTimeMapState<?> timeMap : timeMaps) unsavedBytes += timeMap.getChangedBytes();
+    return unsavedBytes;
+  }
+
+  @Override
+  public void setSpillHandler(SpillHandler handler) {
+    spillHandler = handler;
+  }
+
+  /**
+   * Spills if the current step needs it, and returns whether it did. It uploads the previous
+   * snapshot itself, because that one's bundle may wait for a barrier that this task has queued.
+   */
+  private boolean spillWithinStep() {
+    SpillHandler handler = spillHandler;
+    if (handler == null || !account.takeAllocationFlag()) return false;
+    reportChangedBytes();
+    if (!needsSpill() || countUnsavedBytes() - stepStartBytes <= account.getSmallStoreBytes())
+      return false;
+    try {
+      if (frozenState != null) earlySnapshot = copyAllRows();
+      if (coldReader.getDurableSequence() != sequence)
+        handler.uploadSnapshot(Objects.requireNonNull(latestSnapshot));
+      beginSpill(handler.getCheckpoint());
+      handler.uploadSnapshot(copyAllRows());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    reclaimMemory();
+    return true;
+  }
+
+  private PendingSnapshot copyAllRows() {
+    while (true) {
+      if (continueCopy()) return finishCopy();
+    }
   }
 
   /** The changes count until the upload ends, so that other stores do not take their space. */
@@ -347,7 +400,8 @@ public final class TieredStore implements KeyedStore {
   @Override
   public void beginSnapshot(long checkpoint) {
     freezeChanges(checkpoint, /* isSpill= */ false);
-    keyTable.makeMarksDue();
+    keyTree.makeMarksDue();
+    hasOpenSnapshot = true;
     reportedChangedBytes = 0;
     account.setChangedBytes(0);
   }
@@ -359,6 +413,7 @@ public final class TieredStore implements KeyedStore {
               .formatted(checkpoint, isClosed, sequence, coldReader.getDurableSequence()));
     }
     reclaimMemory();
+    stepStartBytes = 0;
     long timerStartTime = timers.findStartTime();
     timerSet.discardTombstonesBefore(timerStartTime);
     sequence = Math.incrementExact(sequence);
@@ -380,20 +435,37 @@ public final class TieredStore implements KeyedStore {
             timerStartTime,
             isResident,
             isResident ? keyTable.getRowCount() : 0,
-            isResident ? keyTable.getLiveBytes() : 0);
+            isResident ? keyTable.getLiveBytes() : 0,
+            new HashMap<>());
   }
 
   @Override
   public @Nullable PendingSnapshot continueSnapshot() {
-    FrozenState state = Objects.requireNonNull(frozenState, "No snapshot has begun");
-    selection.forgetRow();
-    if (!timerTree.continueCopy() || !keyTree.continueCopy()) return null;
-    frozenState = null;
+    PendingSnapshot early = earlySnapshot;
+    if ((early == null && !continueCopy()) || keyTree.hasDueMarks()) return null;
+    earlySnapshot = null;
+    hasOpenSnapshot = false;
     // Only now, because the callbacks of due marks read the state as it was at the barrier.
     timeMaps.forEach(timeMap -> timeMap.setExpiredTime(catalog.getExpiredTime(timeMap.getName())));
+    return early == null ? finishCopy() : early;
+  }
+
+  private boolean continueCopy() {
+    Objects.requireNonNull(frozenState, "No snapshot has begun");
+    selection.forgetRow();
+    return timerTree.continueCopy() && keyTree.continueCopy();
+  }
+
+  private PendingSnapshot finishCopy() {
+    FrozenState state = Objects.requireNonNull(frozenState);
+    frozenState = null;
+    if (hasOpenSnapshot)
+      timeMaps.forEach(
+          each -> state.heldExpiredTimes().put(each.getTreeId(), each.getExpiredTime()));
     state.trees().addAll(0, List.of(keyTree.takeCopy(), timerTree.takeCopy()));
     timerTree.getTable().collectGarbage();
-    return writer.createUpload(state);
+    latestSnapshot = writer.createUpload(state);
+    return latestSnapshot;
   }
 
   @Override
