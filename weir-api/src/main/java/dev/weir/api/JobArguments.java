@@ -1,5 +1,6 @@
 package dev.weir.api;
 
+import dev.weir.api.internal.ParameterLimit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -40,6 +41,7 @@ public final class JobArguments {
   private final SortedMap<String, String> parameters = new TreeMap<>();
   private final SortedMap<String, String> parameterTexts = new TreeMap<>();
   private final SortedMap<String, String> refusalsOfNewValues = new TreeMap<>();
+  private final Map<String, Long> fileBytesByName = new TreeMap<>();
   private @Nullable Set<String> savedParameterNames;
 
   /** Creates arguments whose relative paths and files are those of this process. */
@@ -126,6 +128,10 @@ public final class JobArguments {
             text -> {
               try {
                 byte[] content = fileLoader.loadFile(workingDirectory.resolve(text));
+                fileBytesByName.put(name, (long) content.length);
+                ParameterLimit.FILE_BYTES.checkSize(
+                    "--%s=%s, with the job's other files".formatted(name, text),
+                    fileBytesByName.values().stream().mapToLong(Long::longValue).sum());
                 CRC32C checksum = new CRC32C();
                 checksum.update(content);
                 String value =

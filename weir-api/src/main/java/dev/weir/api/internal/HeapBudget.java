@@ -41,8 +41,13 @@ public enum HeapBudget {
 
   /** Returns the limit in this process. */
   public long getLimitBytes() {
+    return getDividedBytes() / divisor;
+  }
+
+  /** Returns the heap of this process without its reserve. */
+  static long getDividedBytes() {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    return Math.max(heapBytes - RESERVED_BYTES, heapBytes / 2) / divisor;
+    return Math.max(heapBytes - RESERVED_BYTES, heapBytes / 2);
   }
 
   /** Returns the most that this use holds at once. */

@@ -4,6 +4,7 @@ import static dev.weir.cli.http.ApiServer.Access.PUBLIC;
 import static dev.weir.cli.http.ApiServer.Access.VIEWER;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.internal.ParameterLimit;
 import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.console.Ranges;
@@ -174,7 +175,7 @@ public final class ApiRoutes {
   }
 
   private CompletableFuture<Void> rescaleJob(Context context) throws IOException {
-    Rescale request = ApiJson.parseStrictly(readBody(context, MAX_JSON_BYTES), Rescale.class);
+    Rescale request = ApiJson.parseStrictly(readJson(context), Rescale.class);
     Ranges.checkRange("parallelism", request.parallelism(), 1, KeyGroups.COUNT);
     return getControl().rescaleJob(getJobName(context), request.parallelism());
   }
@@ -189,8 +190,7 @@ public final class ApiRoutes {
   }
 
   private static JobSubmission readSubmission(Context context) throws IOException {
-    JobSubmission submission =
-        ApiJson.parseStrictly(readBody(context, MAX_JSON_BYTES), JobSubmission.class);
+    JobSubmission submission = ApiJson.parseStrictly(readJson(context), JobSubmission.class);
     JobDefinition definition = submission.definition();
     boolean isComplete =
         Stream.of(definition, submission.settings()).allMatch(Objects::nonNull)
@@ -226,6 +226,21 @@ public final class ApiRoutes {
     sendJson(context, null);
   }
 
+  private static byte[] readJson(Context context) throws IOException {
+    long byteCount = context.req().getContentLengthLong();
+    int maxByteCount = (int) Math.min(MAX_JSON_BYTES, ParameterLimit.DEFINITION_BYTES.getLimit());
+    if (byteCount > maxByteCount && byteCount <= MAX_JSON_BYTES) {
+      discardBody(context);
+      JobDefinition.checkEncodedBytes(byteCount);
+    }
+    return readBody(context, byteCount > MAX_JSON_BYTES ? MAX_JSON_BYTES : maxByteCount);
+  }
+
+  /** A client reads the response only after it has sent the body. */
+  private static void discardBody(Context context) throws IOException {
+    context.bodyInputStream().transferTo(OutputStream.nullOutputStream());
+  }
+
   private static byte[] readJar(Context context) throws IOException {
     long byteCount = context.req().getContentLengthLong();
     int maxByteCount =
@@ -233,8 +248,7 @@ public final class ApiRoutes {
             Math.min(JobJar.MAX_BYTES, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_JAR_BYTE);
     if (byteCount <= maxByteCount || byteCount > JobJar.MAX_BYTES)
       return readBody(context, maxByteCount);
-    // A client reads the response only after it has sent the body.
-    context.bodyInputStream().transferTo(OutputStream.nullOutputStream());
+    discardBody(context);
     throw new ConfigurationException(
         "The jar has %d MiB, and the coordinator's heap suffices for %d MiB. Start the coordinators with WEIR_JAVA_OPTIONS=-Xmx2g."
             .formatted(Math.ceilDiv(byteCount, 1 << 20), maxByteCount >> 20));

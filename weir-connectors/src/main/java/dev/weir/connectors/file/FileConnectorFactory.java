@@ -3,6 +3,7 @@ package dev.weir.connectors.file;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.ConnectorFactory;
 import dev.weir.api.JobArguments;
+import dev.weir.api.internal.ParameterLimit;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.Source;
@@ -52,7 +53,10 @@ public final class FileConnectorFactory implements ConnectorFactory {
             .setByteArray(content)
             .setDecompressConcatenated(true)
             .get()) {
-      byte[] bytes = text.readNBytes(MAX_TABLE_BYTES + 1);
+      byte[] bytes =
+          text.readNBytes(
+              (int) Math.min(MAX_TABLE_BYTES, ParameterLimit.FILE_BYTES.getLimit()) + 1);
+      ParameterLimit.FILE_BYTES.checkSize(fileName + ", decompressed", bytes.length);
       if (bytes.length <= MAX_TABLE_BYTES) return bytes;
       throw new ConfigurationException(
           fileName + ": the decompressed file exceeds the limit of 16 MiB");

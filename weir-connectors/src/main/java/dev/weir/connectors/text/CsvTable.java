@@ -3,6 +3,7 @@ package dev.weir.connectors.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.internal.ParameterLimit;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import java.io.IOException;
@@ -30,11 +31,13 @@ public final class CsvTable {
       TextFile<T> file = CsvFile.openFile(fileName, source, format);
       LineReader lines = new LineReader(source, file.getDataPosition());
       List<T> rows = new ArrayList<>();
+      long fieldCount = Math.max(2, format.getFieldNames().size()); // A row is an object too.
       while (true) {
         try {
           T row = file.readRecord(lines);
           if (row == null) return rows;
           rows.add(row);
+          ParameterLimit.TABLE_FIELDS.checkSize(fileName, rows.size() * fieldCount);
         } catch (InvalidRecordException exception) {
           if (!lines.isLineOversized() && EMPTY_ROW.matcher(lines.getLineText()).matches())
             continue;

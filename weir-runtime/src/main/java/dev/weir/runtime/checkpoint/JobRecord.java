@@ -98,11 +98,12 @@ public record JobRecord(
     return records;
   }
 
-  /** Returns the prefix of the job's objects in the snapshot store. */
   public static JobDefinition readDefinition(ObjectStore objects, String name) throws IOException {
-    return DEFINITION_FORMAT.decodeDocument(name, ContentObjects.readContent(objects, name));
+    byte[] content = ContentObjects.readContent(objects, name, JobDefinition::checkEncodedBytes);
+    return DEFINITION_FORMAT.decodeDocument(name, content);
   }
 
+  /** Returns the prefix of the job's objects in the snapshot store. */
   public static String getPrefix(String jobId) {
     return "jobs/" + jobId + "/";
   }

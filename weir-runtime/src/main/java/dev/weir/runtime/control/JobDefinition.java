@@ -2,6 +2,7 @@ package dev.weir.runtime.control;
 
 import dev.weir.api.Job;
 import dev.weir.api.JobArguments;
+import dev.weir.api.internal.ParameterLimit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +44,12 @@ public record JobDefinition(
     arguments.checkAllFlagsRead();
     return new JobDefinition(
         job.getName(), jarObject, new TreeMap<>(flags), workingDirectory.toString(), files);
+  }
+
+  /** Refuses a definition whose JSON this process could not decode within its heap. */
+  public static void checkEncodedBytes(long byteCount) {
+    ParameterLimit.DEFINITION_BYTES.checkSize(
+        "The files that the job's flags name, in Base64", byteCount);
   }
 
   public JobArguments createArguments() {

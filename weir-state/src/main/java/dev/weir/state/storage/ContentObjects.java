@@ -10,6 +10,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -82,8 +83,20 @@ public final class ContentObjects {
 
   /** Returns content that matches {@code name}. */
   public static byte[] readContent(ObjectStore objects, String name) throws IOException {
+    return readContent(objects, name, _ -> {});
+  }
+
+  /** Passes the size of a copy to {@code sizeCheck} before it reads that copy. */
+  public static byte[] readContent(ObjectStore objects, String name, LongConsumer sizeCheck)
+      throws IOException {
     Optional<byte[]> content =
-        readAnyCopy(objects, name, copy -> readVerified(objects, copy.name(), name));
+        readAnyCopy(
+            objects,
+            name,
+            copy -> {
+              sizeCheck.accept(copy.byteCount());
+              return readVerified(objects, copy.name(), name);
+            });
     // Earlier revisions stored it under its logical name.
     return content.isPresent() ? content.get() : readVerified(objects, name, name);
   }

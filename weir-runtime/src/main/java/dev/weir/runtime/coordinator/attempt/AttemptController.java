@@ -17,7 +17,6 @@ import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.AttemptMetrics;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Failure;
-import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.RestoreTimings;
@@ -389,7 +388,6 @@ public final class AttemptController {
   }
 
   public void broadcastCommand(Command command) {
-    byte[] frame = MessageCodec.COMMANDS.encodeMessage(command);
-    workers.forEach(worker -> worker.getConnection().sendFrame(frame));
+    WorkerSession.broadcastCommand(workers, command);
   }
 }

@@ -162,10 +162,16 @@ public final class WorkerSession {
   }
 
   public void sendCommand(Command command) {
+    broadcastCommand(List.of(this), command);
+  }
+
+  /** Encodes {@code command} once. If it is too large, the first worker reports the failure. */
+  public static void broadcastCommand(List<WorkerSession> workers, Command command) {
     try {
-      connection.sendFrame(MessageCodec.COMMANDS.encodeMessage(command));
+      byte[] frame = MessageCodec.COMMANDS.encodeMessage(command);
+      workers.forEach(worker -> worker.connection.sendFrame(frame));
     } catch (MessageTooLargeException exception) {
-      exception.createFailureReport(command).ifPresent(failureHandler);
+      exception.createFailureReport(command).ifPresent(workers.getFirst().failureHandler);
     }
   }
 

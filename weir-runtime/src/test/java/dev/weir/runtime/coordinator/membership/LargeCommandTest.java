@@ -49,6 +49,14 @@ class LargeCommandTest implements Connection {
     assertThat(failed.failure().isFatal()).isTrue();
   }
 
+  @Test
+  void reportsOneFailureForBroadcastThatExceedsTheLimit() {
+    WorkerSession.broadcastCommand(List.of(session, session), createCommand(65));
+
+    assertThat(frames.size()).isZero();
+    assertThat(reports).singleElement().isInstanceOf(Report.Failed.class);
+  }
+
   private static Command createCommand(int mebibyteCount) {
     PartitionState partition =
         new PartitionState(

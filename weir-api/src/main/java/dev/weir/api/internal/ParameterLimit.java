@@ -1,0 +1,40 @@
+package dev.weir.api.internal;
+
+import dev.weir.api.ConfigurationException;
+
+/**
+ * The limits of what a job's flags bring into a process. They follow from the heap, because a
+ * process that runs out of it ends all its jobs, and does so again at each restart.
+ */
+public enum ParameterLimit {
+  /** The files of one job, or one decompressed table. */
+  FILE_BYTES("bytes", 32),
+
+  /** The fields of one table. The launcher aligns objects to 64 bytes, and a job is built twice. */
+  TABLE_FIELDS("fields", 320),
+
+  /** A job's definition in JSON, which is decoded and encoded in several copies. */
+  DEFINITION_BYTES("bytes", 10);
+
+  private final String unit;
+  private final int heapBytesPerUnit;
+
+  ParameterLimit(String unit, int heapBytesPerUnit) {
+    this.unit = unit;
+    this.heapBytesPerUnit = heapBytesPerUnit;
+  }
+
+  /** Returns the limit in this process. */
+  public long getLimit() {
+    return HeapBudget.getDividedBytes() / heapBytesPerUnit;
+  }
+
+  /** Throws {@link ConfigurationException}, which names {@code subject}, above the limit. */
+  public void checkSize(String subject, long size) {
+    if (size <= getLimit()) return;
+    throw new ConfigurationException(
+        ("%s: more than %d %s exceed the limit for a heap of %d MiB. Use a smaller file or a"
+                + " reference table, or raise -Xmx in WEIR_JAVA_OPTIONS for each process.")
+            .formatted(subject, getLimit(), unit, Runtime.getRuntime().maxMemory() >> 20));
+  }
+}

@@ -1,0 +1,61 @@
+package dev.weir.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.cli.testing.ProcessTest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Gives parameter files of up to 16 MiB to processes with a heap of 128 MiB. */
+class ParameterLimitTest extends ProcessTest {
+  private static final String METER_JOB =
+      "meter --input readings.csv --output output --feeder-limits limits.csv";
+
+  @BeforeEach
+  void writeReadings() throws IOException {
+    Files.writeString(
+        directory.resolve("readings.csv"),
+        "meter_id,feeder_id,timestamp,received_at,energy_milliwh\n1,1,1700000010000,1700000025000,5000000\n");
+    weir.addEnvironment(Map.of("WEIR_JAVA_OPTIONS", "-Xms64m -Xmx128m -XX:ActiveProcessorCount=2"));
+  }
+
+  @Test
+  void refusesLargeFileAndRunsOneNearTheLimit() throws Exception {
+    String command = "run " + METER_JOB + " --directory state";
+    writeLimits(1_300_000);
+    weir.tryCommand(command).assertFailure(2, "--feeder-limits=limits.csv");
+    writeLimits(220_000);
+    weir.tryCommand(command).assertFailure(2, "fields exceed the limit for a heap of");
+    writeLimits(130_000);
+    weir.runCommand(command);
+  }
+
+  @Test
+  void keepsTheClusterRunningIfOnlyTheClientHasRoom() throws Exception {
+    weir.runCommand(
+        "cluster start --directory cluster --workers 1 --coordinators 1 --worker-cores 2 --worker-memory 1g");
+    weir.addEnvironment(Map.of("WEIR_JAVA_OPTIONS", "-Xmx1g -XX:ActiveProcessorCount=2"));
+    String command = "submit " + METER_JOB + " --cluster cluster --wait";
+    for (int feederCount : new int[] {1_200_000, 500_000, 220_000}) {
+      writeLimits(feederCount);
+      var outcome = weir.tryCommand(command);
+      assertThat(outcome.exitCode()).isNotZero();
+      assertThat(outcome.toString()).contains("exceed the limit for a heap of");
+    }
+    writeLimits(130_000);
+    weir.runCommand(command);
+  }
+
+  private void writeLimits(int feederCount) throws IOException {
+    Files.writeString(
+        directory.resolve("limits.csv"),
+        IntStream.rangeClosed(1, feederCount)
+            .mapToObj(feederId -> feederId + ",1000\n")
+            .collect(Collectors.joining("", "feeder_id,limit_w\n", "")));
+  }
+}
