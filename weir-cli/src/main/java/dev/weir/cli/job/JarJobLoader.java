@@ -37,6 +37,7 @@ public final class JarJobLoader implements JobLoader {
   }
 
   private final JarCache cache;
+  private final Runnable threadRenewal;
   private final Map<String, JarClassLoader> loadersByObjectName = new ConcurrentHashMap<>();
 
   /** The loaders of this scope, also the forgotten ones that something still references. */
@@ -45,30 +46,39 @@ public final class JarJobLoader implements JobLoader {
 
   public JarJobLoader(JarFetcher fetcher, Path cacheDirectory) {
     this(
-        new JarCache(
-            (name, writer) -> writer.writePart(0, fetcher.fetchJar(name)), cacheDirectory));
+        new JarCache((name, writer) -> writer.writePart(0, fetcher.fetchJar(name)), cacheDirectory),
+        () -> {});
   }
 
-  /** Returns a loader that never holds a whole jar of {@code objects} on the heap. */
-  public static JarJobLoader createForStore(ObjectStore objects, Path cacheDirectory) {
+  /**
+   * Returns a loader that never holds a whole jar of {@code objects} on the heap.
+   *
+   * @param threadRenewal replaces the threads that run jobs, whose thread-local values would keep
+   *     the classes of a closed scope reachable
+   */
+  public static JarJobLoader createForStore(
+      ObjectStore objects, Path cacheDirectory, Runnable threadRenewal) {
     return new JarJobLoader(
         new JarCache(
-            (name, writer) -> ContentObjects.streamContent(objects, name, writer), cacheDirectory));
+            (name, writer) -> ContentObjects.streamContent(objects, name, writer), cacheDirectory),
+        threadRenewal);
   }
 
-  private JarJobLoader(JarCache cache) {
+  private JarJobLoader(JarCache cache, Runnable threadRenewal) {
     this.cache = cache;
+    this.threadRenewal = threadRenewal;
   }
 
   @Override
   public JarJobLoader createScope() {
-    return new JarJobLoader(cache);
+    return new JarJobLoader(cache, threadRenewal);
   }
 
   @Override
   public void closeScope() {
     List<JarClassLoader> loaders = List.copyOf(openLoaders);
     if (loaders.isEmpty()) return;
+    threadRenewal.run();
     // A driver may block while it is deregistered.
     Thread thread =
         Thread.ofPlatform()

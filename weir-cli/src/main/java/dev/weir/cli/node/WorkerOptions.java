@@ -84,7 +84,8 @@ public final class WorkerOptions {
             platform,
             settings,
             backend,
-            JarJobLoader.createForStore(platform.objects(), localDirectory),
+            JarJobLoader.createForStore(
+                platform.objects(), localDirectory, platform.scheduler()::renewThreads),
             new LocalMachineProbe(localDirectory));
     worker.start();
     return worker;

@@ -133,7 +133,8 @@ class JarJobLoaderTest {
                   return result;
                 });
 
-    assertThat(loadClass(JarJobLoader.createForStore(boundedObjects, directory)).getName())
+    assertThat(
+            loadClass(JarJobLoader.createForStore(boundedObjects, directory, () -> {})).getName())
         .isEqualTo(CountingJob.class.getName());
   }
 

@@ -22,6 +22,9 @@ public final class CountingLibraryJob implements Job {
   private static final String URL = "jdbc:counting";
   private static final String DRIVER_REPLY = "The driver of the jar was called";
 
+  /** Its value references this class's loader, and so the key: only the thread's end frees it. */
+  private static final ThreadLocal<CountingLibraryJob> CACHE = new InheritableThreadLocal<>();
+
   private record Row(long number, boolean hasDriver, long loaderCount) {}
 
   /** Registers itself, as JDBC requires, and refuses each connection. */
@@ -77,6 +80,7 @@ public final class CountingLibraryJob implements Job {
 
   @Override
   public Pipeline buildPipeline(JobArguments arguments) {
+    CACHE.set(this);
     var _ = arguments.findSetting("note");
     Pipeline pipeline = new Pipeline(Connectors.createSink(arguments, "output"));
     pipeline
@@ -86,8 +90,10 @@ public final class CountingLibraryJob implements Job {
             "libraries",
             _ ->
                 (KeyedFunction<Long, Long, Row>)
-                    (number, context) ->
-                        context.emitRecord(new Row(number, hasDriver(), countLoaders())))
+                    (number, context) -> {
+                      CACHE.set(this);
+                      context.emitRecord(new Row(number, hasDriver(), countLoaders()));
+                    })
         .writeAppends("rows", Row.class);
     return pipeline;
   }

@@ -42,6 +42,12 @@ public interface Scheduler {
     return _ -> {};
   }
 
+  /**
+   * Replaces each thread of the executors after its current action, which frees the values that
+   * jobs have left in its thread-local variables. Does not block.
+   */
+  default void renewThreads() {}
+
   /** Runs a short, non-blocking {@code action} after {@code delay}. */
   void scheduleAction(Duration delay, Runnable action);
 

@@ -57,6 +57,20 @@ final class StickyThreadPool {
     }
   }
 
+  /** Makes each thread start its successor and end, before it takes another action. */
+  void renewThreads() {
+    lock.lock();
+    try {
+      if (isClosed) return;
+      for (PoolThread thread : threads) {
+        thread.isRenewalDue = true;
+        thread.wakeUp();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Ends each thread when nothing is queued. */
   void close() {
     lock.lock();
@@ -114,6 +128,7 @@ final class StickyThreadPool {
   private final class PoolThread {
     private final Condition wakeUpCondition = lock.newCondition();
     ThreadState state = ThreadState.BUSY;
+    boolean isRenewalDue;
     private volatile @Nullable Thread runner;
 
     void startThread() {
@@ -139,18 +154,30 @@ final class StickyThreadPool {
 
     void runEntries() {
       try {
-        for (Entry entry; isCurrentThread() && (entry = takeEntry()) != null; )
-          entry.action().run();
+        for (Runnable action; isCurrentThread() && (action = takeAction()) != null; ) action.run();
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
       }
     }
 
-    private @Nullable Entry takeEntry() throws InterruptedException {
+    private void tryStartThread() {
+      try {
+        startThread();
+      } catch (OutOfMemoryError _) {
+        // The process can start no thread now, so the current one continues.
+      }
+    }
+
+    private @Nullable Runnable takeAction() throws InterruptedException {
       Thread.interrupted(); // A function may have left the flag set.
       lock.lock();
       try {
         while (!entries.isEmpty() || !isClosed) {
+          if (isRenewalDue) {
+            isRenewalDue = false;
+            state = ThreadState.BUSY;
+            return this::tryStartThread;
+          }
           long waitedNanos =
               entries.isEmpty() ? 0 : System.nanoTime() - entries.getFirst().enqueueNanos();
           Entry entry = waitedNanos >= BUSY_STEAL_NANOS ? null : removeOwnEntry();
@@ -159,7 +186,7 @@ final class StickyThreadPool {
             entry.owner().thread = this;
             state = ThreadState.BUSY;
             if (!entries.isEmpty()) ensureWatcher();
-            return entry;
+            return entry.action();
           }
           if (entries.isEmpty()) {
             state = ThreadState.IDLE;

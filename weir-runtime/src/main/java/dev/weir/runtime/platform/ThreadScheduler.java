@@ -4,7 +4,6 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -18,10 +17,11 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadScheduler.class);
   private static final int INTERNAL_ERROR_EXIT_CODE = 70;
 
-  private final ExecutorService controlThreads =
-      Executors.newFixedThreadPool(2, createThreadFactory("weir-control-"));
-  private final ExecutorService blockingThreads =
-      Executors.newCachedThreadPool(createThreadFactory("weir-io-"));
+  private final RenewableThreadPool controlThreads =
+      new RenewableThreadPool(
+          () -> Executors.newFixedThreadPool(2, createThreadFactory("weir-control-")));
+  private final RenewableThreadPool blockingThreads =
+      new RenewableThreadPool(() -> Executors.newCachedThreadPool(createThreadFactory("weir-io-")));
   private final ScheduledExecutorService timerThread =
       Executors.newSingleThreadScheduledExecutor(createThreadFactory("weir-timer-"));
   private final StickyThreadPool taskThreads;
@@ -86,14 +86,21 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     }
   }
 
+  @Override
+  public void renewThreads() {
+    taskThreads.renewThreads();
+    controlThreads.renewThreads();
+    blockingThreads.renewThreads();
+  }
+
   /** Lets running actions finish and discards those that are submitted later. */
   @Override
   public void close() {
     isClosed = true;
     timerThread.shutdownNow();
     taskThreads.close();
-    controlThreads.shutdown();
-    blockingThreads.shutdown();
+    controlThreads.close();
+    blockingThreads.close();
   }
 
   private void submitAction(Executor executor, Runnable action) {
@@ -118,7 +125,12 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   }
 
   private static ThreadFactory createThreadFactory(String prefix) {
-    ThreadFactory factory = Thread.ofPlatform().name(prefix, 0).daemon().factory();
+    ThreadFactory factory =
+        Thread.ofPlatform()
+            .name(prefix, 0)
+            .daemon()
+            .inheritInheritableThreadLocals(false)
+            .factory();
     return action -> {
       Thread thread = factory.newThread(action);
       // An inherited loader could be that of a job, which the thread outlives.
