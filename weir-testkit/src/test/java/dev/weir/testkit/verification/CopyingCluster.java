@@ -2,10 +2,13 @@ package dev.weir.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.api.KeyedContext;
+import dev.weir.api.KeyedFunction;
 import dev.weir.api.Pipeline;
 import dev.weir.api.TableChange;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.Sink;
+import dev.weir.api.source.EventTime;
 import dev.weir.api.source.Source;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.JobDefinition;
@@ -23,12 +26,14 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster with two coordinators, whose job copies numbers. A test may replace the job's parts.
@@ -52,7 +57,12 @@ final class CopyingCluster {
   Source<Long> source;
   Sink sink;
   LongConsumer recordObserver = _ -> {};
+
+  /** If set, each record requests a checkpoint callback, which passes its key to this. */
+  @Nullable LongConsumer callbackObserver;
+
   boolean hasTable;
+  boolean hasEventTime;
 
   CopyingCluster(int workerCount) {
     cluster =
@@ -93,22 +103,16 @@ final class CopyingCluster {
           (_, _) -> {
             Pipeline pipeline = new Pipeline(sink);
             var keyed =
-                pipeline
-                    .readSource("input", source)
+                (hasEventTime
+                        ? pipeline.readSource(
+                            "input", source, EventTime.fromClock(number -> number, Duration.ZERO))
+                        : pipeline.readSource("input", source))
                     .partitionByKey(number -> number, Codecs.LONG, Codecs.LONG);
             if (hasTable)
               keyed =
                   keyed.connectTable(
                       pipeline.readKeyedTable("table", table, Long.class, Long.class));
-            keyed
-                .<Row>applyFunction(
-                    "copy",
-                    _ ->
-                        (number, context) -> {
-                          recordObserver.accept(number);
-                          context.emitRecord(new Row(number));
-                        })
-                .writeAppends("rows", Row.class);
+            keyed.applyFunction("copy", _ -> new CopyFunction()).writeAppends("rows", Row.class);
             return pipeline;
           });
       loop.runScenario(
@@ -179,5 +183,19 @@ final class CopyingCluster {
 
   void sleepFor(Duration duration) {
     loop.sleepFor(duration.toNanos());
+  }
+
+  private final class CopyFunction implements KeyedFunction<Long, Long, Row> {
+    @Override
+    public void processRecord(Long number, KeyedContext<Long, Row> context) {
+      recordObserver.accept(number);
+      context.emitRecord(new Row(number));
+      if (callbackObserver != null) context.requestCheckpointCallback();
+    }
+
+    @Override
+    public void processCheckpoint(KeyedContext<Long, Row> context) {
+      Objects.requireNonNull(callbackObserver).accept(context.getKey());
+    }
   }
 }

@@ -13,8 +13,10 @@ import dev.weir.runtime.control.JobStatus;
 import dev.weir.testkit.simulation.LogEntry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +46,44 @@ final class JobProgressTest {
 
   @Test
   void haltsAtThrowingRecordAlthoughAnotherPartitionAdvances() {
+    run.recordObserver = JobProgressTest::rejectNegativeNumber;
+    verifyHaltAtDelayedPartition(ReadStatus.CAUGHT_UP);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FETCHING", "CAUGHT_UP"})
+  void haltsAtThrowingCallbackAlthoughAnotherPartitionAdvances(ReadStatus delayStatus) {
+    run.callbackObserver = JobProgressTest::rejectNegativeNumber;
+    verifyHaltAtDelayedPartition(delayStatus);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void continuesAfterTransientCallbackFailuresBesideIdlePartition(boolean hasEventTime) {
+    Set<Long> failingKeys = new HashSet<>(List.of(100L, 250L, 400L, 550L, 700L));
+    run.hasEventTime = hasEventTime;
+    run.callbackObserver =
+        key -> {
+          if (failingKeys.remove(key)) throw new IllegalStateException("Service unavailable");
+        };
+    run.runScript(
+        () -> {
+          run.addNumbers(1, Duration.ofMillis(1));
+          run.input.addPartition(
+              CountingCluster.listEntries(1, 800), Duration.ofSeconds(80).toNanos(), 799);
+          run.submitJob(1);
+
+          run.waitForRows(800);
+          assertThat(run.getStatus().epoch()).isEqualTo(6);
+        });
+  }
+
+  private static void rejectNegativeNumber(long number) {
+    if (number < 0) throw new IllegalStateException("Invalid number");
+  }
+
+  /** The reader returns {@code delayStatus} for 3 s, and then the partition's negative number. */
+  private void verifyHaltAtDelayedPartition(ReadStatus delayStatus) {
     run.source =
         CopyingCluster.interceptMethod(
             Source.class,
@@ -57,13 +97,9 @@ final class JobProgressTest {
                   "readRecords",
                   (arguments, read) ->
                       arguments[0].equals(1) && run.loop.getNanos() < firstFetchNanos
-                          ? ReadStatus.CAUGHT_UP
+                          ? delayStatus
                           : read.call());
             });
-    run.recordObserver =
-        number -> {
-          if (number < 0) throw new IllegalStateException("Invalid number");
-        };
     run.runScript(
         () -> {
           run.addNumbers(3000, Duration.ofMinutes(5));

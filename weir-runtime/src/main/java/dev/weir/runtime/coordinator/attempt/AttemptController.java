@@ -11,6 +11,7 @@ import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.membership.InputEnds;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.AttemptId;
@@ -342,6 +343,12 @@ public final class AttemptController {
         .flatMap(worker -> worker.getHeartbeat().attempts().stream())
         .filter(metrics -> metrics.attempt().equals(id))
         .toList();
+  }
+
+  public InputEnds getInputEnds() {
+    return new InputEnds(
+        listMetrics().stream().flatMap(metrics -> Stream.ofNullable(metrics.input())).toList(),
+        schedule.hasTriggeredCaughtUp());
   }
 
   /** Returns the sources of the saved checkpoint, or none until its manifest is loaded. */

@@ -77,6 +77,10 @@ final class CheckpointSchedule {
     return caughtUpWorkers.cardinality() == workerCount;
   }
 
+  boolean hasTriggeredCaughtUp() {
+    return hasTriggeredCaughtUp;
+  }
+
   boolean isDue(long checkpoint, long nowNanos) {
     return nowNanos - dueNanos >= 0
         || requestedCheckpoint >= checkpoint

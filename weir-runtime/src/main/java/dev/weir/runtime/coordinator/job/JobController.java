@@ -18,6 +18,7 @@ import dev.weir.runtime.coordinator.context.JobRecordStore;
 import dev.weir.runtime.coordinator.context.LeaderContext;
 import dev.weir.runtime.coordinator.context.ManifestCache;
 import dev.weir.runtime.coordinator.job.CheckpointRequests.Kind;
+import dev.weir.runtime.coordinator.membership.InputEnds;
 import dev.weir.runtime.coordinator.membership.RestartPolicy;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.coordinator.status.JobMonitor;
@@ -478,7 +479,9 @@ public final class JobController implements AttemptListener {
     collector.recordSave(saved);
     isSubmissionUnsaved = false;
     isOutputChecked = true;
-    restarts.recordSave(manifest.sources());
+    restarts.recordSave(
+        manifest.sources(),
+        getAttempt().map(AttemptController::getInputEnds).orElse(InputEnds.UNKNOWN));
     requests.completeRequests(Kind.SAVEPOINT, saved.ref().checkpoint());
     if (requests.awaitsCheckpoint()) getAttempt().ifPresent(AttemptController::requestCheckpoint);
     reconcileJob();

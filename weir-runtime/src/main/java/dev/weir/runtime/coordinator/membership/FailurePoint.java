@@ -4,15 +4,17 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.protocol.Failure;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * Where in its input a job has failed. A save alone shows no progress: the first checkpoint of a
  * recovery may cover no record of the failing partition, or only the reference tables.
  *
- * @param savedInput the input of the latest saved checkpoint at the time of the failure
+ * @param savedSources the input of the latest saved checkpoint at the time of the failure
  */
-record FailurePoint(Failure failure, InputProgress savedInput) {
+record FailurePoint(Failure failure, List<SourceSnapshot> savedSources) {
   /**
    * The extent of a checkpoint's input.
    *
@@ -22,23 +24,40 @@ record FailurePoint(Failure failure, InputProgress savedInput) {
    */
   record InputProgress(long offsetSum, long watermark, long pendingSourceCount) {}
 
-  static FailurePoint createPoint(Failure failure, List<SourceSnapshot> savedSources) {
-    return new FailurePoint(failure, measureInput(failure, savedSources));
-  }
-
   /**
-   * Returns whether the checkpoint with {@code sources} is beyond the failure. For one without a
-   * record, as in a timer, the watermark must have advanced, or the streams if there is none. If
-   * the input is idle, only an attempt that {@code isStable} shows that the failure has ended.
+   * Returns whether the checkpoint with {@code sources} is beyond the failure. One without a
+   * record, as in a timer or a callback, may stem from any partition. So the watermark must have
+   * advanced, or every partition that is not known to be idle. If all input is idle, only an
+   * attempt that {@code isStable} shows that the failure has ended.
+   *
+   * @param staysCaughtUp whether a partition that has not advanced is idle, even without a known
+   *     end
    */
-  boolean isPassedBy(List<SourceSnapshot> sources, boolean isStable) {
+  boolean isPassedBy(
+      List<SourceSnapshot> sources, InputEnds ends, boolean staysCaughtUp, boolean isStable) {
+    InputProgress savedInput = measureInput(failure, savedSources);
     InputProgress input = measureInput(failure, sources);
     if (savedInput.pendingSourceCount() > 0)
       return input.pendingSourceCount() < savedInput.pendingSourceCount();
-    return isStable
-        || (savedInput.watermark() == Long.MIN_VALUE
-            ? input.offsetSum() > savedInput.offsetSum()
-            : input.watermark() > savedInput.watermark());
+    if (isStable || input.watermark() > savedInput.watermark()) return true;
+    return input.offsetSum() > savedInput.offsetSum()
+        && (staysCaughtUp
+            || sources.stream().noneMatch(source -> hasStalledPartition(source, ends)));
+  }
+
+  private boolean hasStalledPartition(SourceSnapshot source, InputEnds ends) {
+    if (source.isTable()) return false;
+    Map<Integer, Long> savedOffsets =
+        savedSources.stream()
+            .filter(saved -> saved.name().equals(source.name()))
+            .flatMap(saved -> saved.listPositions().stream())
+            .collect(
+                Collectors.toMap(
+                    PartitionPosition::partition, PartitionPosition::offset, Math::max));
+    return source.listPositions().stream()
+        .filter(
+            position -> position.offset() <= savedOffsets.getOrDefault(position.partition(), 0L))
+        .anyMatch(position -> !position.isFinished() && !ends.isAtEnd(source.name(), position));
   }
 
   private static InputProgress measureInput(Failure failure, List<SourceSnapshot> sources) {

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,9 @@ public final class RestartPolicy {
   /** An attempt that still saves checkpoints this long after its first one is stable. */
   private static final int STABILITY_TICKS = Timeouts.countTicks(Duration.ofMinutes(1));
 
+  /** A reader may report that it is caught up before its first records arrive. */
+  private static final int MIN_CAUGHT_UP_SAVE_COUNT = 5;
+
   private record BrokenLink(LinkCheck.Link link, long expiryTickCount) {}
 
   private final Deque<FailurePoint> failures = new ArrayDeque<>();
@@ -38,6 +42,7 @@ public final class RestartPolicy {
   private long stableTickCount = Long.MAX_VALUE;
   private List<WorkerSession> quarantinedAtStart = List.of();
   private int restartCount;
+  private long caughtUpSaveCount;
 
   /**
    * Records a failure after the checkpoint with {@code savedSources}, and returns the message with
@@ -45,7 +50,7 @@ public final class RestartPolicy {
    */
   public Optional<String> recordFailure(Failure failure, List<SourceSnapshot> savedSources) {
     if (failure.isFatal()) return Optional.of(failure.message());
-    latestFailure = FailurePoint.createPoint(failure, savedSources);
+    latestFailure = new FailurePoint(failure, savedSources);
     if (failure.haltCount() == 0) return Optional.empty();
     if (failures.size() == MAX_HISTORY_SIZE) failures.removeFirst();
     failures.addLast(latestFailure);
@@ -64,6 +69,7 @@ public final class RestartPolicy {
 
   public void recordAttempt(List<WorkerSession> workers) {
     stableTickCount = Long.MAX_VALUE;
+    caughtUpSaveCount = 0;
     quarantinedAtStart = workers.stream().filter(WorkerSession::isQuarantined).toList();
   }
 
@@ -121,11 +127,15 @@ public final class RestartPolicy {
   }
 
   /** Forgets the failures that the saved checkpoint with {@code sources} has passed. */
-  public void recordSave(List<SourceSnapshot> sources) {
+  public void recordSave(List<SourceSnapshot> sources, InputEnds ends) {
     stableTickCount = Math.min(stableTickCount, tickCount + STABILITY_TICKS);
     boolean isStable = tickCount >= stableTickCount;
-    failures.removeIf(point -> point.isPassedBy(sources, isStable));
-    if (latestFailure != null && latestFailure.isPassedBy(sources, isStable)) {
+    if (ends.isCaughtUp()) caughtUpSaveCount++;
+    boolean staysCaughtUp = caughtUpSaveCount >= MIN_CAUGHT_UP_SAVE_COUNT;
+    Predicate<FailurePoint> isPassed =
+        point -> point.isPassedBy(sources, ends, staysCaughtUp, isStable);
+    failures.removeIf(isPassed);
+    if (latestFailure != null && isPassed.test(latestFailure)) {
       latestFailure = null;
       restartCount = 0;
     }

@@ -2,10 +2,12 @@ package dev.weir.runtime.coordinator.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.platform.Connection;
+import dev.weir.runtime.protocol.AttemptMetrics.InputSample;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
@@ -17,6 +19,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RestartPolicyTest {
   private static final Failure RECORD_FAILURE = new Failure("failed at offset=7", 3);
@@ -81,19 +85,46 @@ class RestartPolicyTest {
     for (long passedOffset : List.of(8L, 7L)) {
       policy.recordFailure(failure, createSources(5, 0));
       assertThat(policy.recordFailure(failure, createSources(5, 0))).isEmpty();
-      policy.recordSave(createSources(passedOffset, 100));
+      policy.recordSave(createSources(passedOffset, 100), InputEnds.UNKNOWN);
     }
     assertThat(policy.recordFailure(failure, createSources(7, 100))).isPresent();
   }
 
-  @Test
-  void forgetsFailureWithoutRecordOnlyWhenTheWatermarkAdvances() {
-    for (long watermark : List.of(1L, 0L)) {
-      policy.recordFailure(RECORD_FAILURE, createSources(5, 0));
-      assertThat(policy.recordFailure(RECORD_FAILURE, createSources(5, 0))).isEmpty();
-      policy.recordSave(createSources(100, watermark));
-    }
-    assertThat(policy.recordFailure(RECORD_FAILURE, createSources(100, 0))).isPresent();
+  /**
+   * Partition 0 advances in every case. The columns describe partition 1, which was at offset 5.
+   */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "unknown end,            5, -9223372036854775808, -1, 0, false",
+    "unread records,         5, -9223372036854775808,  6, 0, false",
+    "briefly caught up,      5, -9223372036854775808, -1, 4, false",
+    "constant watermark,     5, 0, -1, 0, false",
+    "advanced watermark,     5, 1, -1, 0, true",
+    "advanced offset,        6, 0, -1, 0, true",
+    "idle at its end,        5, 0,  5, 0, true",
+    "idle without known end, 5, 0, -1, 5, true"
+  })
+  void forgetsFailureWithoutRecordUnlessPartitionIsStalled(
+      String name,
+      long offset,
+      long watermark,
+      long endOffset,
+      int caughtUpSaveCount,
+      boolean isPassed) {
+    List<SourceSnapshot> saved = createSources(List.of(5L, 5L), Math.min(watermark, 0));
+    List<SourceSnapshot> sources = createSources(List.of(100L, offset), watermark);
+    List<InputSample> samples =
+        List.of(new InputSample("a", 0, Map.of("input", List.of(new EndOffset(1, endOffset, 0)))));
+    policy.recordFailure(RECORD_FAILURE, saved);
+    policy.recordSave(saved, new InputEnds(samples, true));
+    policy.recordFailure(RECORD_FAILURE, saved);
+    policy.recordAttempt(workers);
+    for (int count = 0; count < 10; count++)
+      policy.recordSave(sources, new InputEnds(samples, count < caughtUpSaveCount));
+
+    assertThat(policy.recordFailure(RECORD_FAILURE, sources).isEmpty())
+        .as(name)
+        .isEqualTo(isPassed);
   }
 
   @Test
@@ -101,9 +132,9 @@ class RestartPolicyTest {
     for (int count = 0; count < 5; count++) {
       assertThat(policy.recordFailure(RECORD_FAILURE, createSources(5, 0))).isEmpty();
       policy.recordAttempt(workers);
-      policy.recordSave(createSources(5, 0));
+      policy.recordSave(createSources(5, 0), InputEnds.UNKNOWN);
       passTime(Duration.ofMinutes(1));
-      policy.recordSave(createSources(5, 0));
+      policy.recordSave(createSources(5, 0), InputEnds.UNKNOWN);
     }
   }
 
@@ -120,10 +151,19 @@ class RestartPolicyTest {
   }
 
   private static List<SourceSnapshot> createSources(long offset, long watermark) {
-    PartitionPosition position = new PartitionPosition(0, offset, false, "");
+    return createSources(List.of(offset), watermark);
+  }
+
+  private static List<SourceSnapshot> createSources(List<Long> offsets, long watermark) {
     return List.of(
         new SourceSnapshot(
-            "input", List.of(new PartitionState(position, watermark, watermark, null, null))));
+            "input",
+            IntStream.range(0, offsets.size())
+                .mapToObj(
+                    partition ->
+                        new PartitionPosition(partition, offsets.get(partition), false, ""))
+                .map(position -> new PartitionState(position, watermark, watermark, null, null))
+                .toList()));
   }
 
   @Test

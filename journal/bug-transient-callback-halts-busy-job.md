@@ -1,0 +1,16 @@
+# Transient failures of a callback halted a busy job
+
+**Found by** the independent test of the core. The fix of [the throwing record](bug-throwing-record-never-halts.md) caused it.
+
+**How it showed.** A callback failed now and then, and succeeded after each restart. The job halted at the third failure, although it had published the input of the first two.
+
+**Cause.** In a job with event time, only a higher watermark passed a failure without a record. An idle partition holds the watermark back while the job is busy.
+
+**Fix.** Such a failure is also passed when the streams have advanced, and each of their partitions has advanced or is idle (`FailurePoint`). A partition is idle if it is at the end that its reader
+reports, or if the readers were caught up at five checkpoints of the attempt.
+
+**Cost.** None beyond the earlier rule's. If an idle partition holds the watermark back and its reader reports no end offsets, three equal failures still halt the job unless five checkpoints,
+or a minute of them, lie between two.
+
+**Test.** `JobProgressTest.continuesAfterTransientCallbackFailuresBesideIdlePartition`; `RestartPolicyTest`. The latter's test that only the watermark passes such a failure asserted this bug.
+Its replacement keeps that assertion for a stalled partition.
