@@ -5,9 +5,9 @@
 **Cause.** The first `CorruptObjectException` was fatal.
 
 **Fix.** `TableReader` repeats a damaged read once. `Retrier`, which covers restores, manifests, staged output and spilled data, halts only at the
-second equal report.
+second equal report. The merge of spilled parts at first verified its checksums outside the retried call, and now does so inside it.
 
 **Cost.** A restore of damaged state runs twice before the job halts. A request of an operator still fails at the first damaged manifest, and can be
 repeated.
 
-**Tests.** `DamagedResponseTest` and `LostTableTest.repeatsReadOfATableAfterOneDamagedResponse`.
+**Tests.** `DamagedResponseTest`, `StagedOutputTest.mergesPartsAfterOneDamagedResponse` and `LostTableTest.repeatsReadOfATableAfterOneDamagedResponse`.

@@ -211,13 +211,10 @@ public final class StagedOutput {
     byte[] bytes = new byte[byteCount];
     for (List<StagedPart> sourceParts : groupParts(group, StagedPart::object)) {
       StagedPart first = sourceParts.getFirst();
-      int length = sourceParts.getLast().offset() + sourceParts.getLast().length() - first.offset();
       byte[] range =
-          retrier.callUntilSuccess(
-              "read staged output", () -> objects.getRange(first.object(), first.offset(), length));
+          retrier.callUntilSuccess("read staged output", () -> readRange(objects, sourceParts));
       for (StagedPart part : sourceParts) {
         int rangeOffset = part.offset() - first.offset();
-        verifyChecksum(part, range, rangeOffset);
         System.arraycopy(
             range,
             rangeOffset,
@@ -328,9 +325,16 @@ public final class StagedOutput {
 
   /** Reads a part from the store and verifies its checksum. */
   public static ByteBuffer readPart(ObjectStore objects, StagedPart part) throws IOException {
-    byte[] bytes = objects.getRange(part.object(), part.offset(), part.length());
-    verifyChecksum(part, bytes, 0);
-    return ByteBuffer.wrap(bytes);
+    return ByteBuffer.wrap(readRange(objects, List.of(part)));
+  }
+
+  /** Reads adjacent parts of one object and verifies their checksums. */
+  private static byte[] readRange(ObjectStore objects, List<StagedPart> parts) throws IOException {
+    StagedPart first = parts.getFirst();
+    int length = parts.getLast().offset() + parts.getLast().length() - first.offset();
+    byte[] range = objects.getRange(first.object(), first.offset(), length);
+    for (StagedPart part : parts) verifyChecksum(part, range, part.offset() - first.offset());
+    return range;
   }
 
   private static void verifyChecksum(StagedPart part, byte[] bytes, int offset)

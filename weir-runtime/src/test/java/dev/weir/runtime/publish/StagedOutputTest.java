@@ -11,17 +11,52 @@ import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.spill.BufferBudget;
 import dev.weir.runtime.storage.DirectoryObjectStore;
 import dev.weir.state.storage.ObjectNames;
+import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StagedOutputTest {
+  @Test
+  void mergesPartsAfterOneDamagedResponse(@TempDir Path directory) throws IOException {
+    try (ThreadScheduler scheduler = new ThreadScheduler(1);
+        DirectoryObjectStore objects = new DirectoryObjectStore(directory)) {
+      AtomicInteger readCount = new AtomicInteger();
+      ObjectStore damagingStore =
+          (ObjectStore)
+              Proxy.newProxyInstance(
+                  ObjectStore.class.getClassLoader(),
+                  new Class<?>[] {ObjectStore.class},
+                  (_, method, arguments) -> {
+                    Object result = method.invoke(objects, arguments);
+                    if (result instanceof byte[] bytes && readCount.getAndIncrement() == 0)
+                      bytes[0]++;
+                    return result;
+                  });
+      StagedOutput output =
+          new StagedOutput(
+              damagingStore, new Retrier(scheduler), new BufferBudget(1000), (_, _, _) -> {});
+      Chunk chunk = new Chunk(new Shard("rows", 0), new byte[] {8, 9}, 1);
+      List<StagedPart> parts =
+          output.storeChunks(
+              () -> ObjectNames.createName(1, 1, "spilled"), new ArrayList<>(List.of(chunk)));
+
+      List<StagedPart> merged =
+          output.mergeParts(() -> ObjectNames.createName(1, 1, "merged"), parts);
+
+      assertThat(readCount).hasValue(2);
+      assertThat(output.openChunks(merged, new HashMap<>()).readChunk()).containsExactly(8, 9);
+    }
+  }
+
   @Test
   void readsFromStoreAfterLimitFallsBelowRetainedBytes(@TempDir Path directory) throws IOException {
     try (ThreadScheduler scheduler = new ThreadScheduler(1);
