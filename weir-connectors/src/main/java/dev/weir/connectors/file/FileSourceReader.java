@@ -1,5 +1,6 @@
 package dev.weir.connectors.file;
 
+import dev.weir.api.internal.HeapBudget;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
@@ -13,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Reads one task's files on the calling thread; the operating system reads ahead. Only the search
@@ -21,6 +23,11 @@ import java.util.concurrent.TimeUnit;
 final class FileSourceReader<T> implements SourceReader<T> {
   /** Files beyond this budget release their buffers after each read. */
   private static final int MAX_RETAINED_BYTES = 2 << 20;
+
+  /** The same budget for all readers of the process together. */
+  private static final long MAX_PROCESS_BYTES = HeapBudget.KAFKA_INPUT.getLimitBytes() / 2;
+
+  private static final AtomicLong PROCESS_BYTES = new AtomicLong();
 
   private final Map<Integer, FileCursor<T>> cursorsByPartition = new HashMap<>();
   private int retainedBytes;
@@ -48,11 +55,18 @@ final class FileSourceReader<T> implements SourceReader<T> {
   public ReadStatus readRecords(int partition, int maxRecordCount, RecordConsumer<T> consumer)
       throws IOException {
     FileCursor<T> cursor = getCursor(partition);
-    retainedBytes -= cursor.countReleasableBytes();
+    addRetainedBytes(-cursor.countReleasableBytes());
     ReadStatus status = cursor.readRecords(maxRecordCount, consumer);
-    if (retainedBytes + cursor.countReleasableBytes() > MAX_RETAINED_BYTES) cursor.releaseBuffer();
-    retainedBytes += cursor.countReleasableBytes();
+    long freeBytes =
+        Math.min(MAX_RETAINED_BYTES - retainedBytes, MAX_PROCESS_BYTES - PROCESS_BYTES.get());
+    if (cursor.countReleasableBytes() > freeBytes) cursor.releaseBuffer();
+    addRetainedBytes(cursor.countReleasableBytes());
     return status;
+  }
+
+  private void addRetainedBytes(int byteCount) {
+    retainedBytes += byteCount;
+    PROCESS_BYTES.addAndGet(byteCount);
   }
 
   @Override
@@ -62,6 +76,7 @@ final class FileSourceReader<T> implements SourceReader<T> {
 
   @Override
   public void close() {
+    addRetainedBytes(-retainedBytes);
     cursorsByPartition.values().forEach(FileCursor::releaseResources);
   }
 

@@ -36,6 +36,12 @@ public final class BatchReader {
     input.resetTo(bytes, nextOffset);
   }
 
+  /** Drops the batch, or each idle task would retain its last record, however large. */
+  public void closeBatch() {
+    bytes = NO_BYTES;
+    input.resetTo(NO_BYTES, 0);
+  }
+
   public boolean hasRecords() {
     return nextOffset < endOffset;
   }

@@ -3,6 +3,7 @@ package dev.weir.runtime.operator;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.graph.Partitioning;
 import dev.weir.runtime.spill.BufferBudget;
+import dev.weir.runtime.spill.RecordBuffers;
 
 /**
  * Estimates the encoded size of the records that a buffer retains as objects, from a sample. The
@@ -13,7 +14,7 @@ public final class RecordSizeSampler<T> {
 
   private final Partitioning<?, T> partitioning;
   private final BufferBudget budget;
-  private final ByteArrayOutput output = new ByteArrayOutput(0);
+  private ByteArrayOutput output = new ByteArrayOutput(0);
   private int strideSeed;
   private int stride = 1;
   private int remainingCount = 1;
@@ -27,7 +28,6 @@ public final class RecordSizeSampler<T> {
   /** Counts {@code record}, and returns whether the records exceed the buffer's share. */
   boolean addRecord(T record) {
     if (--remainingCount > 0) return false;
-    output.truncateTo(0);
     writeRecord(partitioning, record);
     byteCount += (long) stride * output.getLength();
     // The strides vary, so that large records at regular positions are sampled too.
@@ -35,6 +35,7 @@ public final class RecordSizeSampler<T> {
     int maxStride = budget.getBlockBytes() / (output.getLength() + 1);
     stride = 1 + Math.min(strideSeed >>> (Integer.SIZE - STRIDE_BITS), maxStride);
     remainingCount = stride;
+    output = RecordBuffers.recycleBuffer(output);
     return byteCount > budget.getShareBytes();
   }
 

@@ -30,9 +30,12 @@ public final class SpillQueue {
   }
 
   public void appendEntry(byte[] bytes, int offset, int length) {
-    if (tail.getLength() >= store.getBudget().getBlockBytes()) spillTail();
+    // Such an entry gets a block of its own, so that neither the tail nor the head retains it.
+    boolean exceedsShare = length > store.getBudget().getShareBytes();
+    if (exceedsShare || tail.getLength() >= store.getBudget().getBlockBytes()) spillTail();
     tail.writeInt(length);
     tail.writeBytes(bytes, offset, length);
+    if (exceedsShare) spillTail();
   }
 
   /** Moves the last block off the heap, although it may not be full. */

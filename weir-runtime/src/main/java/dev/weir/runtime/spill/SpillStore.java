@@ -6,6 +6,7 @@ import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.table.Checksums;
+import dev.weir.state.table.LargeValueLimit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +28,7 @@ public final class SpillStore {
   private final ObjectNames.Namer namer;
   private final int workerIndex;
   private final AtomicLong nameCount = new AtomicLong();
+  private final LargeValueLimit mergeLimit = new LargeValueLimit();
 
   /** Creates a store whose object names contain {@code workerIndex}. */
   public SpillStore(
@@ -44,6 +46,11 @@ public final class SpillStore {
 
   public BufferBudget getBudget() {
     return budget;
+  }
+
+  /** A merge keeps its permit through an outage, so it shares this limit with no other job. */
+  public LargeValueLimit getMergeLimit() {
+    return mergeLimit;
   }
 
   /** Returns a new object name for data of {@code checkpoint}. */

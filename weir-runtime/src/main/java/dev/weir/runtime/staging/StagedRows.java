@@ -5,6 +5,7 @@ import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.publish.Chunk;
 import dev.weir.runtime.spill.BufferBudget;
+import dev.weir.runtime.spill.RecordBuffers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -113,7 +114,7 @@ abstract sealed class StagedRows<T> {
     private final UpsertCodec<T> codec;
 
     /** Rows enter the table in batches, so that their cache misses overlap. */
-    private final ByteArrayOutput pendingRows = new ByteArrayOutput(0);
+    private ByteArrayOutput pendingRows = new ByteArrayOutput(0);
 
     private final long maxPendingBytes;
     private final UpsertRuns runs;
@@ -149,7 +150,7 @@ abstract sealed class StagedRows<T> {
       } else {
         table.putRows(pendingRows);
       }
-      pendingRows.truncateTo(0);
+      pendingRows = RecordBuffers.recycleBuffer(pendingRows);
       long tableBytes = table.getByteCount();
       if (!isAtBarrier && tableBytes > peakTableBytes) {
         context.gate().addStagedBytes(checkpoint, tableBytes - peakTableBytes);

@@ -2,6 +2,8 @@ package dev.weir.runtime.staging;
 
 import dev.weir.runtime.spill.SpillQueue;
 import dev.weir.runtime.spill.SpillStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,6 +28,7 @@ final class UpsertRuns {
   private final SpillStore spills;
   private final long checkpoint;
   private List<SpillQueue> runs = new ArrayList<>();
+  private long maxRowBytes;
 
   UpsertRuns(SpillStore spills, long checkpoint) {
     this.spills = spills;
@@ -41,13 +44,33 @@ final class UpsertRuns {
     runs.add(writeRun(table::drainRowsByHash));
   }
 
-  /** Passes the last row of each key to {@code action}. */
+  /**
+   * Passes the last row of each key to {@code action}. All tasks merge at once, and a block has at
+   * least one row, so merges of large rows take fewer runs and wait for each other.
+   */
   void drainRows(ObjIntConsumer<byte[]> action) {
-    while (runs.size() > MAX_MERGED_RUN_COUNT) {
+    long largeRowBytes = maxRowBytes > spills.getBudget().getBlockBytes() ? maxRowBytes : 0;
+    int maxRunCount =
+        largeRowBytes == 0
+            ? MAX_MERGED_RUN_COUNT
+            : Math.clamp(
+                spills.getBudget().getLimitBytes() / largeRowBytes, 2, MAX_MERGED_RUN_COUNT);
+    try {
+      spills
+          .getMergeLimit()
+          .runAction(
+              largeRowBytes * Math.min(runs.size(), maxRunCount),
+              () -> mergeAllRuns(maxRunCount, action));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void mergeAllRuns(int maxRunCount, ObjIntConsumer<byte[]> action) {
+    while (runs.size() > maxRunCount) {
       List<SpillQueue> mergedRuns = new ArrayList<>();
-      for (int start = 0; start < runs.size(); start += MAX_MERGED_RUN_COUNT) {
-        List<SpillQueue> group =
-            runs.subList(start, Math.min(start + MAX_MERGED_RUN_COUNT, runs.size()));
+      for (int start = 0; start < runs.size(); start += maxRunCount) {
+        List<SpillQueue> group = runs.subList(start, Math.min(start + maxRunCount, runs.size()));
         mergedRuns.add(
             group.size() == 1 ? group.getFirst() : writeRun(writer -> mergeRuns(group, writer)));
       }
@@ -59,7 +82,11 @@ final class UpsertRuns {
   private SpillQueue writeRun(Consumer<ObjIntConsumer<byte[]>> rowSource) {
     SpillQueue run = new SpillQueue(spills, checkpoint, "upserts");
     rowSource.accept(
-        (bytes, offset) -> run.appendEntry(bytes, offset, UpsertCodec.getRowLength(bytes, offset)));
+        (bytes, offset) -> {
+          int length = UpsertCodec.getRowLength(bytes, offset);
+          maxRowBytes = Math.max(maxRowBytes, length);
+          run.appendEntry(bytes, offset, length);
+        });
     run.spillTail();
     return run;
   }

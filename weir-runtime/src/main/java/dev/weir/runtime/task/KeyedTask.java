@@ -127,6 +127,7 @@ public final class KeyedTask<K, T, R> extends Task {
   private boolean processBatch(Batch current) {
     recordCount += operator.processGroup(reader);
     if (!reader.hasRecords()) {
+      reader.closeBatch();
       environment.exchange().releaseBatch(current);
       batch = null;
       phase = Phase.POLLING;

@@ -35,6 +35,18 @@ class SpillQueueTest {
   }
 
   @Example
+  void spillsEntryAboveItsShareAtOnceAndAlone() {
+    try (SpillFixture fixture = new SpillFixture()) {
+      SpillQueue queue = new SpillQueue(fixture.createStore(8 << 10), 1, "test");
+      queue.appendEntry(new byte[8], 0, 8);
+      queue.appendEntry(new byte[5000], 0, 5000);
+      assertThat(fixture.getContents()).hasSize(2);
+      assertThat(queue.removeEntry().remaining()).isEqualTo(8);
+      assertThat(queue.removeEntry().remaining()).isEqualTo(5000);
+    }
+  }
+
+  @Example
   void haltsAtCorruptBlock() {
     try (SpillFixture fixture = new SpillFixture()) {
       SpillQueue queue = new SpillQueue(fixture.createStore(8 << 10), 1, "test");

@@ -6,14 +6,15 @@ import java.io.InterruptedIOException;
 import java.util.concurrent.Semaphore;
 
 /**
- * Limits the heap that all stores of the process use at once for copies of large values. A value
- * that exceeds the limit is processed alone. Thread-safe.
+ * Limits the heap that several tasks use at once for copies of large values. A value that exceeds
+ * the limit is processed alone. Thread-safe.
  *
  * <p>Invariant: a permit is held only during a call that waits for no other permit.
  */
-public enum LargeValueLimit {
-  SCANS,
-  UPLOADS;
+public final class LargeValueLimit {
+  // All stores of the process share these two.
+  public static final LargeValueLimit SCANS = new LargeValueLimit();
+  public static final LargeValueLimit UPLOADS = new LargeValueLimit();
 
   private static final int MAX_UNLIMITED_BYTES = 64 << 10;
 
@@ -31,7 +32,6 @@ public enum LargeValueLimit {
   private final int permitCount =
       Math.toIntExact(HeapBudget.SNAPSHOT_BUFFERS.getLimitBytes() / 2 / PERMIT_BYTES);
 
-  @SuppressWarnings("ImmutableEnumChecker")
   private final Semaphore permits = new Semaphore(permitCount, /* fair= */ true);
 
   /** Runs {@code action} once there is heap for the copies of {@code valueBytes}. */
