@@ -22,34 +22,6 @@ final class JarClassLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
-  /**
-   * The context class loader of a job's threads, on which the engine's clients run too. Those load
-   * their own classes by name through it, and must not get the jar's versions.
-   */
-  private static final class ContextLoader extends ClassLoader {
-    private static final List<String> CLIENT_PREFIXES =
-        List.of("org.apache.kafka.", "software.amazon.");
-
-    static {
-      registerAsParallelCapable();
-    }
-
-    ContextLoader(JarClassLoader jarLoader) {
-      super(jarLoader);
-    }
-
-    @Override
-    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-      ClassLoader engineLoader = JarClassLoader.class.getClassLoader();
-      boolean isClientClass =
-          CLIENT_PREFIXES.stream().anyMatch(name::startsWith)
-              && engineLoader.getResource(getFileName(name)) != null;
-      return (isClientClass ? engineLoader : getParent()).loadClass(name);
-    }
-  }
-
-  private final ClassLoader contextLoader = new ContextLoader(this);
-
   JarClassLoader(Path jarFile) throws MalformedURLException {
     super(new URL[] {jarFile.toUri().toURL()}, JarClassLoader.class.getClassLoader());
   }
@@ -77,10 +49,6 @@ final class JarClassLoader extends URLClassLoader {
 
   private static String getFileName(String className) {
     return className.replace('.', '/') + ".class";
-  }
-
-  ClassLoader getContextLoader() {
-    return contextLoader;
   }
 
   @Override

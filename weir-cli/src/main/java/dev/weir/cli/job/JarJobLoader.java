@@ -92,9 +92,7 @@ public final class JarJobLoader implements JobLoader {
   @Override
   public ClassLoader getContextClassLoader(JobDefinition definition) throws IOException {
     String jarObject = definition.jarObject();
-    return jarObject == null
-        ? getClass().getClassLoader()
-        : getLoader(jarObject).getContextLoader();
+    return jarObject == null ? getClass().getClassLoader() : getLoader(jarObject);
   }
 
   @Override

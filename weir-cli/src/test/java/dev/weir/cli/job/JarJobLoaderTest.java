@@ -7,21 +7,27 @@ import dev.weir.api.Job;
 import dev.weir.cli.testing.CountingJob;
 import dev.weir.cli.testing.CountingJobFiles;
 import dev.weir.cli.testing.Weir;
+import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.runtime.concurrent.JobScheduler;
+import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.storage.DirectoryObjectStore;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.metrics.JmxReporter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -148,19 +154,38 @@ class JarJobLoaderTest {
   }
 
   @Test
-  void givesTheEnginesClientsTheirOwnClasses() throws Exception {
-    Path jarFile = directory.resolve("kafka.jar");
-    String className = "org.apache.kafka.common.metrics.JmxReporter";
-    String fileName = className.replace('.', '/') + ".class";
-    try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jarFile));
-        InputStream input = ClassLoader.getSystemResourceAsStream(fileName)) {
-      output.putNextEntry(new JarEntry(fileName));
-      input.transferTo(output);
+  void givesTheJobsKafkaClientAndTheEnginesTheirOwnClasses() throws Exception {
+    Path library =
+        Path.of(JmxReporter.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    Path jarFile = Files.copy(library, directory.resolve("kafka.jar"));
+    try (FileSystem content = FileSystems.newFileSystem(jarFile)) {
+      Path services = Files.createDirectories(content.getPath("META-INF/services"));
+      Files.writeString(services.resolve(Job.class.getName()), CountingJob.class.getName());
     }
-    try (JarClassLoader loader = new JarClassLoader(jarFile)) {
-      assertThat(loader.loadClass(className).getClassLoader()).isSameAs(loader);
-      assertThat(loader.getContextLoader().loadClass(className)).isSameAs(Class.forName(className));
-    }
+    jar = JobJar.readJar(jarFile);
+    ClassLoader contextLoader =
+        createLoader(jar.getContent())
+            .getContextClassLoader(
+                new JobDefinition("counting", jar.getObjectName(), Map.of(), "/", Map.of()));
+    Class<?> reporter = contextLoader.loadClass(JmxReporter.class.getName());
+    assertThat(reporter.getClassLoader()).isSameAs(contextLoader);
+
+    KafkaLocation location = KafkaLocation.parseLocation("kafka://127.0.0.1:9092/unused");
+    Class<?> enginesReporter =
+        JobScheduler.callWithClassLoader(
+            contextLoader,
+            () -> {
+              Class<?> found =
+                  KafkaClientConfig.EMPTY.createClient(location, _ -> resolveClass(reporter));
+              assertThat(Thread.currentThread().getContextClassLoader()).isSameAs(contextLoader);
+              return found;
+            });
+    assertThat(enginesReporter).isSameAs(JmxReporter.class);
+  }
+
+  /** Loads the class with the name of {@code type} as the engine's Kafka library does. */
+  private static Class<?> resolveClass(Class<?> type) {
+    return (Class<?>) ConfigDef.parseType("class", type.getName(), ConfigDef.Type.CLASS);
   }
 
   private JarJobLoader createLoader(byte[] storedContent) {

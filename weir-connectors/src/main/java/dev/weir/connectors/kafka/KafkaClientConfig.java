@@ -107,7 +107,7 @@ public final class KafkaClientConfig {
     properties.putIfAbsent("sasl.login.read.timeout.ms", LOGIN_TIMEOUT_MILLIS);
     properties.put("bootstrap.servers", location.getBootstrapServers());
     try {
-      return factory.apply(properties);
+      return ClientClassLoader.createClient(() -> factory.apply(properties));
     } catch (KafkaException | IllegalArgumentException | SecurityException exception) {
       // The exception is not kept as the cause, because its messages may quote secrets.
       String cause = describeWithoutSecrets(exception, properties);

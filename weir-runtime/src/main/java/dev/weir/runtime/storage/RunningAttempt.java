@@ -35,6 +35,8 @@ final class RunningAttempt<T> {
         .name("weir-s3-request")
         .start(
             () -> {
+              // The SDK loads classes by name, and the inherited loader may be that of a job.
+              Thread.currentThread().setContextClassLoader(RunningAttempt.class.getClassLoader());
               running.task.run();
               endedAttempts.add(running);
             });

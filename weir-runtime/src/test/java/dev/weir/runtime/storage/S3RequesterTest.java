@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.weir.runtime.JavaProcesses;
+import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.servers.Polling;
 import dev.weir.state.storage.StoreRefusedException;
 import java.io.IOException;
@@ -96,6 +97,19 @@ class S3RequesterTest {
       assertThatThrownBy(() -> requester.sendRequest("write", createUpload(1)))
           .isExactlyInstanceOf(
               refusal.contains("Code") ? StoreRefusedException.class : IOException.class);
+    }
+  }
+
+  @Test
+  void sendsRequestOfAJobWithTheEnginesContextClassLoader() throws Exception {
+    try (S3Requester requester = createRequester(first, second)) {
+      ClassLoader requestLoader =
+          JobScheduler.callWithClassLoader(
+              ClassLoader.getPlatformClassLoader(),
+              () ->
+                  requester.sendRequest(
+                      "read", _ -> Thread.currentThread().getContextClassLoader()));
+      assertThat(requestLoader).isSameAs(S3Requester.class.getClassLoader());
     }
   }
 
