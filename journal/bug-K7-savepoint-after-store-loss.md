@@ -13,8 +13,7 @@ The leader sends the missing names to the workers. The next snapshot of each tas
 name, and writes its root again (`TableRepair`). Without an intact copy the job halts and names the object. A checkpoint is never aborted, so a
 savepoint that fails the check costs a recovery, and is then taken again.
 
-**Not covered.** Damage inside a table that has its full size, and that nothing reads from the store, stays unknown; finding it takes a read of all
-state, as in `weir state inspect`. A table without a local copy is not rebuilt from rows in memory.
+**Not covered.** Damage that keeps a table's size needed [another fix](bug-damaged-table-in-savepoint.md). A table without a local copy is not rebuilt from rows in memory.
 
 **Cost.** A savepoint, a stop, an upgrade and the first checkpoint after a resume wait for one listing and for one read of each task's root, in
 sequence. That was not measured on a large cluster. Other checkpoints are unchanged.

@@ -4,17 +4,27 @@ import static dev.weir.state.TestTask.createValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.state.snapshot.RunSet;
+import dev.weir.state.snapshot.SnapshotRoot;
+import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.table.Table;
+import dev.weir.state.table.TableReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.Base64;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No snapshot references a table that is known to be missing or damaged. */
 class LostTableTest {
@@ -59,6 +69,42 @@ class LostTableTest {
       TestTask restored = stores.restoreTask();
       restored.selectKey(3);
       assertThat(restored.history().getValue(2)).isEqualTo(createValue(6));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10_000})
+  void verifiesEachPartOfALargeTableWithBoundedReads(int valueCount) throws IOException {
+    try (TestStores stores = new TestStores(null, 256 * MEMORY_BYTES, 0)) {
+      TestTask task = stores.restoreTask();
+      Random random = new Random(1);
+      for (int key = 0; key < valueCount; key++) {
+        byte[] value = new byte[7_000_000 / valueCount];
+        random.nextBytes(value);
+        task.selectKey(key);
+        task.values().getFirst().setValue(Base64.getEncoder().encodeToString(value));
+      }
+      Table table =
+          RunSet.listTables(SnapshotRoot.loadRoot(stores.objects, stores.takeCheckpoint()).runs())
+              .stream()
+              .max(Comparator.comparingInt(Table::getByteCount))
+              .orElseThrow();
+      TableReader reader = TableReader.createUncachedReader(stores.objects);
+      stores.objects.readBytes.set(0);
+      reader.verifyRemoteTable(table);
+      assertThat(stores.objects.readBytes).hasValue(table.getByteCount());
+      assertThat(stores.objects.maxReadLength.get())
+          .isLessThanOrEqualTo(TableReader.MAX_VERIFIED_RANGE_BYTES)
+          .isLessThan(table.getByteCount());
+
+      byte[] bytes = stores.objects.objects.get(table.getObjectName());
+      for (int part = 0; part <= 10; part++) {
+        int offset = table.getLocation().offset() + (table.getByteCount() - 1) * part / 10;
+        bytes[offset] ^= 1;
+        assertThatThrownBy(() -> reader.verifyRemoteTable(table))
+            .isInstanceOf(CorruptObjectException.class);
+        bytes[offset] ^= 1;
+      }
     }
   }
 

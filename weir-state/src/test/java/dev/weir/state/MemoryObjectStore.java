@@ -29,6 +29,7 @@ public final class MemoryObjectStore implements ObjectStore {
   final Set<String> triedNames = ConcurrentHashMap.newKeySet();
   final AtomicLong readCount = new AtomicLong();
   final AtomicLong readBytes = new AtomicLong();
+  final AtomicLong maxReadLength = new AtomicLong();
   final AtomicLong writtenBytes = new AtomicLong();
 
   /** Asked before and after the effect of each put. */
@@ -59,6 +60,7 @@ public final class MemoryObjectStore implements ObjectStore {
     if (offset + length > bytes.length) throw new CorruptObjectException(name, "it is too short");
     readCount.incrementAndGet();
     readBytes.addAndGet(length);
+    maxReadLength.accumulateAndGet(length, Math::max);
     return Arrays.copyOfRange(bytes, (int) offset, (int) offset + length);
   }
 

@@ -1,7 +1,9 @@
 package dev.weir.cli.run;
 
 import dev.weir.cli.console.Failures;
+import dev.weir.cli.job.JobWatcher;
 import dev.weir.runtime.control.ClusterControl;
+import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.RequestException;
 import java.io.IOException;
@@ -9,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +20,10 @@ import java.util.concurrent.TimeoutException;
 /** Stops the job of {@code weir run} with a savepoint on SIGTERM and SIGINT, until it is closed. */
 final class TerminationHook implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A stop reads all state, which extends {@link #STOP_TIMEOUT} at this rate. */
+  private static final long MIN_READ_BYTES_PER_SECOND = 10 << 20;
+
   private static final String SAVEPOINT_FILE_NAME = "termination-savepoint";
 
   private final ClusterControl control;
@@ -78,11 +85,24 @@ final class TerminationHook implements AutoCloseable {
     isClosed = true;
   }
 
+  private long computeTimeoutSeconds()
+      throws ExecutionException, TimeoutException, InterruptedException {
+    ClusterStatus status = control.getStatus().get(STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    long stateByteCount =
+        JobWatcher.findJob(status, jobName).stream()
+            .flatMap(job -> job.checkpoints().stream())
+            .mapToLong(JobStatus.CheckpointStatus::stateByteCount)
+            .max()
+            .orElse(0);
+    return STOP_TIMEOUT.toSeconds() + stateByteCount / MIN_READ_BYTES_PER_SECOND;
+  }
+
   private void stopJob() {
     if (isClosed) return;
     isTerminating = true;
     try {
-      long savepoint = control.stopJob(jobName).get(STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      CompletableFuture<Long> stop = control.stopJob(jobName);
+      long savepoint = stop.get(computeTimeoutSeconds(), TimeUnit.SECONDS);
       Files.writeString(savepointFile, Long.toString(savepoint));
       System.err.printf("Stopped at checkpoint %d. The same command resumes the job.%n", savepoint);
     } catch (ExecutionException | TimeoutException | InterruptedException | IOException failure) {

@@ -1,5 +1,6 @@
 package dev.weir.runtime.checkpoint;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -80,12 +81,32 @@ public record CheckpointLog(
     return new CheckpointLog(nextCheckpoint, saved, remaining, checkpoint, savepoints);
   }
 
-  /** Keeps the saved checkpoint as a savepoint. A savepoint with its number is never replaced. */
-  public CheckpointLog withSavepoint() {
+  /** Returns the savepoint that {@link #withSavepoint()} adds, or that exists in its place. */
+  public CheckpointRef getSavepointCandidate() {
     CheckpointRef latest = findLastCheckpoint().orElse(Objects.requireNonNull(saved));
-    if (findSavepoint(latest.checkpoint()).isPresent()) return this;
-    return new CheckpointLog(
-        nextCheckpoint, saved, unpublished, published, appendRef(savepoints, latest));
+    return findSavepoint(latest.checkpoint()).orElse(latest);
+  }
+
+  /** Keeps the saved checkpoint as a savepoint. */
+  public CheckpointLog withSavepoint() {
+    return withSavepoint(getSavepointCandidate());
+  }
+
+  /** Adds {@code savepoint}. A savepoint with its number is never replaced. */
+  public CheckpointLog withSavepoint(CheckpointRef savepoint) {
+    if (findSavepoint(savepoint.checkpoint()).isPresent()) return this;
+    List<CheckpointRef> sorted =
+        appendRef(savepoints, savepoint).stream()
+            .sorted(Comparator.comparingLong(CheckpointRef::checkpoint))
+            .toList();
+    return new CheckpointLog(nextCheckpoint, saved, unpublished, published, sorted);
+  }
+
+  /** Returns the collector's view, in which {@code retained} count as savepoints. */
+  public CheckpointLog withRetained(List<CheckpointRef> retained) {
+    List<CheckpointRef> all =
+        Stream.concat(savepoints.stream(), retained.stream()).distinct().toList();
+    return new CheckpointLog(nextCheckpoint, saved, unpublished, published, all);
   }
 
   public CheckpointLog withoutSavepoint(long checkpoint) {

@@ -116,14 +116,7 @@ public record JobRecord(
 
   /** Returns {@link #checkpoints}, with the shared savepoints among its savepoints. */
   public CheckpointLog getRetainedCheckpoints() {
-    return new CheckpointLog(
-        checkpoints.nextCheckpoint(),
-        checkpoints.saved(),
-        checkpoints.unpublished(),
-        checkpoints.published(),
-        Stream.concat(checkpoints.savepoints().stream(), shares.stream().map(Share::savepoint))
-            .distinct()
-            .toList());
+    return checkpoints.withRetained(shares.stream().map(Share::savepoint).toList());
   }
 
   /** Adds {@code share}, unless its savepoint has been deleted. */

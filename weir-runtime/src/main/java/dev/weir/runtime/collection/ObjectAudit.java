@@ -12,6 +12,7 @@ import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.store.ReadAhead;
 import dev.weir.state.table.Table;
+import dev.weir.state.table.TableReader;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -29,6 +31,7 @@ import java.util.concurrent.Executor;
  */
 public final class ObjectAudit {
   private static final long MAX_READ_AHEAD_BYTES = 8 << 20;
+  private static final long MAX_TABLE_READ_AHEAD_BYTES = 32 << 20;
 
   private final ObjectStore objects;
   private final Map<String, Map<String, Long>> sizesByPrefix = new HashMap<>();
@@ -50,6 +53,68 @@ public final class ObjectAudit {
   public SortedMap<String, IOException> findLosses(
       List<StateHandle> handles, List<StagedPart> output, Executor readAheadExecutor)
       throws IOException {
+    return findLosses(handles, output, new TreeMap<>(), readAheadExecutor);
+  }
+
+  /**
+   * Is like {@link #findLosses(List, List, Executor)}, and also checks every checksum of each table
+   * that is not in the thread-safe set {@code verifiedTables}. It adds the intact ones to that set.
+   */
+  public SortedMap<String, IOException> findLossesAndDamage(
+      List<StateHandle> handles,
+      List<StagedPart> output,
+      Set<String> verifiedTables,
+      Executor readAheadExecutor)
+      throws IOException {
+    Map<String, Table> tablesByName = new TreeMap<>();
+    SortedMap<String, IOException> losses =
+        findLosses(handles, output, tablesByName, readAheadExecutor);
+    List<Table> tables =
+        tablesByName.values().stream()
+            .filter(table -> !verifiedTables.contains(table.getName()))
+            .filter(table -> !losses.containsKey(table.getObjectName()))
+            .toList();
+    TableReader reader = TableReader.createUncachedReader(objects);
+    ReadAhead<Optional<IOException>> damages =
+        new ReadAhead<>(
+            tables.stream().map(table -> createTableRead(reader, table)).toList(),
+            MAX_TABLE_READ_AHEAD_BYTES,
+            readAheadExecutor);
+    for (Table table : tables) {
+      damages
+          .takeResult()
+          .ifPresentOrElse(
+              damage -> losses.put(table.getObjectName(), damage),
+              () -> verifiedTables.add(table.getName()));
+    }
+    return losses;
+  }
+
+  private static ReadAhead.SizedRead<Optional<IOException>> createTableRead(
+      TableReader reader, Table table) {
+    return new ReadAhead.SizedRead<>(
+        Math.min(table.getByteCount(), TableReader.MAX_VERIFIED_RANGE_BYTES),
+        () -> findDamage(reader, table).isEmpty() ? Optional.empty() : findDamage(reader, table));
+  }
+
+  /** A store gives false answers during faults, so only the result of a second call is a loss. */
+  private static Optional<IOException> findDamage(TableReader reader, Table table)
+      throws IOException {
+    try {
+      reader.verifyRemoteTable(table);
+      return Optional.empty();
+    } catch (ObjectNotFoundException | CorruptObjectException loss) {
+      return Optional.of(loss);
+    }
+  }
+
+  /** Adds the tables of each intact root to {@code tablesByName}. */
+  private SortedMap<String, IOException> findLosses(
+      List<StateHandle> handles,
+      List<StagedPart> output,
+      Map<String, Table> tablesByName,
+      Executor readAheadExecutor)
+      throws IOException {
     SortedMap<String, IOException> losses = new TreeMap<>();
     Map<String, Long> minSizes = new TreeMap<>();
     List<StateHandle> storedHandles =
@@ -61,7 +126,9 @@ public final class ObjectAudit {
             readAheadExecutor);
     for (StateHandle handle : storedHandles) {
       try {
-        addMinSizes(roots.takeResult(), minSizes);
+        SnapshotRoot root = roots.takeResult();
+        addMinSizes(root, minSizes);
+        RunSet.listTables(root.runs()).forEach(table -> tablesByName.put(table.getName(), table));
       } catch (ObjectNotFoundException | CorruptObjectException loss) {
         losses.put(Objects.requireNonNull(handle.rootObject()), loss);
       }

@@ -67,7 +67,8 @@ final class SavepointReferences {
       List<CheckpointRef> current, @Nullable ObjectAudit audit, Set<String> releasedNames)
       throws IOException {
     if (audit == null && current.equals(savepoints)) return;
-    if (!current.containsAll(readSavepoints)) {
+    // A savepoint that was read only in part has added names too.
+    if (!current.containsAll(savepoints)) {
       releasedNames.addAll(names);
       names.clear();
       minSizes.clear();

@@ -15,7 +15,11 @@ public final class Checksums {
 
   public static void checkChecksum(String name, byte[] bytes, int offset, int length, int expected)
       throws CorruptObjectException {
-    int actual = computeChecksum(bytes, offset, length);
+    compareChecksums(name, length, computeChecksum(bytes, offset, length), expected);
+  }
+
+  static void compareChecksums(String name, int length, int actual, int expected)
+      throws CorruptObjectException {
     if (actual != expected) {
       throw new CorruptObjectException(
           name, "CRC32C of %d bytes is %08x, expected %08x".formatted(length, actual, expected));

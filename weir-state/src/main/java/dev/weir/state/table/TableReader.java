@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * file that fails a checksum is deleted, and the read goes to the snapshot store.
  */
 public final class TableReader {
+  /** The most bytes of blocks that {@link #verifyRemoteTable} holds at a time. */
+  public static final int MAX_VERIFIED_RANGE_BYTES = 4 << 20;
+
   private interface RangeSource {
     byte[] getRange(String objectName, long offset, int length) throws IOException;
   }
@@ -164,7 +168,42 @@ public final class TableReader {
 
   /** Reads all of {@code table} from the snapshot store, and checks every checksum. */
   public void verifyRemoteTable(Table table) throws IOException {
-    var _ = readVerifiedRange(table, 0, table.byteCount, bytes -> verifyTable(table, bytes));
+    if (table.byteCount > MAX_VERIFIED_RANGE_BYTES) {
+      verifyInRanges(table);
+    } else {
+      var _ = readVerifiedRange(table, 0, table.byteCount, bytes -> verifyTable(table, bytes));
+    }
+  }
+
+  private void verifyInRanges(Table table) throws IOException {
+    TableIndex index = readRemoteIndex(table);
+    for (int startBlock = 0; startBlock < index.getBlockCount(); ) {
+      int endBlock = startBlock;
+      while (endBlock < index.getBlockCount()
+          && index.getBlockEnd(endBlock) - index.getBlockStart(startBlock)
+              <= MAX_VERIFIED_RANGE_BYTES) endBlock++;
+      if (endBlock > startBlock) {
+        var _ = readRemoteBlocks(table, index, startBlock, endBlock);
+      } else if (index.getSections().isEmpty()) {
+        verifyLargeBlock(table, index, endBlock++);
+      } else {
+        verifyInRanges(index.getSections().get(endBlock++));
+      }
+      startBlock = endBlock;
+    }
+  }
+
+  private void verifyLargeBlock(Table table, TableIndex index, int block) throws IOException {
+    int start = table.startOffset + index.getBlockStart(block);
+    int length = index.getBlockEnd(block) - index.getBlockStart(block);
+    CRC32C checksum = new CRC32C();
+    for (int offset = 0; offset < length; offset += MAX_VERIFIED_RANGE_BYTES) {
+      checksum.update(
+          readRemoteRange(
+              table, start + offset, Math.min(MAX_VERIFIED_RANGE_BYTES, length - offset)));
+    }
+    Checksums.compareChecksums(
+        table.name, length, (int) checksum.getValue(), index.getChecksum(block));
   }
 
   /** Returns all of {@code table}, or null if there is no intact local copy. */

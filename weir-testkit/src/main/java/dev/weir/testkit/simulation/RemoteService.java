@@ -29,6 +29,7 @@ public final class RemoteService {
   private final Map<String, Long> outageEndNanosByNode = new HashMap<>();
   private final Set<String> nodesWithoutWrites = new HashSet<>();
   private Consumer<String> callObserver = _ -> {};
+  private final Map<String, Long> readDelayNanosByNode = new HashMap<>();
   private double faultProbability;
   private long freezeEndNanos;
   private long slowdownEndNanos;
@@ -74,6 +75,16 @@ public final class RemoteService {
     if (!nodesWithoutWrites.contains(loop.getCurrentProcess().getNodeName())) return;
     loop.sleepFor(Duration.ofMinutes(1).toNanos());
     throw new IOException("Simulated timeout of an upload");
+  }
+
+  /** Delays each of the node's reads of a range. Its other requests are unaffected. */
+  public void setReadDelay(String nodeName, Duration delay) {
+    readDelayNanosByNode.put(nodeName, delay.toNanos());
+  }
+
+  void delayRead() {
+    Long delayNanos = readDelayNanosByNode.get(loop.getCurrentProcess().getNodeName());
+    if (delayNanos != null) loop.sleepFor(delayNanos);
   }
 
   /** Makes the server keep its connections, and answer nothing until {@code durationNanos} end. */

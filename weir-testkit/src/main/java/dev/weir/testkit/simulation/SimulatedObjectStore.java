@@ -39,6 +39,7 @@ record SimulatedObjectStore(RemoteService service, MemoryObjectStore content)
 
   @Override
   public byte[] getRange(String name, long offset, int length) throws IOException {
+    service.delayRead();
     return readBytes(name, () -> content.getRange(name, offset, length));
   }
 

@@ -120,7 +120,9 @@ final class ContinuationTest {
                   run.submitJob(
                       JOB_NAME,
                       Map.of("output", "new"),
-                      new SavepointOrigin(jobId, savepoint, false, ignoresOldOutput));
+                      new SavepointOrigin(jobId, savepoint, false, ignoresOldOutput),
+                      // The job waits, so no checkpoint replaces its restore point.
+                      /* minWorkerCount= */ 2);
 
           if (ignoresOldOutput) {
             assertThatThrownBy(submission::run).hasMessageContaining(published.manifestObject());

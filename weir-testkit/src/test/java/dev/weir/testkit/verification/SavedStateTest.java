@@ -10,6 +10,9 @@ import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.JobSubmission;
+import dev.weir.state.Snapshots;
+import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.RunSet;
 import dev.weir.state.snapshot.SnapshotRoot;
 import dev.weir.state.storage.ObjectInfo;
@@ -27,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A savepoint never changes, and is confirmed only if the snapshot store has all its objects. */
+/** A savepoint never changes, and is confirmed only if all its objects are intact in the store. */
 final class SavedStateTest {
   private static final long DISK_BYTES = 16 << 20;
 
@@ -120,6 +123,109 @@ final class SavedStateTest {
           assertThatThrownBy(run::stopJob).hasMessageContaining(name);
           assertThat(run.readRecord().checkpoints().savepoints()).isEmpty();
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"savepoint", "stop", "upgrade"})
+  void repairsUnreadDamagedTableBeforeASavepointIsConfirmed(String request) {
+    runScript(
+        DISK_BYTES,
+        objects -> {
+          damageLargestTable(objects);
+          long epoch = run.readRecord().epoch();
+          sendSavepointRequest(request);
+
+          assertSavepointIntact(objects);
+          if (!request.equals("upgrade")) assertThat(run.readRecord().epoch()).isEqualTo(epoch);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"savepoint", "stop", "upgrade", "cancel and stop"})
+  void refusesSavepointIfUnreadDamagedTableHasNoLocalCopy(String request) {
+    runScript(
+        0,
+        objects -> {
+          String name = damageLargestTable(objects);
+
+          assertThatThrownBy(() -> sendSavepointRequest(request))
+              .hasMessageContainingAll(name, "is damaged");
+          assertThat(run.readRecord().checkpoints().savepoints()).isEmpty();
+        });
+  }
+
+  @Test
+  void stopReadsTheTablesThatItsFirstPassHasLeft() {
+    runScript(
+        DISK_BYTES,
+        objects -> {
+          long epoch = run.readRecord().epoch();
+          damageLargestTable(objects);
+          String manifest = run.readRecord().checkpoints().saved().manifestObject();
+          run.cluster.getStoredObjects().invertContent(getJobPrefix() + manifest);
+          run.stopJob();
+
+          assertSavepointIntact(objects);
+          assertThat(run.readRecord().epoch()).isGreaterThan(epoch);
+        });
+  }
+
+  @Test
+  void publishesWhileASavepointIsVerified() {
+    runScript(
+        DISK_BYTES,
+        objects -> {
+          run.addNumbers(KEY_COUNT, 10 * KEY_COUNT, Duration.ofMinutes(2));
+          run.waitForStatus(status -> status.consumedOffsetCount() > 2 * KEY_COUNT);
+          run.cluster.getService("objects").setReadDelay("coordinator0", Duration.ofSeconds(10));
+          long savepoint = run.createSavepoint();
+
+          assertThat(run.readRecord().checkpoints().getPublishedNumber())
+              .isGreaterThan(savepoint + 15);
+          assertSavepointIntact(objects);
+        });
+  }
+
+  private void sendSavepointRequest(String request) {
+    if (request.startsWith("cancel")) {
+      run.waitForStatus(status -> status.publishedCheckpoint() == status.latestCheckpoint());
+      run.cancelJob();
+    }
+    switch (request) {
+      case "savepoint" -> run.createSavepoint();
+      case "upgrade" -> {
+        JobSubmission current = run.sendRequest(control -> control.getSubmission(JOB_NAME));
+        JobSubmission next =
+            new JobSubmission(
+                JOB_NAME, current.definition(), current.settings().withParallelism(2), true, null);
+        run.sendRequest(control -> control.upgradeJob(next).thenApply(_ -> true));
+      }
+      default -> run.stopJob();
+    }
+  }
+
+  private String damageLargestTable(ObjectStore objects) {
+    Table table = findLargestTable(objects);
+    run.cluster
+        .getStoredObjects()
+        .invertRange(
+            getJobPrefix() + table.getObjectName(),
+            table.getLocation().offset() + table.getByteCount() / 2,
+            1);
+    return table.getObjectName();
+  }
+
+  private void assertSavepointIntact(ObjectStore objects) {
+    List<CheckpointRef> savepoints = run.readRecord().checkpoints().savepoints();
+    assertThat(savepoints).hasSize(1);
+    try {
+      CheckpointManifest manifest =
+          CheckpointManifest.FORMAT.readDocument(objects, savepoints.getFirst().manifestObject());
+      for (StateHandle handle : manifest.streamHandles().toList())
+        assertThat(Snapshots.verifySnapshot(objects, handle)).isNotEmpty();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   @Test

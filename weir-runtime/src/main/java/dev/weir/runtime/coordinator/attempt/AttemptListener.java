@@ -6,6 +6,7 @@ import dev.weir.runtime.collection.SavedChanges;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.Failure;
 import java.util.Optional;
+import java.util.Set;
 
 /** The job's side of an attempt. */
 public interface AttemptListener {
@@ -16,8 +17,11 @@ public interface AttemptListener {
   JobRecord completeSave(
       JobRecord saved, CheckpointManifest manifest, Optional<String> haltMessage);
 
-  /** Returns whether {@code checkpoint}, which is triggered, will be kept as a savepoint. */
+  /** Returns whether {@code checkpoint}, which is triggered, becomes a savepoint by its save. */
   boolean isSavepoint(long checkpoint);
+
+  /** Returns the thread-safe set of the tables that were found intact for that savepoint. */
+  Set<String> getVerifiedTables();
 
   /**
    * Returns whether no checkpoint has been saved since an operator submitted or resumed the job.

@@ -1,6 +1,7 @@
 package dev.weir.runtime.coordinator.attempt;
 
 import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.collection.GarbageFinder;
 import dev.weir.runtime.collection.ObjectAudit;
@@ -35,6 +36,7 @@ public final class GarbageCollector {
   private final GarbageFinder finder;
   private final SweepSchedule sweeps = new SweepSchedule();
   private final List<SavedChanges> unappliedChanges = new ArrayList<>();
+  private final List<CheckpointRef> retainedCheckpoints = new ArrayList<>();
   private CheckpointLog collectedLog = CheckpointLog.EMPTY;
   private boolean wasActive;
   private boolean needsSweep;
@@ -54,11 +56,25 @@ public final class GarbageCollector {
   }
 
   /**
+   * Treats {@code checkpoint}, which the record still has, as a savepoint until {@link
+   * #releaseCheckpoint}. A later term does not, but it also fences this term's next write.
+   */
+  public void retainCheckpoint(CheckpointRef checkpoint) {
+    retainedCheckpoints.add(checkpoint);
+  }
+
+  public void releaseCheckpoint(CheckpointRef checkpoint) {
+    retainedCheckpoints.remove(checkpoint);
+  }
+
+  /**
    * Starts a collection if a checkpoint was published or a savepoint deleted since the last one, or
    * if a sweep is due. A job that ends is swept once.
    */
   public void collectIfDue() {
-    JobRecord record = job.getRecord();
+    JobRecord record =
+        job.getRecord()
+            .withCheckpoints(job.getRecord().checkpoints().withRetained(retainedCheckpoints));
     CheckpointLog log = record.getRetainedCheckpoints();
     if (isRunning || log.published() == null) return;
     boolean hasChanged =

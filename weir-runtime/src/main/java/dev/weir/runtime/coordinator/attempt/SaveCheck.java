@@ -6,17 +6,19 @@ import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.protocol.Failure;
+import dev.weir.state.StateHandle;
 import dev.weir.state.storage.CorruptObjectException;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.Executor;
 
 /**
- * Checks that the objects of a savepoint exist before it is saved, and likewise those of the first
- * checkpoint after a submission. Workers may have read only local copies. Runs in the attempt's
- * event loop.
+ * Checks that the objects of the savepoint of a stop or upgrade are intact before it is saved, and
+ * that those of the first checkpoint after a submission exist. Workers may have read only local
+ * copies. Runs in the attempt's event loop.
  *
  * <p>A loss ends the attempt. The first snapshots of the next one upload the lost tables again, or
  * halt the job.
@@ -35,9 +37,11 @@ record SaveCheck(JobContext job, EventLoop loop, Retrier retrier, AttemptListene
       continuation.run();
       return;
     }
+    Set<String> verifiedTables = listener.getVerifiedTables();
     loop.runBlocking(
         () ->
-            retrier.callUntilSuccess(ACTION, () -> findLosses(saved, next, isResumed, isSavepoint)),
+            retrier.callUntilSuccess(
+                ACTION, () -> findLosses(saved, next, isResumed, isSavepoint, verifiedTables)),
         losses -> {
           if (losses.isEmpty()) {
             continuation.run();
@@ -51,7 +55,11 @@ record SaveCheck(JobContext job, EventLoop loop, Retrier retrier, AttemptListene
   }
 
   private SortedMap<String, IOException> findLosses(
-      CheckpointManifest saved, CheckpointManifest next, boolean isResumed, boolean isSavepoint)
+      CheckpointManifest saved,
+      CheckpointManifest next,
+      boolean isResumed,
+      boolean isSavepoint,
+      Set<String> verifiedTables)
       throws IOException {
     Executor executor = job.leader().platform().scheduler().getReadAheadExecutor();
     ObjectAudit audit = new ObjectAudit(job.objects());
@@ -62,8 +70,9 @@ record SaveCheck(JobContext job, EventLoop loop, Retrier retrier, AttemptListene
     for (IOException loss : savedLosses.values()) {
       if (loss instanceof CorruptObjectException) throw loss;
     }
-    return isSavepoint || !savedLosses.isEmpty()
-        ? audit.findLosses(next.streamHandles().toList(), next.output(), executor)
-        : savedLosses;
+    List<StateHandle> handles = next.streamHandles().toList();
+    if (isSavepoint)
+      return audit.findLossesAndDamage(handles, next.output(), verifiedTables, executor);
+    return savedLosses.isEmpty() ? savedLosses : audit.findLosses(handles, next.output(), executor);
   }
 }

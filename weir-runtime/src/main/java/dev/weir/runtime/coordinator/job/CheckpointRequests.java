@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 final class CheckpointRequests {
   /** What a request does with its checkpoint. */
   public enum Kind {
+    /** The caller verifies the saved checkpoint, and only then keeps it as a savepoint. */
     SAVEPOINT,
     STOP,
     RESTART,
@@ -20,7 +21,7 @@ final class CheckpointRequests {
     HANDOVER;
 
     boolean takesSavepoint() {
-      return this == SAVEPOINT || this == STOP || this == UPGRADE;
+      return this == STOP || this == UPGRADE;
     }
   }
 

@@ -85,6 +85,7 @@ public final class JobController implements AttemptListener {
   private final RestartPolicy restarts = new RestartPolicy();
   private final CheckpointRequests requests = new CheckpointRequests();
   private final GarbageCollector collector;
+  private final SavepointVerifier verifier;
   private final WorkerSupervisor supervisor;
   private final JobMonitor monitor;
   private Phase phase;
@@ -114,6 +115,7 @@ public final class JobController implements AttemptListener {
             new JobHistory(store.getRecord().name(), leader));
     placements = new PlacementPolicy(job, taskCounter);
     collector = new GarbageCollector(job);
+    verifier = new SavepointVerifier(job, collector);
     monitor = new JobMonitor(job);
     supervisor = new WorkerSupervisor(job, monitor);
     phase = leader.settings().resumesJobs() ? new Waiting() : new Suspended();
@@ -121,6 +123,10 @@ public final class JobController implements AttemptListener {
 
   public GarbageCollector getCollector() {
     return collector;
+  }
+
+  SavepointVerifier getVerifier() {
+    return verifier;
   }
 
   public JobContext getContext() {
@@ -453,6 +459,11 @@ public final class JobController implements AttemptListener {
   @Override
   public boolean isSavepoint(long checkpoint) {
     return requests.awaitsSavepoint(checkpoint);
+  }
+
+  @Override
+  public Set<String> getVerifiedTables() {
+    return verifier.getPreverifiedTables();
   }
 
   @Override

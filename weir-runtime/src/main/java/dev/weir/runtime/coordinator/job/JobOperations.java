@@ -1,6 +1,5 @@
 package dev.weir.runtime.coordinator.job;
 
-import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.collection.ObjectAudit;
@@ -17,12 +16,13 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record JobOperations(JobController controller) {
   private static final int MAX_SAVEPOINT_COUNT = 100;
+
+  /** Allows one checkpoint to store lost roots again, one to store tables, and false reports. */
+  private static final int MAX_SAVEPOINT_ATTEMPT_COUNT = 5;
 
   public CompletableFuture<Void> submitJob(
       JobSubmission submission, Command.@Nullable Origin origin) {
@@ -140,29 +143,32 @@ public record JobOperations(JobController controller) {
     return createSavepoint(stopsJob, null);
   }
 
-  /** The objects of {@code verified} are known to exist. The job may change during that check. */
+  /**
+   * The objects of {@code verified} are known to be intact. The job may change during that check.
+   */
   private CompletableFuture<Long> createSavepoint(
       boolean stopsJob, @Nullable CheckpointRef verified) {
-    if (getRecord().checkpoints().savepoints().size() >= MAX_SAVEPOINT_COUNT && !stopsJob) {
-      throw refuseRequest(
-          "The job has %d savepoints, which is the limit; delete one first"
-              .formatted(MAX_SAVEPOINT_COUNT));
-    }
-    RecordLimit.checkRequest(getRecord());
+    checkSavepointLimits(stopsJob);
     if (controller.isActive())
-      return controller.requestCheckpoint(stopsJob ? Kind.STOP : Kind.SAVEPOINT, "");
+      return stopsJob ? stopActiveJob() : takeSavepoint(ConcurrentHashMap.newKeySet(), 1);
     if (controller.getPreparation().isPresent()
         || getJob().store().hasPendingChanges()
         || !getRecord().checkpoints().unpublished().isEmpty()) {
       throw refuseRequest(
           "The job has unpublished output or is starting; let it run before taking a savepoint");
     }
-    long checkpoint = Objects.requireNonNull(getRecord().checkpoints().saved()).checkpoint();
-    CheckpointRef savepoint =
-        getRecord().checkpoints().withSavepoint().findSavepoint(checkpoint).orElseThrow();
+    CheckpointRef savepoint = getRecord().checkpoints().getSavepointCandidate();
+    long checkpoint = savepoint.checkpoint();
     if (!savepoint.equals(verified)) {
-      return runBlocking(() -> verifyObjects(savepoint))
-          .thenCompose(_ -> createSavepoint(stopsJob, savepoint));
+      return controller
+          .getVerifier()
+          .verifyCheckpoint(
+              savepoint,
+              ConcurrentHashMap.newKeySet(),
+              losses -> {
+                checkNoLoss(losses);
+                return createSavepoint(stopsJob, savepoint);
+              });
     }
     return updateRecord(
             record ->
@@ -175,17 +181,59 @@ public record JobOperations(JobController controller) {
         .thenApply(_ -> checkpoint);
   }
 
-  private boolean verifyObjects(CheckpointRef ref) throws IOException {
-    CheckpointManifest manifest =
-        CheckpointManifest.FORMAT.readDocument(getObjects(), ref.manifestObject());
-    SortedMap<String, IOException> losses =
-        new ObjectAudit(getObjects())
-            .findLosses(
-                manifest.streamHandles().toList(),
-                List.of(),
-                getScheduler().getReadAheadExecutor());
-    if (!losses.isEmpty()) throw losses.firstEntry().getValue();
-    return true;
+  private void checkSavepointLimits(boolean stopsJob) {
+    if (getRecord().checkpoints().savepoints().size() >= MAX_SAVEPOINT_COUNT && !stopsJob) {
+      throw refuseRequest(
+          "The job has %d savepoints, which is the limit; delete one first"
+              .formatted(MAX_SAVEPOINT_COUNT));
+    }
+    RecordLimit.checkRequest(getRecord());
+  }
+
+  private CompletableFuture<Long> stopActiveJob() {
+    return controller
+        .getVerifier()
+        .preverifyTables()
+        .thenCompose(
+            _ ->
+                controller.isActive()
+                    ? controller.requestCheckpoint(Kind.STOP, "")
+                    : createSavepoint(true));
+  }
+
+  /** Keeps a new checkpoint once it is verified. After a loss, the next one has the repairs. */
+  private CompletableFuture<Long> takeSavepoint(Set<String> verifiedTables, int attemptCount) {
+    return controller
+        .requestCheckpoint(Kind.SAVEPOINT, "")
+        .thenCompose(
+            _ -> {
+              CheckpointRef savepoint = getRecord().checkpoints().getSavepointCandidate();
+              return controller
+                  .getVerifier()
+                  .verifyCheckpoint(
+                      savepoint,
+                      verifiedTables,
+                      losses -> {
+                        if (!losses.isEmpty()
+                            && controller.isActive()
+                            && attemptCount < MAX_SAVEPOINT_ATTEMPT_COUNT)
+                          return takeSavepoint(verifiedTables, attemptCount + 1);
+                        checkNoLoss(losses);
+                        return addSavepoint(savepoint);
+                      });
+            });
+  }
+
+  private CompletableFuture<Long> addSavepoint(CheckpointRef savepoint) {
+    checkSavepointLimits(false);
+    return updateRecord(
+            record -> record.withCheckpoints(record.checkpoints().withSavepoint(savepoint)))
+        .thenApply(_ -> savepoint.checkpoint());
+  }
+
+  private static void checkNoLoss(SortedMap<String, IOException> losses) {
+    if (!losses.isEmpty())
+      throw SavepointVerifier.createStoreRefusal(losses.firstEntry().getValue());
   }
 
   public CompletableFuture<Void> deleteSavepoint(long checkpoint) {
@@ -272,9 +320,7 @@ public record JobOperations(JobController controller) {
         .runBlocking(
             action,
             result::complete,
-            failure ->
-                result.completeExceptionally(
-                    refuseRequest("Cannot use the snapshot store: " + failure.getMessage())));
+            failure -> result.completeExceptionally(SavepointVerifier.createStoreRefusal(failure)));
     return result;
   }
 

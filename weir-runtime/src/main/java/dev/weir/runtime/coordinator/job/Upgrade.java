@@ -65,7 +65,9 @@ final class Upgrade {
       step = Step.SAVING;
       var _ =
           controller
-              .requestCheckpoint(Kind.UPGRADE, "")
+              .getVerifier()
+              .preverifyTables()
+              .thenCompose(_ -> takeSavepoint())
               .thenCompose(_ -> switchConfiguration())
               .whenComplete(
                   (_, failure) -> {
@@ -80,6 +82,10 @@ final class Upgrade {
         new Command.LoadJob(job.getRecord().id(), configuration.definitionObject());
     return attempt.getWorkers().stream()
         .allMatch(worker -> job.leader().workers().isPreloaded(worker, load));
+  }
+
+  private CompletableFuture<?> takeSavepoint() {
+    return result.isDone() ? result : controller.requestCheckpoint(Kind.UPGRADE, "");
   }
 
   private CompletableFuture<Void> switchConfiguration() {
