@@ -16,8 +16,7 @@ deleted.
 **Considered.** An owner object for each term does not show an original that stays in its term. The check for later manifests cannot apply to a
 running job: the winner of two copies that write one output also sees the loser's manifests.
 
-**Not covered.** While the original has saved nothing since the copy, a copy on another machine looks like a move, and takes the job over. A copy of a
-*running* job on another machine, with the same S3 store and a copy of the output under the same name, is not detected.
+**Not covered.** A copy that starts before the original has saved again [needs another check](bug-copy-on-another-machine.md).
 
 **Cost.** `cluster.json` has version 2. A resume lists the job's objects once.
 

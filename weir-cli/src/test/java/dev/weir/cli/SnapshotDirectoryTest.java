@@ -98,6 +98,9 @@ class SnapshotDirectoryTest extends ProcessTest {
     copyDirectory("original", "cluster");
     weir.tryCommand("cluster start --directory cluster").assertFailure(3, "is a copy of");
 
+    Files.delete(directory.resolve("cluster/zookeeper/identity"));
+    weir.tryCommand("cluster start --directory cluster").assertFailure(3, "move it away");
+
     Files.move(directory.resolve("original"), directory.resolve("removed"));
     weir.runCommand("cluster start --directory cluster");
     Files.move(directory.resolve("store"), directory.resolve("unmounted"));
@@ -113,6 +116,23 @@ class SnapshotDirectoryTest extends ProcessTest {
                 + zookeeper);
     assertThat(refusal.exitCode()).as(refusal.error()).isEqualTo(5);
     assertThat(directory.resolve("store")).doesNotExist();
+  }
+
+  @Test
+  void refusesCopyAtThePathOfAnUnreachableOriginal() throws Exception {
+    weir.runCommand("cluster start --directory cluster --workers 1 --snapshots store");
+    weir.runCommand("cluster stop --directory cluster");
+    Files.move(directory.resolve("cluster"), directory.resolve("original"));
+    copyDirectory("original", "cluster");
+    weir.tryCommand("cluster start --directory cluster")
+        .assertFailure(3, "is a copy of", "zookeeper/identity");
+
+    Files.move(directory.resolve("cluster"), directory.resolve("copy"));
+    try {
+      weir.runCommand("cluster start --directory original");
+    } finally {
+      weir.runCommand("cluster stop --directory original");
+    }
   }
 
   @Test

@@ -92,7 +92,9 @@ public final class ClusterCommand {
             ExitCode.REFUSED, directory.root() + " holds the state of weir run, not a cluster");
       }
       try (PidFile _ = PidFile.acquireFile(directory.getStartLockFile(), directory.root())) {
+        MetadataIdentity.checkNotCopied(directory);
         ClusterSettings settings = resolveSettings(directory);
+        MetadataIdentity.recordIdentity(directory, settings);
         ClusterStatus status = new LocalCluster(directory).startCluster(settings, faultTrigger);
         System.out.printf(
             "The cluster is ready. Coordinators: %d. Workers: %d. Logs: %s%n",
