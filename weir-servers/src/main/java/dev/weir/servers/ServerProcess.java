@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * this JVM holds open, and sends SIGKILL when the pipe closes.
  */
 public final class ServerProcess implements AutoCloseable {
+  private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -181,9 +183,22 @@ public final class ServerProcess implements AutoCloseable {
     process = null;
   }
 
-  /** Sends SIGSTOP: connections stay open and nothing answers. */
+  /** Sends SIGSTOP, and waits for its delivery: connections stay open and nothing answers. */
   public void pause() {
-    sendSignal("STOP");
+    for (ProcessHandle handle : sendSignal("STOP")) {
+      long deadline = System.nanoTime() + PAUSE_TIMEOUT.toNanos();
+      while (isSchedulable(handle) && System.nanoTime() < deadline)
+        LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  private static boolean isSchedulable(ProcessHandle handle) {
+    try {
+      return Files.readAllLines(Path.of("/proc", Long.toString(handle.pid()), "status")).stream()
+          .anyMatch(line -> line.matches("State:\\s+[RSD] .*"));
+    } catch (IOException _) {
+      return false; // The process has ended.
+    }
   }
 
   /** Sends SIGCONT. */
@@ -233,14 +248,15 @@ public final class ServerProcess implements AutoCloseable {
   }
 
   /** Sends a signal to the process, then to its descendants, which may have ended meanwhile. */
-  private synchronized void sendSignal(String signal) {
+  private synchronized List<ProcessHandle> sendSignal(String signal) {
     ProcessHandle root = getRunningProcess().toHandle();
     List<String> arguments = new ArrayList<>(List.of("/bin/sh", "-c", "kill \"$@\"", "kill"));
     arguments.add("-" + signal);
-    Stream.concat(Stream.of(root), root.descendants())
-        .forEach(handle -> arguments.add(Long.toString(handle.pid())));
+    List<ProcessHandle> handles = Stream.concat(Stream.of(root), root.descendants()).toList();
+    handles.forEach(handle -> arguments.add(Long.toString(handle.pid())));
     try {
       new ProcessBuilder(arguments).start().onExit().join();
+      return handles;
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot send SIG" + signal + " to pid=" + root.pid(), e);
     }

@@ -44,6 +44,8 @@ final class CsvFile<T> extends TextFile<T> {
     LineReader lines = new LineReader(source, textPosition);
     CsvHeader header = CsvHeader.readHeader(fileName, lines, format.getFieldNames());
     CsvFile<T> file = new CsvFile<>(fileName, format, header, lines);
+    if (file.mayLackQuoting() && header.isReadableWithoutQuoting(lines, format.getFieldNames()))
+      throw file.createQuotingException(lines);
     long titleEndPosition = lines.getLinePosition();
     lines.seekTo(textPosition);
     file.checkTitleLines(lines, titleEndPosition);
@@ -123,14 +125,17 @@ final class CsvFile<T> extends TextFile<T> {
       lines.joinQuotedLines(scanner);
       hasLineBreak = scanner.hasLineBreak() && scanner.isWellFormed();
       if (!hasLineBreak) throw exception;
-      if (mayLackQuoting() && scanner.isReadableWithoutQuoting()) {
-        throw new ConfigurationException(
-            ("%s: the lines from byte %d to byte %d are one record if quotes enclose cells, and several if quotes are text."
-                    + " Save the file with commas and RFC 4180 quoting, and start a new job.")
-                .formatted(fileName, lines.getLinePosition(), lines.getNextPosition()));
-      }
+      if (mayLackQuoting() && scanner.isReadableWithoutQuoting())
+        throw createQuotingException(lines);
       return splitLine(lines);
     }
+  }
+
+  private ConfigurationException createQuotingException(LineReader lines) {
+    return new ConfigurationException(
+        ("%s: the lines from byte %d to byte %d are one record if quotes enclose cells, and several if quotes are text."
+                + " Save the file with commas and RFC 4180 quoting, and start a new job.")
+            .formatted(fileName, lines.getLinePosition(), lines.getNextPosition()));
   }
 
   /** A header of one column shows no separator, so only the file's name tells it. */
@@ -188,20 +193,27 @@ final class CsvFile<T> extends TextFile<T> {
   }
 
   /**
-   * Lines above the header are skipped, so none may be a valid record, or follow an incomplete
+   * Lines above the header are skipped, so none may be a valid record, or a row of an incomplete
    * header.
    */
   private void checkTitleLines(LineReader lines, long endPosition) throws IOException {
-    String partialHeader = null;
+    CsvHeader partialHeader = null;
+    String partialHeaderLine = "";
     while (skipBlankLines(lines, header.separator()) && lines.getLinePosition() < endPosition) {
-      if (partialHeader != null) {
+      if (partialHeader != null && partialHeader.mayHaveRow(lines)) {
         throw new ConfigurationException(
             "%s: the CSV header %s lacks one of the columns %s, and only a later header has them all. Add the column, or remove the lines above the later header."
                 .formatted(
-                    fileName, TextFields.quoteText(partialHeader), String.join(", ", fieldNames)));
+                    fileName,
+                    TextFields.quoteText(partialHeaderLine),
+                    String.join(", ", fieldNames)));
       }
       String line = lines.getLineText();
-      if (CsvHeader.isPartialHeader(lines, fieldNames)) partialHeader = line;
+      CsvHeader candidate = CsvHeader.findPartialHeader(lines, fieldNames);
+      if (candidate != null) {
+        partialHeader = candidate;
+        partialHeaderLine = line;
+      }
       if (!isValidRecord(lines)) continue;
       if (CsvHeader.isSeparatorLine(line)) continue;
       throw new ConfigurationException(

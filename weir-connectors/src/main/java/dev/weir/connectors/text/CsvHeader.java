@@ -91,27 +91,57 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
                 String.join(", ", fieldNames)));
   }
 
-  /**
-   * Returns whether the current record has several cells, which name at least half of the fields.
-   */
-  static boolean isPartialHeader(LineReader lines, List<String> fieldNames) throws IOException {
+  /** Returns the current record, if it has several cells that name at least half of the fields. */
+  static @Nullable CsvHeader findPartialHeader(LineReader lines, List<String> fieldNames)
+      throws IOException {
     for (int index = 0; index < SEPARATORS.length(); index++) {
       char separator = SEPARATORS.charAt(index);
-      try {
-        lines.joinQuotedLines(CsvQuoteScanner.createHeaderScanner(separator));
-        List<String> cells = new CsvSplitter(separator).splitLine(lines.getLineText());
-        int missingCount =
-            matchCells(cells, separator, fieldNames).findMissingNames(fieldNames).size();
-        if (2 * missingCount <= fieldNames.size()
-            && cells.stream().filter(cell -> !cell.isBlank()).count() > 1) return true;
-      } catch (CsvParseException _) {
-        // The line has another separator.
-      } finally {
-        lines.seekTo(lines.getLinePosition());
-        lines.readLine();
-      }
+      List<String> cells = peekCells(lines, separator);
+      CsvHeader header = matchCells(cells, separator, fieldNames);
+      if (2 * header.findMissingNames(fieldNames).size() <= fieldNames.size()
+          && cells.stream().filter(cell -> !cell.isBlank()).count() > 1) return header;
     }
-    return false;
+    return null;
+  }
+
+  /** Returns whether the current record has a cell for each field that this header names. */
+  boolean mayHaveRow(LineReader lines) throws IOException {
+    int cellCount = peekCells(lines, separator).size();
+    return cellCount == 0
+        || cellCount >= Math.max(2, fieldIndexes.stream().filter(index -> index >= 0).count());
+  }
+
+  /**
+   * Returns whether the current record, which is this header, is a header above rows if quotes are
+   * text.
+   */
+  boolean isReadableWithoutQuoting(LineReader lines, List<String> fieldNames) {
+    List<List<String>> rows =
+        lines
+            .getLineText()
+            .lines()
+            .map(line -> List.of(line.split(Pattern.quote(String.valueOf(separator)), -1)))
+            .toList();
+    return rows.size() > 1
+        && rows.getFirst().size() == rows.getLast().size()
+        && matchCells(rows.getFirst(), separator, fieldNames)
+            .findMissingNames(fieldNames)
+            .isEmpty();
+  }
+
+  /**
+   * Returns the cells of the record that starts at the current line, or none if it is malformed.
+   */
+  private static List<String> peekCells(LineReader lines, char separator) throws IOException {
+    try {
+      lines.joinQuotedLines(CsvQuoteScanner.createHeaderScanner(separator));
+      return new CsvSplitter(separator).splitLine(lines.getLineText());
+    } catch (CsvParseException _) {
+      return List.of();
+    } finally {
+      lines.seekTo(lines.getLinePosition());
+      lines.readLine();
+    }
   }
 
   /** Returns whether {@code line} declares the separator, as {@code sep=;} does. */

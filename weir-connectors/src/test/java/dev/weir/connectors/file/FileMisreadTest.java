@@ -84,6 +84,21 @@ class FileMisreadTest {
   }
 
   @Test
+  void skipsCommentsThatListTheColumns() throws IOException {
+    writeFile(directory.resolve("a.csv"), "# columns: id, amount\n# January\nid,amount\n2,3\n");
+    assertThat(readPartitions(directory).getFirst()).containsExactly("0:2/3");
+  }
+
+  @Test
+  void refusesHeaderQuoteThatCouldMergeRows() throws IOException {
+    String merged = "key\tvalue\t\"note\n1\t2\tpipe 12\"\n3\t4\tx\n";
+    assertThatThrownBy(() -> readRecords(Entry.class, "a.tsv", merged))
+        .hasMessageContaining("from byte 0 to byte 29 are one record if quotes enclose cells");
+    assertThat(readRecords(Entry.class, "b.tsv", "key\t\"a\nb\"\tvalue\n1\tx\t2\n"))
+        .containsExactly(new Entry("1", "2"));
+  }
+
+  @Test
   void refusesRowsBelowIncompleteHeaderWithLineBreak() throws IOException {
     writeFile(directory.resolve("a.csv"), "id,\"a\nb\"\n1,x\nid,note,amount\n2,x,3\n");
     assertRefused(directory, List.of(), "lacks one of the columns");
