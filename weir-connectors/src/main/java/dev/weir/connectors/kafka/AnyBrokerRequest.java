@@ -41,7 +41,7 @@ public final class AnyBrokerRequest<R extends AbstractResponse> {
   /**
    * Returns the first response, or null if the network must be polled further.
    *
-   * @throws IOException if every broker has failed or the timeout has passed
+   * @throws IOException if every broker has failed, or has made no progress within the timeout
    */
   public @Nullable R pollResponse() throws IOException {
     List<String> failures = new ArrayList<>();
@@ -57,16 +57,14 @@ public final class AnyBrokerRequest<R extends AbstractResponse> {
       }
     }
     long nowMillis = MonotonicTime.INSTANCE.milliseconds();
-    if (failures.size() == brokers.size() || nowMillis >= deadlineMillis) {
-      if (failures.size() < attempts.size()) {
-        failures.add("the request timed out");
-      }
+    boolean canTryMore = attempts.size() < brokers.size() && nowMillis < deadlineMillis;
+    // An attempt outlasts the deadline only while it makes progress.
+    if (!canTryMore && failures.size() == attempts.size()) {
       throw new IOException(
           "Cannot reach Kafka at %s: %s; check the address and --kafka-config"
               .formatted(client.getLocation(), String.join(", ", failures)));
     }
-    if (attempts.size() < brokers.size()
-        && (failures.size() == attempts.size() || nowMillis >= nextAttemptMillis)) {
+    if (canTryMore && (failures.size() == attempts.size() || nowMillis >= nextAttemptMillis)) {
       Duration timeout = Duration.ofMillis(deadlineMillis - nowMillis);
       attempts.add(
           client.sendRequest(brokers.get(attempts.size()), request, responseType, timeout));

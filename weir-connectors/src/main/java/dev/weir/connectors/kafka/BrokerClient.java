@@ -22,6 +22,8 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.KafkaChannel;
+import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -55,10 +57,19 @@ public final class BrokerClient implements AutoCloseable {
   private static final class Connection {
     final Node node;
     final ArrayDeque<PendingResponse<?>> unsentRequests = new ArrayDeque<>();
+    final ArrayDeque<PendingResponse<?>> sentRequests = new ArrayDeque<>();
     boolean wasOpened;
+
+    /** How much of an incomplete response had arrived at the last poll. */
+    int receivedByteCount;
 
     Connection(Node node) {
       this.node = node;
+    }
+
+    void restartTimeouts(long nowMillis) {
+      sentRequests.forEach(pending -> pending.restartTimeout(nowMillis));
+      unsentRequests.forEach(pending -> pending.restartTimeout(nowMillis));
     }
   }
 
@@ -140,8 +151,9 @@ public final class BrokerClient implements AutoCloseable {
 
   /**
    * Queues a request without blocking. It makes progress only while the network is polled. {@code
-   * timeout} includes connecting and the time behind earlier requests, but not the time for which a
-   * quota throttles the connection.
+   * timeout} restarts whenever a part of the response, or of an earlier one on its connection,
+   * arrives. It includes connecting and sending, but not the time for which a quota throttles the
+   * connection.
    */
   public <R extends AbstractResponse> PendingResponse<R> sendRequest(
       Node broker, AbstractRequest.Builder<?> request, Class<R> responseType, Duration timeout) {
@@ -247,7 +259,7 @@ public final class BrokerClient implements AutoCloseable {
       waitMillis = Math.min(waitMillis, sendUnsentRequests(connection));
     }
     if (networkClient.hasInFlightRequests()) {
-      waitMillis = Math.min(waitMillis, 1_000); // The library checks timeouts only after a poll.
+      waitMillis = Math.min(waitMillis, 1_000); // Timeouts are checked only after a poll.
     }
     List<Connection> activeConnections = new ArrayList<>();
     for (Connection connection : connectionsByAddress.values()) {
@@ -261,6 +273,7 @@ public final class BrokerClient implements AutoCloseable {
         failUnsentRequests(connection, createConnectionFailure(connection.node));
       }
     }
+    expireSentRequests();
   }
 
   /** Returns for how long {@code broker} accepts no request, because a quota was exceeded. */
@@ -366,6 +379,28 @@ public final class BrokerClient implements AutoCloseable {
       selector.completedReceives().forEach(receive -> receiveBuffers.add(receive.payload()));
     }
     selector.clearCompletedReceives();
+    connectionsByAddress.values().forEach(this::recordPartialResponse);
+  }
+
+  private void recordPartialResponse(Connection connection) {
+    KafkaChannel channel = selector.channel(connection.node.idString());
+    NetworkReceive receive = channel == null ? null : channel.currentReceive();
+    int byteCount = receive == null ? 0 : receive.bytesRead();
+    if (byteCount > connection.receivedByteCount && !connection.sentRequests.isEmpty())
+      connection.restartTimeouts(lastPollMillis);
+    connection.receivedByteCount = byteCount;
+  }
+
+  /** Replaces the library's timeout, which also ends a response that is still arriving. */
+  private void expireSentRequests() throws IOException {
+    for (Connection connection : connectionsByAddress.values()) {
+      if (connection.sentRequests.stream()
+          .noneMatch(pending -> pending.getDeadlineMillis() <= lastPollMillis)) continue;
+      IOException failure = createTimeout(connection.node);
+      connection.sentRequests.forEach(pending -> pending.setFailure(failure));
+      closeConnection(connection, failure);
+      pollOnce(0); // Completes the requests in flight, whose failure would also fail later ones.
+    }
   }
 
   /** Returns the milliseconds after which {@code connection} must be checked again. */
@@ -380,21 +415,21 @@ public final class BrokerClient implements AutoCloseable {
             request -> request.restartTimeout(nowMillis + throttleMillis));
         return throttleMillis;
       }
-      long remainingMillis = pending.deadlineMillis - nowMillis;
+      long remainingMillis = pending.getDeadlineMillis() - nowMillis;
       if (remainingMillis <= 0) {
         closeConnection(connection, createTimeout(node));
         break;
       }
       connection.wasOpened = true;
       if (networkClient.ready(node, nowMillis)) {
-        connection.unsentRequests.remove();
+        connection.sentRequests.add(connection.unsentRequests.remove());
         networkClient.send(
             networkClient.newClientRequest(
                 node.idString(),
                 pending.request,
                 nowMillis,
                 true,
-                (int) Math.min(Integer.MAX_VALUE, remainingMillis),
+                /* requestTimeoutMs= */ Integer.MAX_VALUE,
                 response -> completeRequest(connection, pending, response)),
             nowMillis);
       } else if (networkClient.connectionFailed(node)) {
@@ -409,8 +444,12 @@ public final class BrokerClient implements AutoCloseable {
   private void completeRequest(
       Connection connection, PendingResponse<?> pending, ClientResponse response) {
     completionCount++;
+    connection.sentRequests.remove(pending);
+    if (pending.isDone()) return; // It has expired.
     if (response.hasResponse()) {
       pending.setResponse(response.responseBody());
+      connection.receivedByteCount = 0;
+      connection.restartTimeouts(TIME.milliseconds());
       return;
     }
     Exception failure;

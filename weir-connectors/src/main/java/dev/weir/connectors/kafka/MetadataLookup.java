@@ -34,7 +34,7 @@ public final class MetadataLookup {
   /** How long the other brokers may delay a response that is confirmed. */
   private static final long CONFIRMED_WAIT_MILLIS = 250;
 
-  /** How long they may delay one that is not. */
+  /** How long they may delay one that is not, after the last progress of their responses. */
   private static final long UNCONFIRMED_WAIT_MILLIS = 1_000;
 
   private static final long RETRY_DELAY_MILLIS = 100;
@@ -125,9 +125,14 @@ public final class MetadataLookup {
     long startMillis = getNowMillis();
     while (true) {
       View newest = selectNewestView();
-      long waitMillis =
-          findMissingQuorum(newest).isEmpty() ? CONFIRMED_WAIT_MILLIS : unconfirmedWaitMillis;
-      long remainingMillis = Math.min(deadlineMillis, startMillis + waitMillis) - getNowMillis();
+      boolean isConfirmed = findMissingQuorum(newest).isEmpty();
+      long waitMillis = isConfirmed ? CONFIRMED_WAIT_MILLIS : unconfirmedWaitMillis;
+      long endMillis = Math.min(deadlineMillis, startMillis + waitMillis);
+      if (!isConfirmed) {
+        for (PendingResponse<?> pending : pendingByBroker.values())
+          endMillis = Math.max(endMillis, pending.getProgressMillis() + UNCONFIRMED_WAIT_MILLIS);
+      }
+      long remainingMillis = endMillis - getNowMillis();
       if (remainingMillis <= 0 || pendingByBroker.keySet().stream().noneMatch(this::isAwaited)) {
         client.recordAnswer(newest.broker(), newest.metadata());
         return newest;
@@ -232,7 +237,7 @@ public final class MetadataLookup {
   }
 
   private Duration computeRemainingTime() {
-    return Duration.ofMillis(Math.max(1, deadlineMillis - getNowMillis()));
+    return Duration.ofMillis(Math.max(UNCONFIRMED_WAIT_MILLIS, deadlineMillis - getNowMillis()));
   }
 
   private static long getNowMillis() {

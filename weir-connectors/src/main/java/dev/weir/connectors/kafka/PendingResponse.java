@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 public final class PendingResponse<R extends AbstractResponse> {
   final Node broker;
   final AbstractRequest.Builder<?> request;
-  long deadlineMillis;
   private final long timeoutMillis;
+  private long progressMillis;
 
   private final Class<R> responseType;
   private @Nullable R response;
@@ -27,7 +27,16 @@ public final class PendingResponse<R extends AbstractResponse> {
     this.request = request;
     this.responseType = responseType;
     this.timeoutMillis = timeoutMillis;
-    deadlineMillis = nowMillis + timeoutMillis;
+    progressMillis = nowMillis;
+  }
+
+  /** Returns when the request was queued, or the later time of its connection's last progress. */
+  public long getProgressMillis() {
+    return progressMillis;
+  }
+
+  long getDeadlineMillis() {
+    return progressMillis + timeoutMillis;
   }
 
   public boolean isDone() {
@@ -59,7 +68,7 @@ public final class PendingResponse<R extends AbstractResponse> {
   }
 
   void restartTimeout(long startMillis) {
-    deadlineMillis = startMillis + timeoutMillis;
+    progressMillis = Math.max(progressMillis, startMillis);
   }
 
   void setResponse(AbstractResponse body) {

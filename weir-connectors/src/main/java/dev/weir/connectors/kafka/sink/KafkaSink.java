@@ -27,6 +27,7 @@ import dev.weir.connectors.kafka.sink.inspection.OutputState;
 import dev.weir.connectors.kafka.sink.transaction.TransactionRecovery;
 import dev.weir.connectors.kafka.sink.writer.BatchSender;
 import dev.weir.connectors.kafka.sink.writer.BatchSizeLimit;
+import dev.weir.connectors.kafka.sink.writer.ProducerTimeoutFactor;
 import dev.weir.connectors.kafka.sink.writer.SharedTransactionWriter;
 import dev.weir.connectors.kafka.sink.writer.TransactionHandle;
 import java.io.IOException;
@@ -50,6 +51,7 @@ public final class KafkaSink implements Sink {
 
   private final SinkSettings settings;
   private final BatchSizeLimit sizeLimit = new BatchSizeLimit();
+  private final ProducerTimeoutFactor timeoutFactor = new ProducerTimeoutFactor();
 
   /** Reads the sink's flags from {@code arguments}. It opens no connection. */
   public KafkaSink(KafkaLocation location, KafkaClientConfig config, JobArguments arguments) {
@@ -150,7 +152,7 @@ public final class KafkaSink implements Sink {
 
   @Override
   public SinkSession openSession(SessionContext context) throws IOException {
-    return KafkaSinkSession.openSession(settings, sizeLimit, context);
+    return KafkaSinkSession.openSession(settings, sizeLimit, timeoutFactor, context);
   }
 
   @Override

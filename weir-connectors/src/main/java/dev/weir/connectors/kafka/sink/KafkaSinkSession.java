@@ -26,6 +26,7 @@ import dev.weir.connectors.kafka.sink.transaction.TransactionCoordinatorClient;
 import dev.weir.connectors.kafka.sink.transaction.TransactionRecovery;
 import dev.weir.connectors.kafka.sink.writer.BatchSizeLimit;
 import dev.weir.connectors.kafka.sink.writer.DirectWriter;
+import dev.weir.connectors.kafka.sink.writer.ProducerTimeoutFactor;
 import dev.weir.connectors.kafka.sink.writer.ProducerWriter;
 import dev.weir.connectors.kafka.sink.writer.TransactionalWriter;
 import java.io.IOException;
@@ -105,7 +106,11 @@ final class KafkaSinkSession implements SinkSession {
   }
 
   static KafkaSinkSession openSession(
-      SinkSettings settings, BatchSizeLimit sizeLimit, SessionContext context) throws IOException {
+      SinkSettings settings,
+      BatchSizeLimit sizeLimit,
+      ProducerTimeoutFactor timeoutFactor,
+      SessionContext context)
+      throws IOException {
     context.checkEpoch(); // A process that is known to be stale need not fence the current one.
     RetryingClient client = new RetryingClient(settings.location(), settings.clientConfig());
     TransactionalWriter writer = null;
@@ -118,7 +123,7 @@ final class KafkaSinkSession implements SinkSession {
       TransactionCoordinatorClient coordinator =
           new TransactionRecovery(client, settings, OutputTopic.listPartitions(topics.values()))
               .settleTransactions();
-      writer = openWriter(settings, client, sizeLimit, coordinator, topics, context);
+      writer = openWriter(settings, client, sizeLimit, timeoutFactor, coordinator, topics, context);
       context.checkEpoch();
       return new KafkaSinkSession(client, coordinator, writer, topics, settings, context);
     } catch (IOException | RuntimeException exception) {
@@ -132,13 +137,15 @@ final class KafkaSinkSession implements SinkSession {
       SinkSettings settings,
       RetryingClient client,
       BatchSizeLimit sizeLimit,
+      ProducerTimeoutFactor timeoutFactor,
       TransactionCoordinatorClient coordinator,
       Map<String, OutputTopic> topics,
       SessionContext context)
       throws IOException {
     return switch (settings.writerType()) {
       case DIRECT -> new DirectWriter(settings, coordinator, topics, sizeLimit);
-      case PRODUCER -> new ProducerWriter(settings, client, coordinator, topics, context);
+      case PRODUCER ->
+          new ProducerWriter(settings, client, coordinator, topics, timeoutFactor, context);
     };
   }
 

@@ -109,14 +109,16 @@ final class BrokerFetchState {
     return overdueMillis;
   }
 
-  /** Returns whether the pending fetch is overdue; it does so again at intervals. */
+  /**
+   * Returns whether the pending fetch is overdue and not arriving; it does so again at intervals.
+   */
   boolean pollOverdue(long nowMillis) {
     if (pending == null || pending.isDone() || nowMillis < overdueMillis) {
       return false;
     }
     overdueMillis = nowMillis + OVERDUE_REPEAT_MILLIS;
     responseRecordBytes = Math.max(MIN_RESPONSE_RECORD_BYTES, responseRecordBytes / 4);
-    return true;
+    return nowMillis - pending.getProgressMillis() >= OVERDUE_MILLIS;
   }
 
   /** Returns the pending fetch and forgets it, if it is done. */

@@ -238,7 +238,7 @@ final class ConsumerFetcher extends Fetcher {
     properties.putIfAbsent("fetch.max.bytes", 1 << 20);
     properties.putIfAbsent("fetch.min.bytes", 64 << 10);
     properties.putIfAbsent("fetch.max.wait.ms", 200);
-    properties.putIfAbsent("request.timeout.ms", 10_000);
+    properties.putIfAbsent("request.timeout.ms", stallDetector.computeRequestTimeoutMillis());
     properties.putIfAbsent("receive.buffer.bytes", -1);
     // The library registers an MBean for each client id, and warns if an id is in use.
     properties.put("client.id", properties.get("client.id") + "-" + System.identityHashCode(this));

@@ -27,6 +27,11 @@ final class StallDetector {
     return true;
   }
 
+  /** Returns the timeout of the next consumer's requests, which includes their responses. */
+  int computeRequestTimeoutMillis() {
+    return Math.clamp(timeoutMillis * 2 / 3, 0, Integer.MAX_VALUE);
+  }
+
   /** Stops the timeout of a partition that has no records to wait for. */
   void resetPartition(int partition) {
     startMillisByPartition.remove(partition);

@@ -10,6 +10,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -28,7 +30,12 @@ import org.apache.kafka.common.requests.ResponseHeader;
 import org.apache.kafka.common.utils.Utils;
 
 /** A loopback proxy for a plaintext broker listener that loses or delays chosen requests. */
-final class RequestProxy implements AutoCloseable {
+public final class RequestProxy implements AutoCloseable {
+  /** The size from which {@link #setLargeFrameDuration} applies. */
+  public static final int LARGE_FRAME_BYTES = 50_000;
+
+  private static final int LARGE_FRAME_PART_COUNT = 50;
+
   enum Fault {
     /** The broker runs the request, and the connection closes in place of the response. */
     DROP_RESPONSE,
@@ -48,13 +55,15 @@ final class RequestProxy implements AutoCloseable {
   private final Queue<Socket> heldClients = new ConcurrentLinkedQueue<>();
   private final Queue<ApiKeys> requestKeys = new ConcurrentLinkedQueue<>();
   private volatile int brokerPort;
+  private volatile Duration largeFrameDuration = Duration.ZERO;
   private volatile boolean isDiscardingRequests;
   private volatile Consumer<AbstractResponse> coordinatorEditor;
 
-  RequestProxy() throws IOException {}
+  public RequestProxy() throws IOException {}
 
   /** Starts a broker that advertises this proxy as the address of its listener {@code PROXIED}. */
-  KafkaCluster startBroker(Path directory, Map<String, String> properties) throws IOException {
+  public KafkaCluster startBroker(Path directory, Map<String, String> properties)
+      throws IOException {
     int port = Ports.findFreePort();
     KafkaCluster cluster =
         KafkaCluster.createBuilder(directory)
@@ -70,7 +79,7 @@ final class RequestProxy implements AutoCloseable {
     return cluster;
   }
 
-  String getAddress() {
+  public String getAddress() {
     return "127.0.0.1:" + server.getLocalPort();
   }
 
@@ -111,6 +120,11 @@ final class RequestProxy implements AutoCloseable {
   /** Returns the types of the requests since the last call. */
   List<ApiKeys> takeRequestKeys() {
     return Stream.generate(requestKeys::poll).takeWhile(Objects::nonNull).toList();
+  }
+
+  /** Spreads each large request and response over {@code duration}, as a slow link does. */
+  public void setLargeFrameDuration(Duration duration) {
+    largeFrameDuration = duration;
   }
 
   void setDiscardingRequests(boolean isDiscardingRequests) {
@@ -192,14 +206,15 @@ final class RequestProxy implements AutoCloseable {
     return frame;
   }
 
-  private static void writeFrame(Socket socket, byte[] frame) throws IOException {
+  private void writeFrame(Socket socket, byte[] frame) throws IOException {
     socket.setTcpNoDelay(true);
-    socket
-        .getOutputStream()
-        .write(
-            ByteBuffer.allocate(Integer.BYTES + frame.length)
-                .putInt(frame.length)
-                .put(frame)
-                .array());
+    byte[] bytes =
+        ByteBuffer.allocate(Integer.BYTES + frame.length).putInt(frame.length).put(frame).array();
+    Duration duration = frame.length < LARGE_FRAME_BYTES ? Duration.ZERO : largeFrameDuration;
+    int partBytes = duration.isZero() ? bytes.length : bytes.length / LARGE_FRAME_PART_COUNT;
+    for (int offset = 0; offset < bytes.length; offset += partBytes) {
+      LockSupport.parkNanos(duration.toNanos() / LARGE_FRAME_PART_COUNT);
+      socket.getOutputStream().write(bytes, offset, Math.min(partBytes, bytes.length - offset));
+    }
   }
 }

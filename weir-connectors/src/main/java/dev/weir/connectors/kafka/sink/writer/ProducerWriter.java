@@ -61,7 +61,9 @@ public final class ProducerWriter implements TransactionalWriter {
   private final TransactionCoordinatorClient coordinator;
   private final Map<String, OutputTopic> topicsByStream;
   private final SessionContext context;
-  private final UnacknowledgedRecords unacknowledgedRecords = new UnacknowledgedRecords();
+  private final UnacknowledgedRecords unacknowledgedRecords;
+  private final ProducerTimeoutFactor sinkTimeoutFactor;
+  private final int timeoutFactor;
   private volatile @Nullable ClientCredentials credentials;
   private volatile KafkaProducer<byte[], byte[]> producer;
 
@@ -70,6 +72,7 @@ public final class ProducerWriter implements TransactionalWriter {
       RetryingClient client,
       TransactionCoordinatorClient coordinator,
       Map<String, OutputTopic> topicsByStream,
+      ProducerTimeoutFactor sinkTimeoutFactor,
       SessionContext context)
       throws IOException {
     this.settings = settings;
@@ -77,6 +80,9 @@ public final class ProducerWriter implements TransactionalWriter {
     this.coordinator = coordinator;
     this.topicsByStream = topicsByStream;
     this.context = context;
+    this.sinkTimeoutFactor = sinkTimeoutFactor;
+    timeoutFactor = sinkTimeoutFactor.getFactor();
+    unacknowledgedRecords = new UnacknowledgedRecords(timeoutFactor);
     producer = openProducer();
   }
 
@@ -137,6 +143,9 @@ public final class ProducerWriter implements TransactionalWriter {
         | TimeoutException
         | InterruptedException exception) {
       Throwable failure = Objects.requireNonNullElse(firstFailure.get(), exception);
+      if (exception instanceof TimeoutException
+          || failure instanceof org.apache.kafka.common.errors.TimeoutException)
+        sinkTimeoutFactor.recordTimeout(timeoutFactor);
       if (failure instanceof RecordTooLargeException) {
         throw new JobHaltedException(
             "The producer refused a record for topic %s: %s Raise that limit, or use --kafka-writer direct, and resume the job."
@@ -161,6 +170,7 @@ public final class ProducerWriter implements TransactionalWriter {
   public void commitTransaction() throws IOException {
     try {
       producer.commitTransaction();
+      sinkTimeoutFactor.recordCommit();
     } catch (KafkaException | IllegalStateException exception) {
       throw translateFailure(
           "commit a transaction of " + coordinator.getTransactionalId(), exception);
@@ -262,10 +272,12 @@ public final class ProducerWriter implements TransactionalWriter {
                   properties.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, BLOCK_TIMEOUT_MILLIS);
                   properties.put(
                       ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG,
-                      Math.max(MIN_DELIVERY_TIMEOUT_MILLIS, coordinator.getTimeoutMillis()));
+                      Math.max(
+                          timeoutFactor * MIN_DELIVERY_TIMEOUT_MILLIS,
+                          coordinator.getTimeoutMillis()));
                   properties.put(
                       ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG,
-                      (int) RetryingClient.REQUEST_TIMEOUT.toMillis());
+                      timeoutFactor * (int) RetryingClient.REQUEST_TIMEOUT.toMillis());
                   properties.putIfAbsent(
                       ProducerConfig.COMPRESSION_TYPE_CONFIG, settings.compression().type().name);
                   properties.putIfAbsent(

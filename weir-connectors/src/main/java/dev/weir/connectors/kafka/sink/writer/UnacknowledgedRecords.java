@@ -22,7 +22,12 @@ final class UnacknowledgedRecords {
   private static final int RECORD_OVERHEAD_BYTES = 200;
 
   private final Semaphore availableBytes = new Semaphore(MAX_BYTES, /* fair= */ true);
+  private final Duration progressTimeout;
   private volatile long lastProgressNanos = System.nanoTime();
+
+  UnacknowledgedRecords(int timeoutFactor) {
+    progressTimeout = PROGRESS_TIMEOUT.multipliedBy(timeoutFactor);
+  }
 
   /** Waits until a record fits, and returns the callback with which it must be sent. */
   Callback reserveRecord(int recordBytes, Callback callback) throws InterruptedException {
@@ -36,7 +41,7 @@ final class UnacknowledgedRecords {
   }
 
   /**
-   * Runs {@code call} until no record has completed for {@link #PROGRESS_TIMEOUT}. The producer's
+   * Runs {@code call} until no record has completed for {@link #progressTimeout}. The producer's
    * own timeouts use the wall clock, and stall while that clock is set back.
    *
    * @param throttleMillis the time for which a quota delays the producer, which does not count
@@ -54,7 +59,7 @@ final class UnacknowledgedRecords {
         } catch (TimeoutException _) {
           maxThrottleMillis = Math.max(maxThrottleMillis, throttleMillis.getAsLong());
           Duration idleTime = Duration.ofNanos(System.nanoTime() - lastProgressNanos);
-          if (idleTime.minusMillis(maxThrottleMillis).compareTo(PROGRESS_TIMEOUT) >= 0) {
+          if (idleTime.minusMillis(maxThrottleMillis).compareTo(progressTimeout) >= 0) {
             throw new TimeoutException("no progress for %d s".formatted(idleTime.toSeconds()));
           }
         }
