@@ -6,8 +6,8 @@
 
 **Cause.** A connector does not know that it feeds a table.
 
-**Fix.** The discovery of a table's partitions replaces that advice.
+**Fix.** `TableAdvice` replaces that advice. The first fix did so only in the discovery of a table's partitions. The independent test of Kafka input then found it in the halts of a running reader, such as for a deleted offset, so the source task replaces it too.
 
-**Cost.** None. A halt from a running reader keeps the connector's text.
+**Cost.** None.
 
-**Test.** `TableInputChangeTest`.
+**Test.** `TableInputChangeTest` and `TableLifecycleTest.advisesNewTableNameWhenReaderHalts`.

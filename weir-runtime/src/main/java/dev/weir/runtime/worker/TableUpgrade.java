@@ -9,6 +9,7 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.task.table.TableAdvice;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -82,23 +83,14 @@ final class TableUpgrade {
     return new JobShape.OperatorShape(shape.keySchema(), states, shape.earlierValueSchemas());
   }
 
-  /**
-   * Returns the partitions of {@code node}. A connector advises a new job if its input has changed,
-   * because it does not know whether it feeds a table.
-   */
+  /** Returns the partitions of {@code node}, or halts with the advice for its kind. */
   static List<PartitionPosition> discoverPartitions(
       SourceNode<?> node, List<PartitionPosition> savedPositions) throws IOException {
     try {
       return node.source().discoverPartitions(savedPositions);
     } catch (JobHaltedException | ConfigurationException exception) {
       if (!node.isTable()) throw exception;
-      throw new JobHaltedException(
-          String.valueOf(exception.getMessage())
-              .replaceFirst(
-                  "start a new job( with another state directory and output)?",
-                  "give the table %s a new name, so that it is read again from its start"
-                      .formatted(node.name())),
-          exception);
+      throw TableAdvice.replaceAdvice(node.name(), exception);
     }
   }
 

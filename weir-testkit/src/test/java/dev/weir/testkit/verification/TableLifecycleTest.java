@@ -16,6 +16,7 @@ import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.source.EventTime;
+import dev.weir.api.source.Source;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
@@ -66,6 +67,7 @@ final class TableLifecycleTest {
   private String tableName = "prices";
   private Codec<Long> rowCodec = Codecs.LONG;
   private long maxBytes = BroadcastTable.DEFAULT_MAX_BYTES;
+  private HaltingSource.Step haltStep;
   private boolean hasSecondFunction;
   private boolean hasOtherStream;
   private int parallelism = 1;
@@ -365,6 +367,27 @@ final class TableLifecycleTest {
         });
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void advisesNewTableNameWhenReaderHalts(HaltingSource.Step step) {
+    runScript(
+        Kind.KEYED,
+        () -> {
+          stopJob();
+          haltStep = step;
+          addPartition(keys, List.of(1L));
+          submitJob();
+          assertThat(getStatus().message())
+              .contains("The log was truncated; give the table prices a new name");
+
+          haltStep = null;
+          tableName = "new-prices";
+          submitJob();
+
+          assertThat(readRows("first")).containsExactly(10L, 10L);
+        });
+  }
+
   @Test
   void haltsBeforeItsStreamAtInvalidTableRecord() {
     runScript(
@@ -431,7 +454,10 @@ final class TableLifecycleTest {
 
   private Pipeline buildPipeline() {
     Pipeline pipeline = new Pipeline(sink);
-    var source = new RereadingSource<>(changes, 1, rereads);
+    Source<TableChange<Long, Long>> source =
+        haltStep == null
+            ? new RereadingSource<>(changes, 1, rereads)
+            : new HaltingSource<>(changes, haltStep);
     Table<Long, Long> table =
         tableName == null
             ? null

@@ -1,5 +1,6 @@
 package dev.weir.runtime.task.source;
 
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.source.EndOffset;
@@ -16,6 +17,7 @@ import dev.weir.runtime.task.OperatorOutputs;
 import dev.weir.runtime.task.Task;
 import dev.weir.runtime.task.TaskEnvironment;
 import dev.weir.runtime.task.TaskSnapshot;
+import dev.weir.runtime.task.table.TableAdvice;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -108,7 +110,11 @@ public final class SourceTask<T> extends Task {
             .filter(PartitionCursor::isReadable)
             .map(cursor -> cursor.captureState(null).position())
             .toList();
-    if (!positions.isEmpty()) reader = source.openReader(positions, this::wakeUp);
+    try {
+      if (!positions.isEmpty()) reader = source.openReader(positions, this::wakeUp);
+    } catch (JobHaltedException halt) {
+      throw adaptHalt(halt);
+    }
     return this;
   }
 
@@ -234,7 +240,12 @@ public final class SourceTask<T> extends Task {
     long previousPace = cursor.getPaceWatermark();
     long startNanos = getNanos();
     long startByteCount = chain.countShuffledBytes();
-    int count = cursor.readRecords(openReader, computeReadCount(cursor));
+    int count;
+    try {
+      count = cursor.readRecords(openReader, computeReadCount(cursor));
+    } catch (JobHaltedException halt) {
+      throw adaptHalt(halt);
+    }
     recordCount += count;
     if (count > 0)
       resizeReads(count, getNanos() - startNanos, chain.countShuffledBytes() - startByteCount);
@@ -289,11 +300,19 @@ public final class SourceTask<T> extends Task {
   }
 
   private void checkFinishedPartitions() throws IOException {
-    source.checkFinishedPartitions(
-        cursors.stream()
-            .filter(PartitionCursor::isFinished)
-            .map(cursor -> cursor.captureState(reader).position())
-            .toList());
+    try {
+      source.checkFinishedPartitions(
+          cursors.stream()
+              .filter(PartitionCursor::isFinished)
+              .map(cursor -> cursor.captureState(reader).position())
+              .toList());
+    } catch (JobHaltedException halt) {
+      throw adaptHalt(halt);
+    }
+  }
+
+  private JobHaltedException adaptHalt(JobHaltedException halt) {
+    return isTable ? TableAdvice.replaceAdvice(getSourceName(), halt) : halt;
   }
 
   private void injectBarrier() throws IOException {
