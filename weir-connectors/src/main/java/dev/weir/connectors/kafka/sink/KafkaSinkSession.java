@@ -19,6 +19,7 @@ import dev.weir.connectors.kafka.sink.commit.CommitFields;
 import dev.weir.connectors.kafka.sink.commit.CommitLog;
 import dev.weir.connectors.kafka.sink.commit.RowLossDetector;
 import dev.weir.connectors.kafka.sink.commit.RowPosition;
+import dev.weir.connectors.kafka.sink.inspection.KeyCountCheck;
 import dev.weir.connectors.kafka.sink.inspection.OutputInspector;
 import dev.weir.connectors.kafka.sink.inspection.OutputState;
 import dev.weir.connectors.kafka.sink.transaction.OtherTransactions;
@@ -182,7 +183,10 @@ final class KafkaSinkSession implements SinkSession {
     }
     List<Shard> writtenShards = new ArrayList<>(rowCounts.keySet());
     writtenShards.removeIf(shard -> !plan.missingRowCounts().containsKey(getPartition(shard)));
-    boolean isRepair = !plan.hasCommitRecord() || writtenShards.size() < rowCounts.size();
+    boolean isRepair =
+        !plan.hasCommitRecord()
+            || writtenShards.size() < rowCounts.size()
+            || !plan.keyChecks().isEmpty();
     if (plan.hasCommitRecord()) writtenShards.add(COMMITS_SHARD);
     if (isRepair) {
       LOG.warn(
@@ -269,6 +273,10 @@ final class KafkaSinkSession implements SinkSession {
               shard + " is not an unwritten shard of checkpoint " + commit.checkpoint());
         }
         if (!plan.missingRowCounts().containsKey(getPartition(shard))) missingChunks.remove(shard);
+        KeyCountCheck check = plan.keyChecks().get(getPartition(shard));
+        if (check != null)
+          missingChunks.computeIfPresent(
+              shard, (_, chunks) -> check.countKeys(chunks, getPartition(shard).topic()));
       }
       writer
           .writeChunks(missingChunks)
@@ -300,6 +308,7 @@ final class KafkaSinkSession implements SinkSession {
             "Cannot commit checkpoint %d after a failed write or an earlier commit"
                 .formatted(commit.checkpoint()));
       }
+      plan.keyChecks().values().forEach(KeyCountCheck::checkKeyCount);
       RowLossDetector.PreparedCommit prepared =
           lossDetector.prepareCommit(
               commit.checkpoint(), plan.missingRowCounts(), coordinator::readProducerId);

@@ -11,6 +11,7 @@ import dev.weir.api.sink.FencedException;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.kafka.sink.TestOutput.Row;
 import dev.weir.connectors.kafka.sink.TestOutput.VisibleRecord;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,10 +55,44 @@ class PublicationEvidenceTest extends TransactionLogFixture {
     assertThat(output.readTopic("rows")).extracting(VisibleRecord::checkpoint).containsOnly("2");
   }
 
-  /** The two markers leave room for committed rows, their marker and an expired tombstone. */
+  /** Committed rows would have needed a later record for each of their keys. */
+  @Test
+  void rewritesDistinctKeysThatAnAdministratorAbortedAndCompactionRemoved() throws Exception {
+    TestOutput output = createSettledOutput("compacted-distinct", 0);
+    compactFirstPartition(output);
+    publishNextCheckpoint(output);
+    publishNextCheckpoint(output);
+    output.assertPublished(1, 2);
+  }
+
+  /**
+   * The two markers leave room for committed rows of one key, their marker and an expired
+   * tombstone.
+   */
   @Test
   void haltsAfterCompactionHasRemovedRowsThatAnAdministratorAborted() throws Exception {
-    TestOutput output = createSettledOutput("compacted-aborted", 0);
+    TestOutput output = createOutput("compacted-aborted", "direct");
+    List<Row> rows = List.of(new Row(1, "first"), new Row(1, "second"));
+    try (SinkSession session = createProxiedOutput(output).openSession(1)) {
+      commitWithAbortedPartitions(output, output.writeRows(session, 1, rows), 0);
+    }
+    output.openSession(1).close();
+    compactFirstPartition(output);
+    try (SinkSession session = output.openSession(1)) {
+      assertThatThrownBy(() -> output.writeRows(session, 1, rows).commitTransaction())
+          .isInstanceOf(JobHaltedException.class)
+          .hasMessageContainingAll(UNKNOWN_MESSAGE, "--accept-repeated-rows 1");
+    }
+    assertThat(countFirstShardRows(output)).isZero();
+    output.flags.put("accept-repeated-rows", "1");
+    try (SinkSession session = output.openSession(1)) {
+      output.writeRows(session, 1, rows).commitTransaction();
+    }
+    assertThat(countFirstShardRows(output)).isEqualTo(rows.size());
+  }
+
+  /** Removes all its records and markers, and leaves a later, aborted transaction. */
+  private static void compactFirstPartition(TestOutput output) throws Exception {
     Path segment = listSegments(output).getFirst();
     int removedSize = Math.toIntExact(Files.size(segment));
     try (KafkaProducer<String, String> producer = output.beginFallbackTransaction()) {
@@ -66,12 +101,6 @@ class PublicationEvidenceTest extends TransactionLogFixture {
       producer.abortTransaction();
     }
     logs.restartWithoutPrefix(segment, removedSize);
-    assertThatThrownBy(() -> publishNextCheckpoint(output))
-        .isInstanceOf(JobHaltedException.class)
-        .hasMessageContainingAll(UNKNOWN_MESSAGE, "--accept-repeated-rows 1");
-    output.flags.put("accept-repeated-rows", "1");
-    publishNextCheckpoint(output);
-    assertThat(countFirstShardRows(output)).isEqualTo(SHARD_ROW_COUNT);
   }
 
   @Test
@@ -144,7 +173,14 @@ class PublicationEvidenceTest extends TransactionLogFixture {
     output.publishInNewSession(1);
     Path segment = listSegments(output).getFirst();
     int removedSize = Math.toIntExact(Files.size(segment));
-    commitForeignRecord(output);
+    try (KafkaProducer<String, String> producer = output.beginFallbackTransaction()) {
+      for (VisibleRecord row : output.readTopic("rows")) {
+        if (row.partition() != 0) continue;
+        var _ =
+            producer.send(new ProducerRecord<>(output.prefix + ".rows", 0, row.key(), "foreign"));
+      }
+      producer.commitTransaction();
+    }
     logs.restartWithoutPrefix(segment, removedSize);
     // The job has not recorded the checkpoint as published.
     assertThatThrownBy(() -> publishNextCheckpoint(output))

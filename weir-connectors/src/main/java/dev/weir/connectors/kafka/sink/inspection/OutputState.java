@@ -10,6 +10,7 @@ import dev.weir.connectors.kafka.sink.inspection.PublicationRule.Verdict;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 
@@ -38,11 +39,13 @@ public record OutputState(
    * @param hasCommitRecord false if the checkpoint's commit record is visible already
    * @param missingRowCounts the partitions to write
    * @param rowCounts the checkpoint's rows in each partition afterwards
+   * @param keyChecks the partitions to write that may be committed only after their check
    */
   public record Plan(
       boolean hasCommitRecord,
       Map<TopicPartition, Long> missingRowCounts,
-      Map<TopicPartition, Long> rowCounts) {}
+      Map<TopicPartition, Long> rowCounts,
+      Map<TopicPartition, KeyCountCheck> keyChecks) {}
 
   /** Returns the state after a commit that every partition has confirmed. */
   public static OutputState createComplete(long endOffset, CommitEntry lastCommit) {
@@ -76,16 +79,17 @@ public record OutputState(
       SinkSettings settings) {
     boolean isRecorded = lastCommit.filter(entry -> entry.hasSameCheckpoint(commit)).isPresent();
     Map<TopicPartition, Long> missingRowCounts = new HashMap<>();
-    Map<TopicPartition, Decision> decisions;
     if (isRecorded) {
       checkNoLaterRows(commit, Map.of());
-      decisions = lastEvidence.decidePartitions(commit, rowCounts, /* mayBeCommitted= */ true);
     } else {
       checkLastRows(PUBLISHED_VERDICTS);
-      decisions =
-          nextEvidence.decidePartitions(commit, rowCounts, mayBeCommitted && mayHaveLostRecord);
       missingRowCounts.putAll(rowCounts);
     }
+    PublicationEvidence evidence = isRecorded ? lastEvidence : nextEvidence;
+    boolean isUncertain = isRecorded || (mayBeCommitted && mayHaveLostRecord);
+    Map<TopicPartition, Decision> decisions =
+        evidence.decidePartitions(commit, rowCounts, isUncertain);
+    Map<TopicPartition, KeyCountCheck> keyChecks = new HashMap<>();
     Map<TopicPartition, Long> finalRowCounts = new HashMap<>(rowCounts);
     decisions.forEach(
         (partition, decision) -> {
@@ -99,12 +103,22 @@ public record OutputState(
           } else if (verdict != Verdict.PRESENT) {
             if (verdict == Verdict.UNRECORDED_ROWS
                 || settings.acceptedLossCheckpoint() != commit.checkpoint()) {
-              throw createHalt(partition, commit.checkpoint(), decision);
+              JobHaltedException halt = createHalt(partition, commit.checkpoint(), decision);
+              long rowCount = rowCounts.getOrDefault(partition, 0L);
+              OptionalLong keyCount =
+                  isRepeatable(decision)
+                      ? evidence.findRequiredKeyCount(partition, commit, rowCount, isUncertain)
+                      : OptionalLong.empty();
+              if (keyCount.isEmpty() || keyCount.getAsLong() > KeyCountCheck.MAX_KEY_COUNT)
+                throw halt;
+              keyChecks.put(partition, new KeyCountCheck(keyCount.getAsLong(), halt));
+              missingRowCounts.put(partition, rowCount);
+            } else {
+              finalRowCounts.remove(partition);
             }
-            finalRowCounts.remove(partition);
           }
         });
-    return new Plan(!isRecorded, missingRowCounts, finalRowCounts);
+    return new Plan(!isRecorded, missingRowCounts, finalRowCounts, keyChecks);
   }
 
   /**

@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
@@ -55,6 +57,23 @@ record PublicationEvidence(
                   createQuery(partition, commit, rowCount, mayBeCommitted), log));
         });
     return decisions;
+  }
+
+  /**
+   * For a partition whose verdict is {@code UNKNOWN}, with no row known to be committed, returns
+   * how many distinct keys in its rows of {@code commit} prove them absent. The keys of another
+   * checkpoint are unknown.
+   */
+  OptionalLong findRequiredKeyCount(
+      TopicPartition partition, CommitRecord commit, long rowCount, boolean mayBeCommitted) {
+    if (!Stream.concat(abortedEntries.stream(), visibleEntry.stream())
+        .allMatch(entry -> entry.hasSameCheckpoint(commit))) return OptionalLong.empty();
+    return PublicationRule.computeRequiredKeyCount(
+            createQuery(partition, commit, rowCount, mayBeCommitted),
+            Objects.requireNonNull(logs.get(partition)))
+        .stream()
+        .filter(keyCount -> keyCount <= rowCount)
+        .findFirst();
   }
 
   /** Applies the rule to the checkpoint of {@link #visibleEntry}, with that record's row counts. */

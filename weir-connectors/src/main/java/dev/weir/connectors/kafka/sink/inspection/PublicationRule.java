@@ -6,6 +6,7 @@ import dev.weir.connectors.kafka.sink.inspection.PartitionLog.Run;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * Decides whether one partition has the rows of one checkpoint. It is a pure function; see
@@ -103,6 +104,14 @@ final class PublicationRule {
 
   /** Returns whether the missing offsets suffice for all rows of a committed transaction. */
   private static boolean canHideCommittedRows(Query query, PartitionLog log) {
+    return computeRequiredKeyCount(query, log).orElse(Long.MAX_VALUE) > 1;
+  }
+
+  /**
+   * Returns how many distinct keys the uncertain rows must have so that the missing offsets cannot
+   * have held them as committed rows, or empty if no number suffices.
+   */
+  static OptionalLong computeRequiredKeyCount(Query query, PartitionLog log) {
     long startOffset =
         query.attempts().stream()
             .filter(
@@ -111,15 +120,17 @@ final class PublicationRule {
             .findFirst()
             .orElse(log.startOffset());
     long missingCount = countMissingOffsets(log, startOffset, log.endOffset());
-    if (missingCount < query.minUncertainRowCount()) return false;
-    // Committed rows need a marker, and compaction removes them only for a later record.
-    long requiredOtherCount = startOffset < log.retainedOffset() ? 1 : 2;
+    if (missingCount < query.minUncertainRowCount()) return OptionalLong.of(0);
     long otherCount =
         log.runs().stream()
             .filter(run -> run.kind() != Kind.ABORTED_RECORDS && run.kind() != Kind.ABORT_MARKER)
             .mapToLong(run -> countOverlap(run, startOffset, log.endOffset()))
             .sum();
-    return missingCount - query.minUncertainRowCount() + otherCount >= requiredOtherCount;
+    // Committed rows need a marker, and compaction needs a later record for each of their keys.
+    long spareCount = missingCount - query.minUncertainRowCount() + otherCount;
+    return spareCount > 0 && startOffset < log.retainedOffset()
+        ? OptionalLong.empty()
+        : OptionalLong.of(spareCount);
   }
 
   /** Only the producer's first marker after the rows counts, so no offset before it may be lost. */

@@ -253,9 +253,34 @@ class PublicationRuleTest {
                   .filter(expected -> expected != verdict)
                   .map(expected -> "expected " + expected)
               : findUnsafeVerdict(history, copies, runs, verdict);
+      if (verdict == Verdict.UNKNOWN
+          && runs.stream().noneMatch(run -> run.checkpoint() == COMMIT.checkpoint())) {
+        evidence
+            .findRequiredKeyCount(PARTITION, COMMIT, history.rowCount(), mayBeCommitted)
+            .ifPresent(keyCount -> checkRequiredKeyCount(history, retainedOffset, keyCount));
+      }
       if (violation.isPresent()) {
         fail("%s, but found %s for %s in %s", violation.get(), verdict, history.steps(), log);
       }
+    }
+  }
+
+  /** No complete copy with {@code keyCount} keys may have enough successors to be compacted. */
+  private static void checkRequiredKeyCount(History history, int retainedOffset, long keyCount) {
+    assertThat(history.streamCommitted(Writer.CLONE)).isEmpty();
+    for (Slot slot : history.slots()) {
+      if (slot.run().kind() != Kind.ROWS
+          || slot.run().checkpoint() != COMMIT.checkpoint()
+          || slot.run().endSequence() < history.rowCount()) continue;
+      assertThat(slot.run().endOffset() - history.rowCount())
+          .isGreaterThanOrEqualTo(retainedOffset);
+      assertThat(
+              history.slots().stream()
+                  .skip(slot.run().endOffset())
+                  .map(later -> later.run().kind()))
+          .as("%s", history.steps())
+          .filteredOn(kind -> kind == Kind.ROWS || kind == Kind.FOREIGN_RECORDS)
+          .hasSizeLessThan(Math.toIntExact(keyCount));
     }
   }
 
