@@ -3,6 +3,7 @@ package dev.weir.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.Aggregates;
 import dev.weir.api.DataStream;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.KeyedContext;
@@ -11,6 +12,7 @@ import dev.weir.api.Pipeline;
 import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.state.AggregatingState;
 import dev.weir.api.state.ListState;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
@@ -103,6 +105,22 @@ final class CaughtFailureTest {
                         })
                 .applyFunction("check", (value, context) -> context.emitRecord(checkValue(value))),
         "operator check failed at partition=0 offset=1",
+        "bad value");
+  }
+
+  @Test
+  void haltsAtCaughtFailureOfAggregate() {
+    assertHalts(
+        input ->
+            applyKeyed(
+                input,
+                registry -> {
+                  AggregatingState<Long, Long> sum =
+                      registry.declareAggregatingState(
+                          "sum", Aggregates.sumLongs(CaughtFailureTest::checkValue));
+                  return (value, _) -> ignoreFailure(() -> sum.addRecord(value));
+                }),
+        "operator keyed failed at partition=0 offset=1",
         "bad value");
   }
 

@@ -5,7 +5,9 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectNotFoundException;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -43,7 +45,8 @@ public record Failure(String message, int haltCount, @Nullable Position position
    * Classifies a failure outside the processing of a record. {@code action} completes the sentence
    * "Cannot ...".
    */
-  public static Failure classifyFailure(String action, Throwable thrown) {
+  public static Failure classifyFailure(String action, Throwable original) {
+    Throwable thrown = ensurePrintable(original);
     return findFatalFailure(thrown)
         .orElseGet(
             () -> {
@@ -61,7 +64,8 @@ public record Failure(String message, int haltCount, @Nullable Position position
    * Classifies a failure of an operator at {@code location}. An I/O failure is tolerated for
    * longer, since a store may be down. A missing object recurs whichever record needs it.
    */
-  public static Failure classifyOperatorFailure(String location, Throwable thrown) {
+  public static Failure classifyOperatorFailure(String location, Throwable original) {
+    Throwable thrown = ensurePrintable(original);
     return findFatalFailure(thrown)
         .or(() -> findMissingObject(thrown))
         .orElseGet(
@@ -71,6 +75,19 @@ public record Failure(String message, int haltCount, @Nullable Position position
                     thrown instanceof UncheckedIOException || thrown instanceof IOException
                         ? RECORD_IO_HALT_COUNT
                         : CODE_HALT_COUNT));
+  }
+
+  /** Returns {@code thrown}, or a substitute if a job's override of one of its methods throws. */
+  public static Throwable ensurePrintable(Throwable thrown) {
+    try {
+      thrown.printStackTrace(new PrintWriter(Writer.nullWriter()));
+      streamCauses(thrown).forEach(Throwable::getMessage);
+      return thrown;
+    } catch (Throwable printFailure) {
+      return new IllegalStateException(
+          "%s was thrown, and printing it throws %s"
+              .formatted(thrown.getClass().getName(), printFailure.getClass().getName()));
+    }
   }
 
   public boolean isFatal() {

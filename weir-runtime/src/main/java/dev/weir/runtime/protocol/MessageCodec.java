@@ -1,6 +1,8 @@
 package dev.weir.runtime.protocol;
 
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.weir.api.ConfigurationException;
 import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.platform.Transport;
 import java.io.ByteArrayInputStream;
@@ -19,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -111,6 +114,24 @@ public final class MessageCodec<T> {
       if (compressed.length <= Transport.MAX_FRAME_BYTES) return compressed;
     }
     throw new MessageTooLargeException(type, plain.length);
+  }
+
+  /**
+   * Throws {@link ConfigurationException} if a peer would refuse a message with {@code part}, which
+   * holds values from a job's code. {@code subject} starts the error message.
+   */
+  public static void checkPart(String subject, Record part) throws IOException {
+    try {
+      var _ = STRICT_MAPPER.readValue(RecordJson.encodeRecord(part), part.getClass());
+    } catch (JsonMappingException exception) {
+      throw new ConfigurationException(
+          "%s has a null value or an invalid name at %s. Correct the job's code."
+              .formatted(
+                  subject,
+                  exception.getPath().stream()
+                      .map(step -> Objects.requireNonNullElse(step.getFieldName(), "*"))
+                      .collect(Collectors.joining("."))));
+    }
   }
 
   private static byte[] compressMessage(byte[] plain) {

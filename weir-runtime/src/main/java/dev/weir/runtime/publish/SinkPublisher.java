@@ -324,7 +324,10 @@ public final class SinkPublisher implements SessionContext {
     try (ShardWriter _ = idleWriter) {
       idleWriter = null;
     } catch (Throwable failure) {
-      LOG.warn("Cannot close a sink writer of job {}", deployment.jobName(), failure);
+      LOG.warn(
+          "Cannot close a sink writer of job {}",
+          deployment.jobName(),
+          Failure.ensurePrintable(failure));
     }
   }
 
@@ -335,7 +338,10 @@ public final class SinkPublisher implements SessionContext {
       session = null;
       if (abandoned != null) abandoned.transaction().close();
     } catch (Throwable failure) {
-      LOG.warn("Cannot close the sink session of job {}", deployment.jobName(), failure);
+      LOG.warn(
+          "Cannot close the sink session of job {}",
+          deployment.jobName(),
+          Failure.ensurePrintable(failure));
     }
   }
 }

@@ -1,8 +1,10 @@
 package dev.weir.runtime.task;
 
+import dev.weir.api.AggregateFunction;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.internal.ClassCopies;
 import dev.weir.api.internal.SortableMapState;
+import dev.weir.api.state.AggregatingState;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
@@ -38,6 +40,13 @@ record LatchedStateRegistry(StateRegistry store, FailureLatch latch) implements 
   }
 
   @Override
+  public <T, A> AggregatingState<T, A> declareAggregatingState(
+      String name, AggregateFunction<? super T, A> function) {
+    return StateRegistry.super.declareAggregatingState(
+        name, new LatchedAggregate<T, A>(function, latch));
+  }
+
+  @Override
   public void dropState(String savedName) {
     store.dropState(savedName);
   }
@@ -50,6 +59,31 @@ record LatchedStateRegistry(StateRegistry store, FailureLatch latch) implements 
   @Override
   public void addKeyMigration(Runnable migration) {
     store.addKeyMigration(migration);
+  }
+
+  /** A function that throws may have changed the stored accumulator in part. */
+  private record LatchedAggregate<T, A>(
+      AggregateFunction<? super T, A> function, FailureLatch latch)
+      implements AggregateFunction<T, A> {
+    @Override
+    public A createAccumulator() {
+      return latch.computeResult(function::createAccumulator);
+    }
+
+    @Override
+    public A addRecord(A accumulator, T record) {
+      return latch.computeResult(() -> function.addRecord(accumulator, record));
+    }
+
+    @Override
+    public A mergeAccumulators(A first, A second) {
+      return latch.computeResult(() -> function.mergeAccumulators(first, second));
+    }
+
+    @Override
+    public Codec<A> getAccumulatorCodec() {
+      return function.getAccumulatorCodec();
+    }
   }
 
   private record LatchedTimeMap<V>(TimeMapState<V> state, FailureLatch latch)

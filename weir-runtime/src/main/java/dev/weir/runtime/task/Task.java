@@ -195,7 +195,7 @@ public abstract class Task {
               "The operator %s failed %s".formatted(operatorName, location), cause);
       if (first.partition() != RecordPosition.NONE)
         failure = failure.withPosition(first.partition(), first.offset());
-      if (!failure.isFatal()) LOG.warn("{}", failure.message(), cause);
+      if (!failure.isFatal()) LOG.warn("{}", failure.message(), Failure.ensurePrintable(cause));
     }
     environment.listener().handleFailure(failure);
   }

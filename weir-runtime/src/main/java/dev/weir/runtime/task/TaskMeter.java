@@ -2,6 +2,7 @@ package dev.weir.runtime.task;
 
 import dev.weir.api.JobHaltedException;
 import dev.weir.runtime.exchange.Channel;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +20,7 @@ public final class TaskMeter {
       @Nullable Channel lastBlockedChannel) {}
 
   private static final int MAX_EVENT_NAME_COUNT = 64;
+  private static final int MAX_EVENT_NAME_LENGTH = 1000;
 
   private final Map<String, AtomicLong> eventCounts = new ConcurrentHashMap<>();
   private final AtomicLong callCount = new AtomicLong();
@@ -57,8 +59,14 @@ public final class TaskMeter {
   /** Returns the count of each event that has occurred, by name. */
   public Map<String, Long> getEventCounts() {
     Map<String, Long> counts = new TreeMap<>();
-    eventCounts.forEach((name, count) -> counts.put(name, count.get()));
+    eventCounts.forEach((name, count) -> counts.merge(normalizeName(name), count.get(), Long::sum));
     return counts;
+  }
+
+  /** A heartbeat holds names as JSON keys, which must be short and have no unpaired surrogate. */
+  private static String normalizeName(String name) {
+    String prefix = name.substring(0, Math.min(name.length(), MAX_EVENT_NAME_LENGTH));
+    return new String(prefix.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
   }
 
   synchronized void beginSlice(long nowNanos) {

@@ -24,6 +24,7 @@ import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.publish.OutputCheck;
 import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.SnapshotCopier;
@@ -207,6 +208,7 @@ final class JobPreparer {
                               state,
                               new JobShape.Expiry(retentionMillis, StateDescriptor.NOT_EXPIRED)),
                           retentionMillis));
+      MessageCodec.checkPart("The function " + name, shape);
       shapes.put(name, TableUpgrade.continueFunction(saved, name, shape));
     }
     Sink sink = job.plan().getGraph().sink();
@@ -245,6 +247,7 @@ final class JobPreparer {
             upgrade.listSources(),
             operators,
             List.of());
+    MessageCodec.checkPart("The job", manifest.shape());
     String name =
         objects.uploadObject(
             new UploadNames(createName(checkpoint, "manifest")),

@@ -180,7 +180,8 @@ public final class Worker implements AutoCloseable {
         restorePoint -> leader.sendReport(new Report.Prepared(command.requestId(), restorePoint)),
         thrown -> {
           Failure failure = Failure.classifyFailure("start the job", thrown);
-          if (failure.haltCount() > 1) LOG.warn("{}", failure.message(), thrown);
+          if (failure.haltCount() > 1)
+            LOG.warn("{}", failure.message(), Failure.ensurePrintable(thrown));
           leader.sendReport(new Report.PrepareFailed(command.requestId(), failure));
         });
   }

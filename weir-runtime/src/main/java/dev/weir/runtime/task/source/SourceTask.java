@@ -156,7 +156,8 @@ public final class SourceTask<T> extends Task {
 
   public List<EndOffset> listEndOffsets() {
     try {
-      return Optional.ofNullable(reader).map(SourceReader::listEndOffsets).orElse(List.of());
+      return List.copyOf(
+          Optional.ofNullable(reader).map(SourceReader::listEndOffsets).orElse(List.of()));
     } catch (Throwable thrown) { // The worker's event loop calls this, and must continue.
       String action = "list the end offsets of " + getSourceName();
       environment.listener().handleFailure(Failure.classifyFailure(action, thrown));
