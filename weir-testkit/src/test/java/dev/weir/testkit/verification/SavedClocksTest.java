@@ -12,6 +12,11 @@ import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.InvalidRecord;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.ReadStatus;
+import dev.weir.api.source.RecordConsumer;
+import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.runtime.control.JobDefinition;
@@ -27,6 +32,7 @@ import dev.weir.testkit.simulation.LogEntry;
 import dev.weir.testkit.simulation.SimulatedCluster;
 import dev.weir.testkit.simulation.SimulatedSink;
 import dev.weir.testkit.simulation.SimulatedSource;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -272,6 +278,52 @@ final class SavedClocksTest {
         });
   }
 
+  /** The stalled partition reports a backlog for longer than many checkpoint intervals. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void publishesNoBacklogBeforeStrayFirstRecordIsCompared(int stalledPartition) {
+    runScript(
+        () -> {
+          StallingSource source = new StallingSource(first);
+          graph = pipeline -> addFunction("a", read(pipeline, "first", source));
+          first.addPartition(createEntries(1000, 1200, 5000, 9000), 10 * STEP.toNanos(), 2);
+          first.addPartition(createEntries(STRAY_TIME, 1150), 10 * STEP.toNanos(), 2);
+          loop.sleepFor(5 * STEP.toNanos());
+          submitJob(null);
+          stopJob();
+          loop.sleepFor(5 * STEP.toNanos());
+          source.stalledPartition = stalledPartition;
+          submitJob(null);
+          if (stalledPartition == 1) source.stalledPartition = -1;
+          loop.sleepFor(STEP.toNanos());
+          assertHaltedAt("1");
+
+          source.stalledPartition = -1;
+          decisions = Map.of("1:0", false);
+          submitJob(null);
+          assertThat(readTimes("a-late")).isEmpty();
+          assertThat(readTimes("a-on-time")).contains(1150L, 9000L);
+        });
+  }
+
+  @Test
+  void stopsWhileRecordAfterPlausibleFirstRecordIsUnavailable() {
+    runScript(
+        () -> {
+          StallingSource source = new StallingSource(first);
+          graph = pipeline -> addFunction("a", read(pipeline, "first", source));
+          addRecords(first, 1000, 1200);
+          addRecords(first, 1300);
+          submitJob(null);
+          stopJob();
+          source.stalledPartition = 1;
+          submitJob(null);
+
+          assertThat(client.sendRequest(control -> control.stopJob(jobName), STEP.multipliedBy(2)))
+              .isPresent();
+        });
+  }
+
   @Test
   void refusesToDiscardClockAtWhichTimersHaveFired() {
     runScript(
@@ -329,7 +381,7 @@ final class SavedClocksTest {
     }
   }
 
-  private DataStream<Long> read(Pipeline pipeline, String name, SimulatedSource<Long> source) {
+  private DataStream<Long> read(Pipeline pipeline, String name, Source<Long> source) {
     var times =
         pipeline.readSource(
             name,
@@ -377,6 +429,57 @@ final class SavedClocksTest {
     @Override
     public void processTimer(long timestamp, KeyedContext<Long, Long> context) {
       context.emitRecord(timestamp);
+    }
+  }
+
+  /** Reports a backlog in {@link #stalledPartition}, and delivers none of its records. */
+  private static final class StallingSource implements Source<Long> {
+    private final Source<Long> source;
+    private int stalledPartition = -1;
+
+    StallingSource(Source<Long> source) {
+      this.source = source;
+    }
+
+    @Override
+    public String describeLocation() {
+      return source.describeLocation();
+    }
+
+    @Override
+    public boolean isBounded() {
+      return false;
+    }
+
+    @Override
+    public List<PartitionPosition> discoverPartitions(List<PartitionPosition> savedPositions)
+        throws IOException {
+      return source.discoverPartitions(savedPositions);
+    }
+
+    @Override
+    public SourceReader<Long> openReader(List<PartitionPosition> positions, Runnable dataListener)
+        throws IOException {
+      SourceReader<Long> reader = source.openReader(positions, dataListener);
+      return new SourceReader<>() {
+        @Override
+        public ReadStatus readRecords(
+            int partition, int maxRecordCount, RecordConsumer<Long> consumer) throws IOException {
+          return partition == stalledPartition
+              ? ReadStatus.FETCHING
+              : reader.readRecords(partition, maxRecordCount, consumer);
+        }
+
+        @Override
+        public PartitionPosition getPosition(int partition) {
+          return reader.getPosition(partition);
+        }
+
+        @Override
+        public void close() {
+          reader.close();
+        }
+      };
     }
   }
 

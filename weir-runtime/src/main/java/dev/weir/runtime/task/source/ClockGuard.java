@@ -65,6 +65,12 @@ final class ClockGuard<T> {
     return firstOffset;
   }
 
+  /** Returns whether the partition's watermark leads {@code watermark} by more than a jump. */
+  boolean exceedsMaxJump(long watermark) {
+    return watermark != Long.MIN_VALUE
+        && exceedsLimit(clock.getWatermark(), watermark, maxJumpMillis);
+  }
+
   /**
    * Returns null if the record, whose clock value is {@code value}, must be applied.
    *

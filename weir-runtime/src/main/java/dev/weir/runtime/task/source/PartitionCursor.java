@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * before a record that halts the job.
  */
 final class PartitionCursor<T> implements RecordConsumer<T> {
-  /** The pace watermark of a partition that has a backlog and has not delivered a record yet. */
+  /** The pace watermark of a partition that has a backlog and no trusted clock yet. */
   static final long UNKNOWN_PACE = Long.MIN_VALUE;
 
   private static final long UNKNOWN_TARGET = Long.MAX_VALUE;
@@ -42,6 +42,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   private final Operator<Object> consumer;
   private final OperatorOutputs<T> outputs;
   private final PartitionPosition restoredPosition;
+  private final boolean isFirstRecordRestored;
   private long firstWatermark;
   private long recordCount;
   private long targetRecordCount = UNKNOWN_TARGET;
@@ -60,6 +61,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
       OperatorOutputs<T> outputs) {
     restoredPosition = restored.position();
     partition = restoredPosition.partition();
+    isFirstRecordRestored = restored.firstOffset() != null;
     this.partitionName = partitionName;
     clockFunction = eventTime.clock();
     clock = new PartitionClock(restored, eventTime);
@@ -194,12 +196,29 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
    */
   long getPaceWatermark() {
     if (!hasBacklog()) return Long.MAX_VALUE;
+    if (isFirstRecordCheckPending()) return UNKNOWN_PACE;
     if (clock.getWatermark() != Long.MIN_VALUE) return clock.getWatermark();
     return recordCount == 0 ? UNKNOWN_PACE : Long.MAX_VALUE;
   }
 
+  /** Returns whether the backlog may show that the record which started the clock is stray. */
+  boolean isFirstRecordCheckPending() {
+    return guard.getFirstOffset() != null && hasBacklog();
+  }
+
+  /** A barrier waits for a fetch only if the backlog may have grown while the job was down. */
+  boolean defersBarrier() {
+    return isFirstRecordCheckPending() && (isFirstRecordRestored || isAvailable());
+  }
+
+  /** Returns whether this partition leads {@code watermark} by more than the clock may jump. */
+  boolean exceedsMaxJump(long watermark) {
+    return guard.exceedsMaxJump(watermark);
+  }
+
   /** While the pace is unknown, the drift counts from where this partition started. */
   boolean isTooFarAhead(long paceWatermark, DriftLimit limit) {
+    if (guard.getFirstOffset() != null) return false;
     long reference = paceWatermark == UNKNOWN_PACE ? firstWatermark : paceWatermark;
     long limitMillis =
         hasCaughtUp ? limit.maxDriftMillis() : limit.computeReplayLimit(firstWatermark, reference);
@@ -231,7 +250,9 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
 
   /** Returns how many of {@code maxCount} records can be read without passing the target. */
   int limitToReplayTarget(int maxCount) {
-    return hasCaughtUp ? maxCount : Math.clamp(targetRecordCount - recordCount, 0, maxCount);
+    if (hasCaughtUp) return maxCount;
+    return Math.clamp(
+        targetRecordCount - recordCount, isFirstRecordCheckPending() ? 1 : 0, maxCount);
   }
 
   boolean isReadable() {

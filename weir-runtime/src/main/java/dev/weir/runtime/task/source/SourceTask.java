@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some partitions in turn and injects barriers. A barrier goes out at once, even while the
- * task is back-pressured. While tables load, a stream is not read and its watermark is held.
+ * task is back-pressured, unless {@link #isBarrierDeferred}. While tables load, a stream is not
+ * read and its watermark is held.
  */
 public final class SourceTask<T> extends Task {
   private static final int MAX_READ_RECORD_COUNT = 2048;
@@ -37,6 +38,8 @@ public final class SourceTask<T> extends Task {
 
   /** How far partitions may differ at the start and at the end of a replay. */
   private static final Duration REPLAY_TOLERANCE = Duration.ofSeconds(1);
+
+  private static final Duration MAX_BARRIER_DELAY = Duration.ofSeconds(5);
 
   private final Source<T> source;
   private final boolean isTable;
@@ -52,6 +55,7 @@ public final class SourceTask<T> extends Task {
   private volatile boolean isTableLoaded;
   private boolean isTableStartDue;
   private volatile boolean hasReachedReplayTarget;
+  private long wakeUpCheckpoint = -1;
   private double backlogFraction;
   private int nextCursorIndex;
   private int readRecordCount = 16;
@@ -176,7 +180,10 @@ public final class SourceTask<T> extends Task {
       isTableStartDue = false;
       outputs.emitRecord(SourceNode.TABLE_START, SourceNode.TABLE_START);
     }
-    if (environment.gate().isTriggered(checkpoint)) injectBarrier();
+    boolean isTriggered = environment.gate().isTriggered(checkpoint);
+    boolean isDeferred = isTriggered && isBarrierDeferred();
+    if (isDeferred) scheduleBarrierTimeout();
+    else if (isTriggered) injectBarrier();
     SourceReader<T> openReader = reader;
     if (openReader == null) return false;
     if (isOutageDue) {
@@ -185,23 +192,44 @@ public final class SourceTask<T> extends Task {
     }
     if (isWaitingForTables()) return false;
     if (environment.gate().isAfterLastCheckpoint(checkpoint)) return false;
-    boolean hasProgress = !isBackPressured(false) && readNextPartition(openReader);
+    boolean hasProgress = !isBackPressured(false) && readNextPartition(openReader, isDeferred);
     if (catchUp.isCaughtUp(getNanos()) != isCaughtUp) updateIntake();
-    return hasProgress;
+    return hasProgress || (isDeferred && !isBarrierDeferred());
+  }
+
+  /**
+   * Returns whether a first record must be compared with the next one before the barrier. A stray
+   * one does not hold the job watermark back, so the checkpoint would close the windows of its
+   * partition's backlog. The delay is unlimited if the restored job watermark suggests a stray one.
+   */
+  private boolean isBarrierDeferred() {
+    if (isWaitingForTables() || environment.gate().isAfterLastCheckpoint(checkpoint)) return false;
+    boolean hasTimedOut =
+        environment.gate().getMillisSinceTrigger(getNanos()) >= MAX_BARRIER_DELAY.toMillis();
+    return cursors.stream()
+        .filter(PartitionCursor::defersBarrier)
+        .anyMatch(cursor -> !hasTimedOut || cursor.exceedsMaxJump(driftLimit.restoredWatermark()));
+  }
+
+  private void scheduleBarrierTimeout() {
+    if (wakeUpCheckpoint == checkpoint) return;
+    wakeUpCheckpoint = checkpoint;
+    environment.platform().scheduler().scheduleAction(MAX_BARRIER_DELAY, this::wakeUp);
   }
 
   private boolean isWaitingForTables() {
     return !isTable && environment.tables().isLoading(checkpoint);
   }
 
-  private boolean readNextPartition(SourceReader<T> openReader) throws IOException {
+  private boolean readNextPartition(SourceReader<T> openReader, boolean isBarrierDeferred)
+      throws IOException {
     long paceWatermark = Math.min(chain.getPaceWatermark(), computePaceWatermark());
     boolean hasProgress = false;
     for (int visitCount = 0; visitCount < cursors.size() && !hasProgress; visitCount++) {
       int index = nextCursorIndex;
       PartitionCursor<T> cursor = cursors.get(index);
       nextCursorIndex = (nextCursorIndex + 1) % cursors.size();
-      if (cursor.isReadable()
+      if ((isBarrierDeferred ? cursor.defersBarrier() : cursor.isReadable())
           && computeReadCount(cursor) > 0
           && !cursor.isTooFarAhead(paceWatermark, driftLimit))
         hasProgress = readPartition(openReader, index);
