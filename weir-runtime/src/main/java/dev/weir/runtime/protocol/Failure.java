@@ -81,7 +81,7 @@ public record Failure(String message, int haltCount, @Nullable Position position
   public static Throwable ensurePrintable(Throwable thrown) {
     try {
       thrown.printStackTrace(new PrintWriter(Writer.nullWriter()));
-      streamCauses(thrown).forEach(Throwable::getMessage);
+      var _ = streamCauses(thrown).map(Throwable::getMessage).toList();
       return thrown;
     } catch (Throwable printFailure) {
       return new IllegalStateException(
