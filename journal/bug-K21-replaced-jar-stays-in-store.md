@@ -1,11 +1,18 @@
-# Replaced jars and definitions stay in the snapshot store
+# Replaced jars and definitions stayed in the snapshot store
 
 **Found by** the developers.
 
-**How it showed.** After three submissions of one job with different jars, three definitions remain.
+**How it showed.** After three submissions of one job with different jars, three definitions remained, and their jars.
 
-**Cause.** They are named by their content and shared between jobs, and the collector works below one job's prefix.
+**Cause.** They are named by their content, and nothing collected them. A submission reused any stored copy, so a deletion would have raced with it.
 
-**Open.** No fix was implemented. A jar is uploaded before a record references it, so a deletion of unreferenced ones would race with a submission.
+**Fix.** A definition's copy now names the leader's term and the first unpublished checkpoint, and only the current definition is reused. `DefinitionCollector` deletes a copy when no submission is in progress,
+and no retained checkpoint or savepoint lies between that checkpoint and the definition's replacement. It spares copies of later terms, and stops if the store is ahead of the record.
 
-**Test.** The known issue `files/replaced-jar-stays-in-store`.
+A jar is uploaded before any definition names it, through any coordinator, so only time can protect it. Its copy names the upload's time, and is reused for 12 hours.
+`JarStore` deletes copies after a day, except the latest one of a jar that any definition in the store names, also one of another cluster.
+
+**Cost.** A replaced jar stays for up to 30 hours, and while a savepoint from its time exists. A new leader does not know when a definition was replaced, so it also keeps it for later savepoints that already exist.
+A jar's protection between upload and submission needs the coordinators' clocks to agree within 12 hours. A leader lists the jars and each job's definitions when its term starts, and all jobs' objects if a jar seems unused.
+
+**Test.** `ReplacedJarTest` and `JarStoreTest`.

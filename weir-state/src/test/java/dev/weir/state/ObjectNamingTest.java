@@ -99,6 +99,7 @@ class ObjectNamingTest {
   }
 
   private void storeContent() throws IOException {
-    ContentObjects.storeContent(objects, NAME, CONTENT, () -> "id" + idCounter.incrementAndGet());
+    ContentObjects.storeContent(
+        objects, NAME, CONTENT, () -> "id" + idCounter.incrementAndGet(), _ -> true);
   }
 }

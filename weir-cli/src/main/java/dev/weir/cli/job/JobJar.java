@@ -2,6 +2,7 @@ package dev.weir.cli.job;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.cli.console.Failures;
+import dev.weir.runtime.collection.JarStore;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
@@ -22,7 +23,7 @@ public final class JobJar {
 
   public JobJar(byte[] content) {
     this.content = content;
-    objectName = "jars/" + ContentObjects.computeDigest(content) + ".jar";
+    objectName = JarStore.PREFIX + ContentObjects.computeDigest(content) + ".jar";
   }
 
   /** Reads the file of {@code --jar}. */
@@ -48,7 +49,9 @@ public final class JobJar {
   }
 
   public void storeJar(ObjectStore objects) throws IOException {
-    ContentObjects.storeContent(objects, objectName, content, () -> UUID.randomUUID().toString());
+    new JarStore(objects)
+        .storeJar(
+            objectName, content, System.currentTimeMillis(), () -> UUID.randomUUID().toString());
   }
 
   public byte[] getContent() {

@@ -1,6 +1,7 @@
 package dev.weir.runtime.coordinator;
 
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.collection.JarStore;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
@@ -54,6 +55,8 @@ final class Leader {
 
   /** How long no further worker must have connected, before the leader counts as short of them. */
   private static final int SHORTAGE_TICKS = Timeouts.countTicks(Duration.ofSeconds(5));
+
+  private static final Duration JAR_COLLECTION_PERIOD = Duration.ofHours(6);
 
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
 
@@ -166,6 +169,7 @@ final class Leader {
     startEventNanos.put("last ping of the previous leader", context.getNanos() - silence.toNanos());
     startEventNanos.put("term began", context.getNanos());
     loadJobs();
+    var _ = jobsLoaded.thenRun(this::collectJars);
     context
         .loop()
         .repeatEvent(
@@ -180,6 +184,23 @@ final class Leader {
               countShortageTick();
               context.workers().announceJobsIfDue(this::listLoadedJobIds);
             });
+  }
+
+  private void collectJars() {
+    JarStore jars = new JarStore(context.platform().objects());
+    List<String> jobIds =
+        jobsByName.values().stream().map(job -> job.getContext().getRecord().id()).toList();
+    long epochMillis = context.platform().scheduler().getEpochMillis();
+    context.loop().scheduleEvent(JAR_COLLECTION_PERIOD, this::collectJars);
+    context
+        .loop()
+        .runBlocking(
+            () -> {
+              jars.deleteUnusedJars(jobIds, epochMillis);
+              return true;
+            },
+            _ -> {},
+            failure -> LOG.warn("Cannot delete unused jars: {}", failure.getMessage()));
   }
 
   /** Returns the jobs whose code the workers may need. */

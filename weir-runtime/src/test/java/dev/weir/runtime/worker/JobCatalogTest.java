@@ -76,7 +76,7 @@ class JobCatalogTest {
             new JobDefinition(jobType, null, Map.of(), "/", Map.of()));
     String name = JobRecord.DEFINITION_PREFIX + ContentObjects.computeDigest(definition);
     ContentObjects.storeContent(
-        objects, JobRecord.getPrefix("id") + name, definition, () -> "copy");
+        objects, JobRecord.getPrefix("id") + name, definition, () -> "copy", _ -> true);
     assertThatThrownBy(() -> view.loadJob("id", name, null))
         .isInstanceOf(UnsupportedOperationException.class);
   }

@@ -157,7 +157,7 @@ final class JobPreparerTest {
         JobRecord.DEFINITION_FORMAT.encodeDocument(
             new JobDefinition("job", null, flags, "/", Map.of()));
     String name = JobRecord.DEFINITION_PREFIX + ContentObjects.computeDigest(definition);
-    ContentObjects.storeContent(jobObjects, name, definition, () -> "copy");
+    ContentObjects.storeContent(jobObjects, name, definition, () -> "copy", _ -> true);
     return new JobRecord.Configuration(name, new JobSettings(1, 1000, 1, Map.of()));
   }
 

@@ -11,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -62,21 +63,42 @@ public final class ContentObjects {
     return name + COPY_SUFFIX;
   }
 
-  /** Stores a copy, unless an intact one exists. {@code uniqueIds} never repeats in any process. */
+  /** Returns the logical name of the stored object {@code copyName}. */
+  public static String getLogicalName(String copyName) {
+    return copyName.replaceFirst(COPY_SUFFIX + ".*", "");
+  }
+
+  /**
+   * Stores a copy, unless an intact one exists whose name passes {@code isReusable}, which rejects
+   * those that a collector may be deleting. {@code uniqueIds} never repeats in any process.
+   */
   public static void storeContent(
-      ObjectStore objects, String name, byte[] content, Supplier<String> uniqueIds)
+      ObjectStore objects,
+      String name,
+      byte[] content,
+      Supplier<String> uniqueIds,
+      Predicate<String> isReusable)
+      throws IOException {
+    for (ObjectInfo copy : objects.listObjects(getCopyPrefix(name))) {
+      if (isReusable.test(copy.name()) && isIntact(objects, copy.name(), name)) return;
+    }
+    objects.uploadObject(() -> getCopyPrefix(name) + uniqueIds.get(), content);
+  }
+
+  private static boolean isIntact(ObjectStore objects, String copyName, String name)
       throws IOException {
     try {
-      readContent(objects, name);
+      readVerified(objects, copyName, name);
+      return true;
     } catch (ObjectNotFoundException | CorruptObjectException _) {
-      objects.uploadObject(() -> getCopyPrefix(name) + uniqueIds.get(), content);
+      return false;
     }
   }
 
   /** Returns the logical names that start with {@code prefix}. */
   public static List<String> listNames(ObjectStore objects, String prefix) throws IOException {
     return objects.listObjects(prefix).stream()
-        .map(object -> object.name().replaceFirst(COPY_SUFFIX + ".*", ""))
+        .map(object -> getLogicalName(object.name()))
         .distinct()
         .toList();
   }

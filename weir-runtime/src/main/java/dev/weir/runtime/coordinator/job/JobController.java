@@ -86,6 +86,7 @@ public final class JobController implements AttemptListener {
   private final CheckpointRequests requests = new CheckpointRequests();
   private final GarbageCollector collector;
   private final SavepointVerifier verifier;
+  private final DefinitionCollector definitions;
   private final WorkerSupervisor supervisor;
   private final JobMonitor monitor;
   private Phase phase;
@@ -116,6 +117,7 @@ public final class JobController implements AttemptListener {
     placements = new PlacementPolicy(job, taskCounter);
     collector = new GarbageCollector(job);
     verifier = new SavepointVerifier(job, collector);
+    definitions = new DefinitionCollector(job);
     monitor = new JobMonitor(job);
     supervisor = new WorkerSupervisor(job, monitor);
     phase = leader.settings().resumesJobs() ? new Waiting() : new Suspended();
@@ -131,6 +133,10 @@ public final class JobController implements AttemptListener {
 
   public JobContext getContext() {
     return job;
+  }
+
+  DefinitionCollector getDefinitions() {
+    return definitions;
   }
 
   public Optional<AttemptController> getAttempt() {
@@ -198,6 +204,7 @@ public final class JobController implements AttemptListener {
     restarts.handleTick();
     reconcileJob();
     collector.collectIfDue();
+    definitions.collectIfDue();
     monitor.handleTick(getAttempt().orElse(null));
     getPreparation()
         .map(Preparation::getConfiguration)
@@ -301,7 +308,10 @@ public final class JobController implements AttemptListener {
 
     job.store()
         .updateRecord(
-            record -> accepted.applyTo(record, report.restorePoint()),
+            record -> {
+              definitions.recordReplacement(record);
+              return accepted.applyTo(record, report.restorePoint());
+            },
             () -> {
               if (phase instanceof Suspended) phase = new Waiting();
               if (accepted.getKind() == Preparation.Kind.SUBMISSION) {

@@ -38,9 +38,15 @@ public record JobOperations(JobController controller) {
 
   public CompletableFuture<Void> submitJob(
       JobSubmission submission, Command.@Nullable Origin origin) {
-    return checkStoreNotAhead()
-        .thenCompose(_ -> storeConfiguration(submission))
-        .thenCompose(configuration -> prepareJob(configuration, submission.isUpgrade(), origin));
+    return controller
+        .getDefinitions()
+        .runSubmission(
+            () ->
+                checkStoreNotAhead()
+                    .thenCompose(_ -> storeConfiguration(submission))
+                    .thenCompose(
+                        configuration ->
+                            prepareJob(configuration, submission.isUpgrade(), origin)));
   }
 
   /**
@@ -60,7 +66,9 @@ public record JobOperations(JobController controller) {
   }
 
   public CompletableFuture<Void> upgradeJob(JobSubmission submission) {
-    return storeConfiguration(submission).thenCompose(this::startUpgrade);
+    return controller
+        .getDefinitions()
+        .runSubmission(() -> storeConfiguration(submission).thenCompose(this::startUpgrade));
   }
 
   /** A definition is named by its content, so a repeated request is recognized. */
@@ -70,7 +78,9 @@ public record JobOperations(JobController controller) {
     JobRecord.Configuration configuration =
         new JobRecord.Configuration(name, submission.settings());
     RecordLimit.checkRequest(getRecord().withConfiguration(configuration));
-    return runBlocking(() -> storeDefinition(name, definition))
+    String label = controller.getDefinitions().createCopyLabel();
+    boolean isCurrent = controller.getDefinitions().isCurrent(name);
+    return runBlocking(() -> storeDefinition(name, definition, label, isCurrent))
         .thenCompose(_ -> updateRecord(record -> record))
         .thenApply(_ -> configuration);
   }
@@ -293,8 +303,14 @@ public record JobOperations(JobController controller) {
             .toList());
   }
 
-  private String storeDefinition(String name, byte[] definition) throws IOException {
-    ContentObjects.storeContent(getObjects(), name, definition, getScheduler()::createUniqueId);
+  private String storeDefinition(String name, byte[] definition, String label, boolean isCurrent)
+      throws IOException {
+    ContentObjects.storeContent(
+        getObjects(),
+        name,
+        definition,
+        () -> label + getScheduler().createUniqueId(),
+        _ -> isCurrent);
     return name;
   }
 

@@ -1,0 +1,85 @@
+package dev.weir.runtime.collection;
+
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.state.storage.ContentObjects;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Stores and collects the jars, which all jobs of a snapshot store share. Its methods block.
+ *
+ * <p>Invariant: after an upload, a jar has a copy that no collector deletes for half of {@link
+ * #RETENTION}. By then a definition references it, and a referenced jar keeps its latest copy.
+ */
+public record JarStore(ObjectStore objects) {
+  public static final String PREFIX = "jars/";
+
+  private static final Duration RETENTION = Duration.ofDays(1);
+  private static final Pattern TIME_PATTERN = Pattern.compile("/at-(\\d{1,18})-");
+
+  public void storeJar(String name, byte[] content, long epochMillis, Supplier<String> uniqueIds)
+      throws IOException {
+    ContentObjects.storeContent(
+        objects,
+        name,
+        content,
+        () -> "at-" + epochMillis + "-" + uniqueIds.get(),
+        copy -> epochMillis - parseUploadMillis(copy) < RETENTION.toMillis() / 2);
+  }
+
+  /**
+   * Deletes the old copies that no definition in the store needs. It reads the definitions of
+   * {@code jobIds} first, which usually saves a listing of all jobs' objects.
+   */
+  public void deleteUnusedJars(Collection<String> jobIds, long epochMillis) throws IOException {
+    Map<String, List<String>> copiesByJar = new TreeMap<>();
+    objects.listObjects(PREFIX).stream()
+        .map(ObjectInfo::name)
+        .filter(copy -> epochMillis - parseUploadMillis(copy) > RETENTION.toMillis())
+        .sorted(Comparator.comparingLong(JarStore::parseUploadMillis))
+        .forEach(
+            copy ->
+                copiesByJar
+                    .computeIfAbsent(ContentObjects.getLogicalName(copy), _ -> new ArrayList<>())
+                    .add(copy));
+    Set<String> unusedJars = new HashSet<>(copiesByJar.keySet());
+    for (String jobId : jobIds)
+      removeUsedJars(unusedJars, JobRecord.getPrefix(jobId) + JobRecord.DEFINITION_PREFIX);
+    removeUsedJars(unusedJars, JobRecord.PARENT_KEY + "/");
+    List<String> garbage = new ArrayList<>();
+    copiesByJar.forEach(
+        (jar, copies) -> {
+          if (!unusedJars.contains(jar)) copies.removeLast();
+          garbage.addAll(copies);
+        });
+    if (!garbage.isEmpty()) objects.deleteObjects(garbage);
+  }
+
+  /** Throws if a definition cannot be read, because it may need any jar. */
+  private void removeUsedJars(Set<String> jars, String prefix) throws IOException {
+    if (jars.isEmpty()) return;
+    for (String name : ContentObjects.listNames(objects, prefix)) {
+      if (name.contains("/" + JobRecord.DEFINITION_PREFIX))
+        jars.remove(JobRecord.readDefinition(objects, name).jarObject());
+    }
+  }
+
+  /** Returns 0 for a copy of an earlier revision. */
+  private static long parseUploadMillis(String copyName) {
+    Matcher matcher = TIME_PATTERN.matcher(copyName);
+    return matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
+  }
+}

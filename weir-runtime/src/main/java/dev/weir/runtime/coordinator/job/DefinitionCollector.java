@@ -1,0 +1,166 @@
+package dev.weir.runtime.coordinator.job;
+
+import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.collection.ObjectAudit;
+import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.state.storage.ContentObjects;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectStore;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes a job's replaced and refused definitions. One stays while the record retains a checkpoint
+ * that it may have saved or published, because a continuation checks its output. Runs in the
+ * leader's event loop.
+ *
+ * <p>Invariant: a submission reuses only a copy of the current definition, and a leader deletes no
+ * copy of a later term. So no deletion, however late, affects a later submission.
+ */
+final class DefinitionCollector {
+  private static final Logger LOG = LoggerFactory.getLogger(DefinitionCollector.class);
+  private static final Duration RETRY_DELAY = Duration.ofMinutes(1);
+  private static final Pattern COPY_PATTERN =
+      Pattern.compile("/term-(\\d{1,18})-from-(\\d{1,18})-");
+
+  private final JobContext job;
+
+  /** Unlike {@link JobContext#objects}, it counts no request for a checkpoint. */
+  private final ObjectStore objects;
+
+  /** The last checkpoint that a definition can have saved, unless this term has replaced it. */
+  private final long claimedCheckpoint;
+
+  private final Map<String, Long> lastCheckpointsByDefinition = new HashMap<>();
+  private List<String> copyNames = List.of();
+  private boolean needsListing = true;
+  private boolean isRunning;
+  private int submissionCount;
+
+  DefinitionCollector(JobContext job) {
+    this.job = job;
+    objects =
+        job.leader().platform().objects().withPrefix(JobRecord.getPrefix(job.getRecord().id()));
+    claimedCheckpoint = getSavedNumber(job.getRecord());
+  }
+
+  /**
+   * Returns the start of a new copy's identifier: the term, and the first unpublished checkpoint.
+   */
+  String createCopyLabel() {
+    long firstCheckpoint = job.getRecord().checkpoints().getPublishedNumber() + 1;
+    return "term-" + job.leader().term() + "-from-" + firstCheckpoint + "-";
+  }
+
+  boolean isCurrent(String definitionName) {
+    JobRecord.Configuration configuration = job.getRecord().configuration();
+    return configuration != null && configuration.definitionObject().equals(definitionName);
+  }
+
+  /** Starts no deletion until {@code submission} is accepted or refused. */
+  CompletableFuture<Void> runSubmission(Supplier<CompletableFuture<Void>> submission) {
+    CompletableFuture<Void> result = submission.get();
+    submissionCount++;
+    var _ =
+        result.whenComplete(
+            (_, _) -> {
+              submissionCount--;
+              needsListing = true;
+            });
+    return result;
+  }
+
+  /** Records that the configuration of {@code record} is about to be replaced. */
+  void recordReplacement(JobRecord record) {
+    JobRecord.Configuration configuration = record.configuration();
+    if (configuration != null)
+      lastCheckpointsByDefinition.put(configuration.definitionObject(), getSavedNumber(record));
+  }
+
+  void collectIfDue() {
+    if (isRunning || submissionCount > 0) return;
+    if (needsListing) {
+      needsListing = false;
+      runStep(
+          () -> objects.listObjects(JobRecord.DEFINITION_PREFIX),
+          copies -> copyNames = copies.stream().map(ObjectInfo::name).toList());
+    } else if (!findGarbage().isEmpty()) {
+      runStep(() -> new ObjectAudit(objects).listNames(), this::deleteGarbage);
+    }
+  }
+
+  /** The record of a copied cluster does not know which definitions the original needs. */
+  private void deleteGarbage(Collection<String> dataNames) {
+    List<String> garbage = findGarbage();
+    if (garbage.isEmpty()) return;
+    ObjectAudit.findLaterManifest(dataNames, job.getRecord())
+        .ifPresentOrElse(
+            _ -> copyNames = List.of(),
+            () ->
+                runStep(
+                    () -> {
+                      objects.deleteObjects(garbage);
+                      return true;
+                    },
+                    _ ->
+                        copyNames =
+                            copyNames.stream().filter(name -> !garbage.contains(name)).toList()));
+  }
+
+  private List<String> findGarbage() {
+    if (submissionCount > 0 || job.store().hasPendingChanges()) return List.of();
+    return copyNames.stream().filter(name -> !isNeeded(name)).toList();
+  }
+
+  private boolean isNeeded(String copyName) {
+    String definitionName = ContentObjects.getLogicalName(copyName);
+    Matcher label = COPY_PATTERN.matcher(copyName);
+    boolean hasLabel = label.find(); // Earlier revisions wrote none.
+    if (isCurrent(definitionName)
+        || (hasLabel && Long.parseLong(label.group(1)) > job.leader().term())) return true;
+    long first = hasLabel ? Long.parseLong(label.group(2)) : 0;
+    long last = lastCheckpointsByDefinition.getOrDefault(definitionName, claimedCheckpoint);
+    CheckpointLog log = job.getRecord().getRetainedCheckpoints();
+    return Stream.concat(
+            Stream.ofNullable(log.published()),
+            Stream.concat(log.unpublished().stream(), log.savepoints().stream()))
+        .anyMatch(ref -> first <= ref.checkpoint() && ref.checkpoint() <= last);
+  }
+
+  private <T> void runStep(Callable<T> action, Consumer<T> resultHandler) {
+    isRunning = true;
+    job.leader()
+        .loop()
+        .runBlocking(
+            action,
+            result -> {
+              isRunning = false;
+              resultHandler.accept(result);
+            },
+            failure -> {
+              LOG.debug(
+                  "Cannot collect the definitions of job {}", job.getRecord().name(), failure);
+              needsListing = true;
+              job.leader().loop().scheduleEvent(RETRY_DELAY, () -> isRunning = false);
+            });
+  }
+
+  private static long getSavedNumber(JobRecord record) {
+    CheckpointRef saved = record.checkpoints().saved();
+    return saved == null ? 0 : saved.checkpoint();
+  }
+}
