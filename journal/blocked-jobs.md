@@ -60,4 +60,4 @@ The rows without a change are from reading the code.
 A review then calculated that two jobs that block one after the other could hold 9/8 of the heap, because the first keeps what it staged under its larger limit.
 Saved output is in the snapshot store too, so its copies are now dropped when the limit is divided; that case needs 5/8.
 
-**Left.** A blocked job keeps its unsaved output. If jobs start and fill their limits one after another, the k-th keeps 1/4k of the heap: about 0.8 in all for ten jobs.
+A blocked job also kept its unsaved output, about 0.8 of the heap for ten jobs that start and block one after another. It [now spills](bug-K20-blocked-jobs-fill-heap.md).

@@ -47,6 +47,11 @@ public final class OutputStager<T> implements Operator<T> {
     openRows.beginBarrier();
   }
 
+  /** Spills the open rows if they exceed a heap limit that has fallen. Blocks. */
+  public void applyLowerLimit() {
+    openRows.applyLowerLimit();
+  }
+
   /** Starts the next checkpoint's rows. */
   public void closeRows() {
     closedRows = openRows;

@@ -34,6 +34,15 @@ abstract sealed class StagedRows<T> {
 
   abstract void stageRow(T row);
 
+  /** Spills the rows if the class's invariant requires it. */
+  abstract void spillExcessRows();
+
+  /** Restores the invariant after the heap limit has fallen, since no further row may come. */
+  final void applyLowerLimit() {
+    nextReportBytes = 0;
+    spillExcessRows();
+  }
+
   /** Announces that only checkpoint callbacks add rows from now on. */
   void beginBarrier() {}
 
@@ -95,6 +104,11 @@ abstract sealed class StagedRows<T> {
     void stageRow(T row) {
       int chunkBytes = builder.appendRow(row);
       if (chunkBytes > 0) context.gate().addStagedBytes(checkpoint, chunkBytes);
+      spillExcessRows();
+    }
+
+    @Override
+    void spillExcessRows() {
       if (!mustSpill(builder.getByteCount())) return;
       context.gate().addStagedBytes(checkpoint, builder.finishChunks());
       spillChunks(builder);
@@ -156,6 +170,12 @@ abstract sealed class StagedRows<T> {
         context.gate().addStagedBytes(checkpoint, tableBytes - peakTableBytes);
         peakTableBytes = tableBytes;
       }
+      spillExcessRows();
+    }
+
+    @Override
+    void spillExcessRows() {
+      long tableBytes = table.getByteCount();
       if (mustSpill(tableBytes) || tableBytes > UpsertTable.MAX_BYTES) spillTable();
     }
 

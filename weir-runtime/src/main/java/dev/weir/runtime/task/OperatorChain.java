@@ -48,6 +48,7 @@ public final class OperatorChain {
   private final SortedMap<Integer, GroupingOperator<?>> groupingsByNode = new TreeMap<>();
   private final List<ShuffleWriter<?>> writers = new ArrayList<>();
   private final List<OutputStager<?>> stagers = new ArrayList<>();
+  private long appliedLimitBytes;
 
   OperatorChain(TaskEnvironment environment, int stage, int task) {
     this.environment = environment;
@@ -129,6 +130,13 @@ public final class OperatorChain {
       paceWatermark = Math.min(paceWatermark, writer.getPaceWatermark());
     }
     return paceWatermark;
+  }
+
+  /** Spills staged rows if another job has taken a part of the heap limit since the last call. */
+  void applyHeapLimit() {
+    long limitBytes = environment.spills().getBudget().getLimitBytes();
+    if (limitBytes < appliedLimitBytes) stagers.forEach(OutputStager::applyLowerLimit);
+    appliedLimitBytes = limitBytes;
   }
 
   void drainBacklogs() {

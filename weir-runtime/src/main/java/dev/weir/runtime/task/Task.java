@@ -145,6 +145,7 @@ public abstract class Task {
         reclaimMemory();
         return false;
       }
+      chain.applyHeapLimit();
       for (int step = 0;
           step < MAX_STEPS_PER_SLICE && getNanos() - startNanos < SLICE_NANOS;
           step++) {

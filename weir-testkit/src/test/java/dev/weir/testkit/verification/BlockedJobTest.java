@@ -2,7 +2,9 @@ package dev.weir.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.JobStatus;
+import dev.weir.state.storage.ObjectInfo;
 import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.EventLoop;
@@ -41,6 +43,22 @@ final class BlockedJobTest {
           jobs.startJob("blocked").getSink().getService().startOutage(WORKER, TIMEOUT.toNanos());
           jobs.loop.sleepFor(INPUT_DURATION.toNanos());
           return jobs.getStatus("blocked").stages().getFirst().recordCount();
+        });
+  }
+
+  @Test
+  void spillsOutputOfBlockedJobWhenOthersStart() {
+    Jobs.runScenario(
+        16 << 20,
+        512 << 10,
+        jobs -> {
+          jobs.startJob("blocked").getSink().getService().startOutage(WORKER, TIMEOUT.toNanos());
+          jobs.loop.sleepFor(INPUT_DURATION.toNanos());
+          long earlierBytes = jobs.countSpilledBytes("blocked");
+          OTHER_JOBS.forEach(jobs::startJob);
+          jobs.loop.sleepFor(INPUT_DURATION.toNanos());
+          assertThat(jobs.countSpilledBytes("blocked")).isGreaterThan(earlierBytes);
+          return 0;
         });
   }
 
@@ -138,6 +156,16 @@ final class BlockedJobTest {
 
     void waitUntil(String name, Predicate<JobStatus> condition) {
       assertThat(loop.waitUntil(() -> condition.test(getStatus(name)), TIMEOUT)).isTrue();
+    }
+
+    long countSpilledBytes(String name) {
+      return cluster
+          .getStoredObjects()
+          .listObjects(JobRecord.getPrefix(getStatus(name).id()))
+          .stream()
+          .filter(object -> object.name().contains("spilled"))
+          .mapToLong(ObjectInfo::byteCount)
+          .sum();
     }
 
     JobStatus getStatus(String name) {
