@@ -4,9 +4,10 @@
 
 **How it showed.** One checkpoint waited for the whole freeze, four times out of four.
 
-**Cause.** Unknown: either MinIO or the client waits.
+**Cause.** No single read waits for the freeze. With one of four MinIO servers frozen, in pairs and with the settings of `deploy/hosts`, Weir's client read 12 objects for 35 s, in two runs.
+Each range read of the frozen pair took 2.0 to 3.4 s, none failed, and the other pair was not slowed. That delay is [MinIO's own](frozen-store.md).
+The checkpoint waits for the sum of such reads over all records ahead of its barrier, which is [K16](bug-K16-late-readings-delay-alignment.md).
 
-**Open, and not reproduced** in two attempts. The second froze one of four MinIO servers and emptied the disks of both workers. Both jobs had published three times 22 s after the workers returned,
-with the server still frozen, and their output was right. The jobs were only seconds old, so they had little to read. A worker took 40 s to start during the freeze, which was not investigated.
+**Open.** The client has no faster way to those objects, so it needs the same fix as K16. Two earlier attempts did not reproduce it, with jobs that had little to read.
 
-**Test.** None.
+**Test.** The known issue `stores/frozen-store-stops-checkpoints`. A disk cache of 1 KiB stands for the empty disk.

@@ -6,6 +6,7 @@
 
 **Cause.** The records ahead of a barrier are bounded, by the credits and by 2,048 deferred records for each operator. Their time is not, because each may need a remote read.
 
-**Open.** It was not run again, and no fix was tried. Smaller limits would shorten the wait, but a bound needs checkpoints that save the waiting records.
+**Open.** No fix was implemented. Smaller limits would only shorten the wait. A bound needs checkpoints that save the waiting records,
+and then the rows of a checkpoint would no longer follow from the offsets in its commit record.
 
-**Test.** None.
+**Test.** The known issue `stores/late-readings-delay-alignment`, where the store serves 50 range reads a second. A disk cache of 1 KiB stands for the empty disk.

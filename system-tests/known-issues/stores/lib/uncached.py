@@ -1,0 +1,23 @@
+"""Runs LedgerJob with state that is only in S3, as after a restore with an empty disk."""
+from harness import *
+
+PUBLICATION_COUNT, TIMEOUT_SECONDS = 2, 15
+
+
+def check_publications_during_burst(environment, start_fault):
+    """Calls start_fault(), sends a burst of records for evicted keys, and returns whether checkpoints continue."""
+    cluster = Cluster(f"s3://{BUCKET}/weir", environment=environment)
+    cluster.start_coordinator(1), cluster.start_worker(1, state_memory="8m", disk_cache="1k")
+    jar = build_jar()
+    cluster.wait_for_workers(1)
+    cluster.submit_ledger(jar, "--keys", 5000, "--padding", 1000, "--omit-history", "--rate", 1, "--parallelism", 1,
+                          "--burst-file", get_path("burst"), quiet=True)
+    wait_until(lambda: cluster.get_job()["consumed_offset_count"] >= 20000, 90, "the job has not written all keys")
+    cluster.wait_for_publications(2)
+    if not IS_CONTROL:
+        start_fault()
+    open(get_path("burst"), "w").close()
+    print_event("burst: " + cluster.describe_job())
+    has_published = bool(cluster.wait_for_publications(PUBLICATION_COUNT, timeout=TIMEOUT_SECONDS, required=False))
+    print_event(f"expected: {PUBLICATION_COUNT} checkpoints of 500 ms within {TIMEOUT_SECONDS} s; actual: {cluster.describe_job()}")
+    return has_published
