@@ -108,7 +108,9 @@ final class Upgrade {
     trial.handleWorkerLoss(worker);
   }
 
+  /** In the last step, the new configuration may be durable, so only its preparation answers. */
   void refuseRequest(String message) {
+    if (step == Step.SWITCHING) return;
     result.completeExceptionally(new RequestException(RequestException.Reason.REFUSED, message));
   }
 }
