@@ -250,7 +250,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
 
   @Override
   public CompletableFuture<Long> stopJob(String jobName) {
-    return runOnLeader(current -> current.findJob(jobName).createSavepoint(true));
+    return runOnLeader(current -> current.stopJob(jobName));
   }
 
   @Override

@@ -18,6 +18,7 @@ import dev.weir.runtime.coordinator.election.LeaderElection;
 import dev.weir.runtime.coordinator.election.LeaderStoreCheck;
 import dev.weir.runtime.coordinator.job.JobController;
 import dev.weir.runtime.coordinator.job.JobOperations;
+import dev.weir.runtime.coordinator.job.PendingSubmission;
 import dev.weir.runtime.coordinator.job.StoredCheckpoints;
 import dev.weir.runtime.coordinator.membership.WorkerRegistry;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
@@ -30,6 +31,7 @@ import dev.weir.runtime.protocol.StaleWriteCounter;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.state.storage.ObjectStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -75,6 +77,7 @@ final class Leader {
   private final SavepointShares shares = new SavepointShares(jobsByName);
   private final Map<String, CompletableFuture<JobController>> claimsByName = new HashMap<>();
   private final Map<String, String> claimFailuresByName = new TreeMap<>();
+  private final List<PendingSubmission> pendingSubmissions = new ArrayList<>();
   private final CompletableFuture<Void> jobsLoaded = new CompletableFuture<>();
   private final Map<String, Long> startEventNanos = new LinkedHashMap<>();
   private long previousRenewalNanos;
@@ -390,7 +393,21 @@ final class Leader {
   }
 
   CompletableFuture<Void> submitJob(JobSubmission submission) {
-    SavepointOrigin requested = submission.origin();
+    PendingSubmission pending = new PendingSubmission(submission);
+    pendingSubmissions.add(pending);
+    return CompletableFuture.completedFuture(pending)
+        .thenCompose(this::startSubmission)
+        .whenComplete((_, _) -> pendingSubmissions.remove(pending));
+  }
+
+  private List<PendingSubmission> listPendingSubmissions(String jobName) {
+    return pendingSubmissions.stream()
+        .filter(pending -> pending.getSubmission().name().equals(jobName))
+        .toList();
+  }
+
+  private CompletableFuture<Void> startSubmission(PendingSubmission submission) {
+    SavepointOrigin requested = submission.getSubmission().origin();
     if (requested == null) return submitJob(submission, null);
     if (jobsByName.containsKey(requested.jobName())) {
       JobOperations job = findJob(requested.jobName());
@@ -401,7 +418,7 @@ final class Leader {
               requested.isInputReplaced(),
               /* continuesOutput= */ false,
               /* isShared= */ true);
-      return claimJob(submission.name())
+      return claimJob(submission.getSubmission().name())
           .thenCompose(fork -> shares.submitFork(job.controller(), fork, submission, origin));
     }
     CompletableFuture<Command.Origin> storedOrigin = new CompletableFuture<>();
@@ -434,8 +451,8 @@ final class Leader {
   }
 
   private CompletableFuture<Void> submitJob(
-      JobSubmission submission, Command.@Nullable Origin origin) {
-    return claimJob(submission.name())
+      PendingSubmission submission, Command.@Nullable Origin origin) {
+    return claimJob(submission.getSubmission().name())
         .thenCompose(job -> new JobOperations(job).submitJob(submission, origin));
   }
 
@@ -451,11 +468,27 @@ final class Leader {
     return job.deleteSavepoint(checkpoint);
   }
 
-  /** Also cancels a first submission that no worker has accepted yet. */
+  /** Also withdraws all earlier submissions, even if the job does not exist yet. */
   CompletableFuture<Void> cancelJob(String name) {
+    List<PendingSubmission> earlier = listPendingSubmissions(name);
+    if (earlier.isEmpty()) return findJob(name).cancelJob();
+    earlier.forEach(pending -> pending.withdrawSubmission(JobOperations.CANCEL_MESSAGE));
     JobController job = jobsByName.get(name);
-    if (job != null && job.getPreparation().isPresent()) return new JobOperations(job).cancelJob();
-    return findJob(name).cancelJob();
+    return job == null
+        ? CompletableFuture.completedFuture(null)
+        : new JobOperations(job).cancelJob();
+  }
+
+  /** Unless it is refused, a stop also withdraws all earlier submissions. */
+  CompletableFuture<Long> stopJob(String name) {
+    List<PendingSubmission> earlier = listPendingSubmissions(name);
+    return findJob(name)
+        .createSavepoint(true)
+        .thenApply(
+            savepoint -> {
+              earlier.forEach(pending -> pending.withdrawSubmission("Stopped by an operator."));
+              return savepoint;
+            });
   }
 
   JobOperations findJob(String name) {

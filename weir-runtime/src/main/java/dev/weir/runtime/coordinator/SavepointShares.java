@@ -1,10 +1,10 @@
 package dev.weir.runtime.coordinator;
 
 import dev.weir.runtime.checkpoint.JobRecord;
-import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.job.JobController;
 import dev.weir.runtime.coordinator.job.JobOperations;
+import dev.weir.runtime.coordinator.job.PendingSubmission;
 import dev.weir.runtime.coordinator.job.RecordLimit;
 import dev.weir.runtime.protocol.Command;
 import java.util.ArrayList;
@@ -38,11 +38,15 @@ final class SavepointShares {
   }
 
   CompletableFuture<Void> submitFork(
-      JobController parent, JobController fork, JobSubmission submission, Command.Origin origin) {
+      JobController parent,
+      JobController fork,
+      PendingSubmission submission,
+      Command.Origin origin) {
     JobOperations operations = new JobOperations(fork);
     // A job with state never starts from a savepoint: the submission is a repetition, or refused.
     if (getRecord(fork).configuration() != null) return operations.submitJob(submission, origin);
-    JobRecord.Share share = new JobRecord.Share(submission.name(), origin.manifests().getFirst());
+    JobRecord.Share share =
+        new JobRecord.Share(getRecord(fork).name(), origin.manifests().getFirst());
     RecordLimit.checkRequest(getRecord(parent).withShare(share));
     CompletableFuture<Void> written = new CompletableFuture<>();
     submittedForkNames.add(share.jobName());

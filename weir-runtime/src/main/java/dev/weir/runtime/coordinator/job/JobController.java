@@ -95,6 +95,9 @@ public final class JobController implements AttemptListener {
   /** Whether this term has compared the record with the output. One comparison is enough. */
   private boolean isOutputChecked;
 
+  /** Whether the record is being written for a preparation that a worker has accepted. */
+  private boolean isAcceptancePending;
+
   private boolean isSubmissionUnsaved;
   private Duration restoreTimeout = RESTORE_TIMEOUT;
 
@@ -147,6 +150,11 @@ public final class JobController implements AttemptListener {
     return phase instanceof Preparing preparing
         ? Optional.of(preparing.preparation())
         : Optional.empty();
+  }
+
+  /** Returns whether a preparation has begun, and is neither refused nor durable. */
+  boolean isStarting() {
+    return phase instanceof Preparing || isAcceptancePending;
   }
 
   Optional<Upgrade> getUpgrade() {
@@ -305,7 +313,7 @@ public final class JobController implements AttemptListener {
     Preparation accepted = getPreparation().orElse(null);
     if (accepted == null || !accepted.hasRequestId(report.requestId())) return;
     endPreparation();
-
+    isAcceptancePending = true;
     job.store()
         .updateRecord(
             record -> {
@@ -313,6 +321,7 @@ public final class JobController implements AttemptListener {
               return accepted.applyTo(record, report.restorePoint());
             },
             () -> {
+              isAcceptancePending = false;
               if (phase instanceof Suspended) phase = new Waiting();
               if (accepted.getKind() == Preparation.Kind.SUBMISSION) {
                 placements.recordSubmission(accepted.findOriginJobId());

@@ -31,13 +31,16 @@ import org.jspecify.annotations.Nullable;
  * refusal is a {@link RequestException}.
  */
 public record JobOperations(JobController controller) {
+  public static final String CANCEL_MESSAGE = "Cancelled by an operator.";
+
   private static final int MAX_SAVEPOINT_COUNT = 100;
 
   /** Allows one checkpoint to store lost roots again, one to store tables, and false reports. */
   private static final int MAX_SAVEPOINT_ATTEMPT_COUNT = 5;
 
   public CompletableFuture<Void> submitJob(
-      JobSubmission submission, Command.@Nullable Origin origin) {
+      PendingSubmission pending, Command.@Nullable Origin origin) {
+    JobSubmission submission = pending.getSubmission();
     return controller
         .getDefinitions()
         .runSubmission(
@@ -45,8 +48,10 @@ public record JobOperations(JobController controller) {
                 checkStoreNotAhead()
                     .thenCompose(_ -> storeConfiguration(submission))
                     .thenCompose(
-                        configuration ->
-                            prepareJob(configuration, submission.isUpgrade(), origin)));
+                        configuration -> {
+                          pending.checkNotWithdrawn();
+                          return prepareJob(configuration, submission.isUpgrade(), origin);
+                        }));
   }
 
   /**
@@ -264,10 +269,10 @@ public record JobOperations(JobController controller) {
   }
 
   public CompletableFuture<Void> cancelJob() {
-    if (!controller.isActive() && controller.getPreparation().isEmpty())
+    if (!controller.isActive() && !controller.isStarting())
       return CompletableFuture.completedFuture(null);
     CompletableFuture<Void> result = new CompletableFuture<>();
-    controller.endJob(JobState.CANCELLED, "Cancelled by an operator.", () -> result.complete(null));
+    controller.endJob(JobState.CANCELLED, CANCEL_MESSAGE, () -> result.complete(null));
     return result;
   }
 

@@ -1,0 +1,32 @@
+package dev.weir.runtime.coordinator.job;
+
+import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.RequestException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A submission that has no answer yet. It may wait for a store long before its {@link Preparation}
+ * begins, so a later cancel or stop withdraws it. Used in the leader's event loop.
+ */
+public final class PendingSubmission {
+  private final JobSubmission submission;
+  private @Nullable String withdrawalMessage;
+
+  public PendingSubmission(JobSubmission submission) {
+    this.submission = submission;
+  }
+
+  public JobSubmission getSubmission() {
+    return submission;
+  }
+
+  /** Prevents the preparation, if it has not begun. The request then fails with {@code message}. */
+  public void withdrawSubmission(String message) {
+    withdrawalMessage = message;
+  }
+
+  void checkNotWithdrawn() {
+    if (withdrawalMessage != null)
+      throw new RequestException(RequestException.Reason.REFUSED, withdrawalMessage);
+  }
+}
