@@ -61,6 +61,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   private long lastLedTerm;
   private boolean isRefusalLogged;
 
+  /** Whether this standby has announced its exit. A new connection would make that a loss. */
+  private boolean isLeaving;
+
   public Coordinator(Platform platform, CoordinatorSettings settings) {
     this.platform = platform;
     this.settings = settings;
@@ -94,6 +97,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
           Leader current = leader;
           if (current == null) {
             election.close();
+            isLeaving = true;
             standbyConnection.sendReport(new Report.Leaving());
             closeAfterSending();
             return;
@@ -406,7 +410,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   private final class StandbyListener implements LeaderConnection.Listener {
     @Override
     public Optional<Report> createHello(LeaderRecord record) {
-      return record.name().equals(settings.name())
+      return isLeaving || record.name().equals(settings.name())
           ? Optional.empty()
           : Optional.of(new Report.StandbyHello(record.term(), describeSelf(false)));
     }

@@ -80,6 +80,20 @@ final class StatusTest {
   }
 
   @Test
+  void listsNoLossAfterShutdownsOfStandby() {
+    runJob(
+        () -> {
+          String standby = getClusterStatus().coordinators().getLast().name();
+          // The steps cover each phase of the standby's and the leader's ticks.
+          for (int index = 0; index < 25; index++) {
+            var _ = run.cluster.shutDownNode(standby, Duration.ofSeconds(1));
+            run.sleepFor(Duration.ofMillis(4000 + 10 * index));
+          }
+          assertThat(getClusterStatus().lostProcesses()).isEmpty();
+        });
+  }
+
+  @Test
   void listsNoLossAfterShutdownOfAllProcesses() {
     runJob(
         () -> {
