@@ -5,9 +5,11 @@ import dev.weir.api.source.InvalidRecordException;
 import dev.weir.connectors.text.RecordDecoder;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.apache.avro.AvroRuntimeException;
@@ -34,6 +36,8 @@ final class AvroReader {
   }
 
   private final Schema writerSchema;
+  private final AvroRecordDecoder.BranchCheck check;
+  private final Set<Schema> checkedBranches = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** By the format's field names and the writer's record. */
   private final IdentityHashMap<List<String>, IdentityHashMap<Schema, int[]>> indexes =
@@ -50,7 +54,8 @@ final class AvroReader {
   /** Bounds the memory for such items that are read. */
   private long remainingReadCount;
 
-  AvroReader(Schema writerSchema) {
+  AvroReader(Schema writerSchema, AvroRecordDecoder.BranchCheck check) {
+    this.check = check;
     this.writerSchema = writerSchema;
   }
 
@@ -65,6 +70,10 @@ final class AvroReader {
     readToEnd(
         () -> {
           Schema schema = readBranch(writerSchema);
+          if (!checkedBranches.contains(schema)) {
+            check.checkBranch(schema);
+            checkedBranches.add(schema);
+          }
           if (schema.getType() == Schema.Type.RECORD) readFields(schema, fields);
           else readField(schema, fields, fields.getNames().size() == 1 ? 0 : NOT_READ);
         });

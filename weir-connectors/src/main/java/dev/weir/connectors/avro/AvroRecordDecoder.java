@@ -11,13 +11,24 @@ import org.apache.avro.Schema;
  * record is the format's only field. Use one instance for each reader.
  */
 public final class AvroRecordDecoder<T> implements RecordDecoder<T> {
+  /** Throws unless data may be decoded that has the writer schema, or this branch of its union. */
+  @FunctionalInterface
+  public interface BranchCheck {
+    void checkBranch(Schema branch) throws InvalidRecordException;
+  }
+
   private final InputFormat<T> format;
   private final AvroReader reader;
   private final AvroFields fields;
 
   public AvroRecordDecoder(InputFormat<T> format, Schema writerSchema) {
+    this(format, writerSchema, _ -> {});
+  }
+
+  /** A branch that has passed {@code check} is not checked again. */
+  public AvroRecordDecoder(InputFormat<T> format, Schema writerSchema, BranchCheck check) {
     this.format = format;
-    reader = new AvroReader(writerSchema);
+    reader = new AvroReader(writerSchema, check);
     fields = new AvroFields(format.getFieldNames(), reader);
   }
 

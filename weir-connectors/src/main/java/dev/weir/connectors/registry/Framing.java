@@ -90,49 +90,30 @@ public final class Framing {
   }
 
   /**
-   * The result throws {@link SchemaPendingException} until {@code registry} has the schema. It
-   * throws {@link UnknownSchemaException} for a record that has neither a type name of {@code
-   * format} nor the full name of one of {@code knownIds}, the value of the option {@code
-   * optionName}.
+   * The result throws {@link SchemaPendingException} until {@code registry} has the schema, and
+   * decodes only data that passes an {@link AvroTypeCheck}.
    */
   public static <T> RecordDecoder<T> createAvroDecoder(
-      InputFormat<T> format, SchemaRegistry registry, Set<Integer> knownIds, String optionName) {
+      InputFormat<T> format,
+      SchemaRegistry registry,
+      Set<Integer> knownIds,
+      Set<Integer> invalidIds,
+      String optionName) {
+    AvroTypeCheck check =
+        new AvroTypeCheck(registry, format.getTypeNames(), knownIds, invalidIds, optionName);
     Map<Integer, RecordDecoder<T>> decodersBySchemaId = new HashMap<>();
     return (bytes, offset, length) -> {
       int schemaId = readSchemaId(bytes, offset, length);
       RecordDecoder<T> decoder = decodersBySchemaId.get(schemaId);
       if (decoder == null) {
         Schema schema = registry.getAvroSchema(schemaId);
-        boolean isKnown =
-            knownIds.isEmpty()
-                ? hasOnlyTypeNames(schema, format.getTypeNames())
-                : knownIds.contains(schemaId) || isVersionOfAny(schema, knownIds, registry);
-        if (!isKnown) throw new UnknownSchemaException(schemaId, optionName);
-        decoder = new AvroRecordDecoder<>(format, schema);
+        decoder =
+            new AvroRecordDecoder<>(
+                format, schema, branch -> check.checkBranch(schemaId, schema, branch));
         decodersBySchemaId.put(schemaId, decoder);
       }
       return decoder.decodeRecord(bytes, offset + PREFIX_BYTES, length - PREFIX_BYTES);
     };
-  }
-
-  /** Data that is no record has no name, and is told apart by its Avro type. */
-  private static boolean hasOnlyTypeNames(Schema schema, List<String> typeNames) {
-    if (schema.isUnion())
-      return schema.getTypes().stream().allMatch(branch -> hasOnlyTypeNames(branch, typeNames));
-    return schema.getType() != Schema.Type.RECORD || typeNames.contains(schema.getName());
-  }
-
-  private static boolean isVersionOfAny(
-      Schema schema, Set<Integer> knownIds, SchemaRegistry registry) {
-    if (schema.getType() != Schema.Type.RECORD) return false;
-    for (int knownId : knownIds) {
-      try {
-        if (registry.getAvroSchema(knownId).getFullName().equals(schema.getFullName())) return true;
-      } catch (InvalidRecordException _) {
-        // That id has no Avro schema, which says nothing about this record.
-      }
-    }
-    return false;
   }
 
   private static int readSchemaId(byte[] bytes, int offset, int length)

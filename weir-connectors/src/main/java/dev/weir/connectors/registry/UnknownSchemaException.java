@@ -11,7 +11,16 @@ public final class UnknownSchemaException extends RuntimeException {
     super(
         ("the record has schema id %1$d, which is not in the option %2$s, so it may be of another"
                 + " type; resume the job with %1$d in the location's option %2$s if that schema is"
-                + " a version of the job's type, and otherwise in invalid-schema-ids")
+                + " a version of the job's type (for Protobuf, at the location's message index), and otherwise in invalid-schema-ids")
             .formatted(schemaId, optionName));
+  }
+
+  UnknownSchemaException(int schemaId, String branchName, String optionName) {
+    super(
+        ("the record is the branch %2$s of the union with schema id %1$d, so it may be of another"
+                + " type; resume the job with the id of a schema that has only the record %2$s in the"
+                + " location's option %3$s if that is the job's type, and otherwise in"
+                + " invalid-schema-ids; register that schema if it has no id")
+            .formatted(schemaId, branchName, optionName));
   }
 }

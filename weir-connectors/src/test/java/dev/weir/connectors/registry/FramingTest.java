@@ -17,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -91,7 +92,7 @@ final class FramingTest {
               server.getUrl(), () -> Map.of("schema.registry.basic.auth.user.info", "a:b"));
       RecordDecoder<Row> decoder =
           Framing.createAvroDecoder(
-              InputFormat.forRecord(Row.class), registry, Set.of(7), "schema-ids");
+              InputFormat.forRecord(Row.class), registry, Set.of(7), Set.of(), "schema-ids");
 
       awaitLookup(decoder, "000000000702");
       assertThat(decodeHex(decoder, "000000000702")).isEqualTo(new Row("KWH"));
@@ -101,6 +102,81 @@ final class FramingTest {
     }
   }
 
+  /** The outcomes are those of the union's branches: decoded, invalid or halted. */
+  @ParameterizedTest
+  @CsvSource({
+    "1 3, 2, 3, DI",
+    "1, 2 9, 3, DI",
+    "1 3, '', 3, DH",
+    "3, '', 3, HH",
+    "2, 1, 3, ID",
+    "'', '', 3, DH",
+    "'', 2, 3, DI",
+    "'', 6, 7, DI",
+    "'', 9, 4, ID",
+    "4, 9, 5, ID",
+    "1, '', 5, ID",
+    "2, '', 5, HH",
+  })
+  void decidesOnEachBranchOfUnion(
+      String knownIds, String invalidIds, int schemaId, String expectedOutcomes) throws Exception {
+    String template = "{'type':'record','name':'%s','fields':[{'name':'unit','type':'string'}]}";
+    String row = template.formatted("x.Row");
+    String forecast = template.formatted("x.Forecast");
+    String otherRow = template.formatted("y.Row");
+    List<String> schemas =
+        List.of(
+            row,
+            forecast,
+            "[%s,%s]".formatted(row, forecast),
+            "['null',%s]".formatted(row),
+            "['null',%s]".formatted(row),
+            otherRow,
+            "[%s,%s]".formatted(row, otherRow));
+    try (MockRegistry server = new MockRegistry("a:b")) {
+      for (int index = 0; index < schemas.size(); index++)
+        server.addDocument(
+            "/schemas/ids/" + (index + 1), Map.of("schema", schemas.get(index).replace('\'', '"')));
+      RecordDecoder<Row> decoder =
+          Framing.createAvroDecoder(
+              InputFormat.forRecord(Row.class),
+              new SchemaRegistry(server.getUrl(), () -> Map.of("basic.auth.user.info", "a:b")),
+              parseIds(knownIds),
+              parseIds(invalidIds),
+              "schema-ids");
+
+      String prefix = "000000000" + schemaId;
+      boolean hasNullBranch = schemas.get(schemaId - 1).contains("null");
+      assertThat(
+              decodeOutcome(decoder, prefix + (hasNullBranch ? "00" : "000261"))
+                  + decodeOutcome(decoder, prefix + "020261"))
+          .isEqualTo(expectedOutcomes);
+    }
+  }
+
+  private static Set<Integer> parseIds(String text) {
+    return Stream.of(text.split(" ", -1))
+        .filter(id -> !id.isEmpty())
+        .map(Integer::valueOf)
+        .collect(Collectors.toSet());
+  }
+
+  private static String decodeOutcome(RecordDecoder<Row> decoder, String hex) {
+    for (int lookupCount = 0; lookupCount < 10; lookupCount++) {
+      try {
+        assertThat(decodeHex(decoder, hex)).isEqualTo(new Row("a"));
+        return "D";
+      } catch (InvalidRecordException _) {
+        return "I";
+      } catch (UnknownSchemaException _) {
+        return "H";
+      } catch (SchemaPendingException pending) {
+        pending.getLookup().join();
+      }
+    }
+    return "pending";
+  }
+
   @Test
   void waitsForAStoppedRegistry() throws Exception {
     MockRegistry server = new MockRegistry("a:b");
@@ -108,7 +184,7 @@ final class FramingTest {
     server.close();
     RecordDecoder<Row> decoder =
         Framing.createAvroDecoder(
-            InputFormat.forRecord(Row.class), registry, Set.of(), "schema-ids");
+            InputFormat.forRecord(Row.class), registry, Set.of(), Set.of(), "schema-ids");
     awaitLookup(decoder, "000000000702");
     awaitLookup(decoder, "000000000702");
     assertThat(registry.findOutage().orElseThrow()).contains("Cannot get schema id 7");
@@ -125,7 +201,7 @@ final class FramingTest {
       SchemaRegistry registry = new SchemaRegistry(server.getUrl(), () -> properties);
       RecordDecoder<Row> decoder =
           Framing.createAvroDecoder(
-              InputFormat.forRecord(Row.class), registry, Set.of(), "schema-ids");
+              InputFormat.forRecord(Row.class), registry, Set.of(), Set.of(), "schema-ids");
 
       awaitLookup(decoder, "00000000070261");
       assertThat(registry.findOutage().orElseThrow()).contains("SSLHandshakeException");

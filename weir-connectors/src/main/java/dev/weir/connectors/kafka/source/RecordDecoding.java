@@ -176,6 +176,7 @@ final class RecordDecoding<T> {
                   partFormat,
                   Objects.requireNonNull(registry),
                   type.schemaIds(),
+                  invalidIds,
                   type.idOptionName());
         };
     // Without the schema, only its id tells two types apart.

@@ -1,0 +1,74 @@
+package dev.weir.connectors.registry;
+
+import dev.weir.api.source.InvalidRecordException;
+import java.util.List;
+import java.util.Set;
+import org.apache.avro.Schema;
+
+/**
+ * Decides whether Avro data is of the job's type. Each branch of a top-level union is a type of its
+ * own, so the id of a union with several records identifies none of them.
+ *
+ * @param typeNames the names of the job's type, which apply only if {@code knownIds} is empty
+ * @param knownIds the value of the option {@code optionName}
+ */
+record AvroTypeCheck(
+    SchemaRegistry registry,
+    List<String> typeNames,
+    Set<Integer> knownIds,
+    Set<Integer> invalidIds,
+    String optionName) {
+  /**
+   * Returns only if {@code branch} is of the job's type. It is {@code schema} or one of its union's
+   * branches. Throws {@link UnknownSchemaException} if the options do not tell.
+   */
+  void checkBranch(int schemaId, Schema schema, Schema branch) throws InvalidRecordException {
+    List<Schema> records = listRecords(schema);
+    if (branch.getType() != Schema.Type.RECORD) {
+      // Data that is no record has no name, and is told apart by its Avro type.
+      if (knownIds.isEmpty() || knownIds.contains(schemaId)) return;
+      if (branch.getType() == Schema.Type.NULL
+          && records.stream().anyMatch(record -> isVersionOfAny(record, knownIds))) return;
+      throw new UnknownSchemaException(schemaId, optionName);
+    }
+    if (records.size() == 1) {
+      if (knownIds.contains(schemaId) || hasTypeName(branch) || isVersionOfAny(branch, knownIds))
+        return;
+      throw new UnknownSchemaException(schemaId, optionName);
+    }
+    if (isVersionOfAny(branch, knownIds)) return;
+    if (isVersionOfAny(branch, invalidIds))
+      throw new InvalidRecordException(
+          "the branch %s of schema id %d is a type of invalid-schema-ids"
+              .formatted(branch.getFullName(), schemaId));
+    if (!hasTypeName(branch))
+      throw new UnknownSchemaException(schemaId, branch.getFullName(), optionName);
+  }
+
+  private boolean hasTypeName(Schema record) {
+    return knownIds.isEmpty() && typeNames.contains(record.getName());
+  }
+
+  /** An id whose schema is missing is awaited only if no other id has the record. */
+  private boolean isVersionOfAny(Schema record, Set<Integer> schemaIds) {
+    SchemaPendingException pending = null;
+    for (int schemaId : schemaIds) {
+      try {
+        List<Schema> records = listRecords(registry.getAvroSchema(schemaId));
+        if (records.size() == 1 && records.getFirst().getFullName().equals(record.getFullName()))
+          return true;
+      } catch (InvalidRecordException _) {
+        // That id has no Avro schema, which says nothing about this record.
+      } catch (SchemaPendingException exception) {
+        pending = exception;
+      }
+    }
+    if (pending != null) throw pending;
+    return false;
+  }
+
+  private static List<Schema> listRecords(Schema schema) {
+    return (schema.isUnion() ? schema.getTypes() : List.of(schema))
+        .stream().filter(branch -> branch.getType() == Schema.Type.RECORD).toList();
+  }
+}
