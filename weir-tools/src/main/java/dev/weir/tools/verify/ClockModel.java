@@ -49,7 +49,17 @@ final class ClockModel {
   /** Applies a valid, published record, and returns false if a decision rejects it. */
   boolean applyRecord(Reading reading, long offset) {
     Decision decision = decisions.findRecordDecision(partition, offset);
+    boolean hasRecordDecision = decision != Decision.NONE;
+    // A range covers a first record, and one that halts the job at some wall-clock time.
     if (decision == Decision.NONE
+        && (clock == NO_CLOCK || findHaltCause(reading, Long.MIN_VALUE) != null)) {
+      decision = decisions.findRangeDecision(reading.receivedAt());
+    }
+    if (decision == Decision.REJECT) {
+      run = null;
+      return false;
+    }
+    if (!hasRecordDecision
         && firstOffset != NO_OFFSET
         && clock - reading.receivedAt() > maxJumpMillis) {
       throw new VerificationException(
@@ -59,15 +69,6 @@ final class ClockModel {
                   firstOffset,
                   Instant.ofEpochMilli(clock),
                   Instant.ofEpochMilli(reading.receivedAt())));
-    }
-    // A range covers a first record, and one that halts the job at some wall-clock time.
-    if (decision == Decision.NONE
-        && (clock == NO_CLOCK || findHaltCause(reading, Long.MIN_VALUE) != null)) {
-      decision = decisions.findRangeDecision(reading.receivedAt());
-    }
-    if (decision == Decision.REJECT) {
-      run = null;
-      return false;
     }
     String haltCause = decision == Decision.NONE ? findHaltCause(reading, nowMillis) : null;
     if (haltCause != null) {

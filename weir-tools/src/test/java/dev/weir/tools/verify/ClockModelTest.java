@@ -104,6 +104,14 @@ class ClockModelTest {
   }
 
   @Test
+  void comparesFirstRecordWithNextThatNoRangeRejects() {
+    model = createModel(Long.MIN_VALUE, 60, formatRange(-90_000, -90_000, "reject"));
+
+    assertThat(LongStream.of(0, -90_000).map(this::applyHeartbeat)).containsOnly(0L);
+    assertThatThrownBy(() -> applyHeartbeat(-3601)).hasMessageContaining("is a first record");
+  }
+
+  @Test
   void appliesShortestRangeToRecordsThatStartClockOrExceedLimit() {
     model =
         createModel(

@@ -97,8 +97,9 @@ final class ClockGuard<T> {
   }
 
   private @Nullable Refusal decideRecord(long offset, T record, long value) {
-    if (value != EventTime.NO_CLOCK) checkFirstRecord(offset, value);
     Refusal refusal = findRefusal(offset, record, value);
+    boolean isRejected = refusal != null && !refusal.haltsJob();
+    if (value != EventTime.NO_CLOCK && !isRejected) checkFirstRecord(offset, value);
     if (refusal == null && value != EventTime.NO_CLOCK) {
       boolean isFirst = clock.getClock() == EventTime.NO_CLOCK && maxJumpMillis != Long.MAX_VALUE;
       firstOffset = isFirst ? offset : null;

@@ -78,6 +78,19 @@ class ClockGuardTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "false, 1000 5 1001, ARA",
+    "false, 1000 5 899, ARF",
+    "false, 1000 600, AF",
+    "true, 1000 5, AF"
+  })
+  void comparesFirstRecordWithNextThatNoRangeRejects(
+      boolean isAccepted, String records, String expectedOutcomes) {
+    assertThat(checkRecords(0, Map.of(formatRange(1, 600), isAccepted), records))
+        .isEqualTo(expectedOutcomes);
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {0, 2000})
   void rejectsOnlyViolationsInRangeAtAnyWallClockTime(long nowMillis) {
     Map<String, Boolean> decisions = Map.of(formatRange(1200, 2010), false);
