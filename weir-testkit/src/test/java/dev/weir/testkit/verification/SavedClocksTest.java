@@ -307,6 +307,28 @@ final class SavedClocksTest {
   }
 
   @Test
+  void rejectsStrayFirstRecordAfterItsAcceptanceHasHaltedTheJob() {
+    runScript(
+        () -> {
+          StallingSource source = new StallingSource(first);
+          graph = pipeline -> addFunction("a", read(pipeline, "first", source));
+          addRecords(first, 1000, 5000, 9000);
+          addRecords(first, STRAY_TIME, 1150);
+          decisions = Map.of("1:0", true);
+          source.stalledPartition = 1;
+          submitJob(null);
+          source.stalledPartition = -1;
+          loop.sleepFor(STEP.toNanos());
+          assertThat(client.findJobStatus(jobName).orElseThrow().state())
+              .isEqualTo(JobState.HALTED);
+
+          decisions = Map.of("1:0", false);
+          submitJob(null);
+          assertThat(readTimes("a-on-time")).contains(1150L, 9000L);
+        });
+  }
+
+  @Test
   void stopsWhileRecordAfterPlausibleFirstRecordIsUnavailable() {
     runScript(
         () -> {

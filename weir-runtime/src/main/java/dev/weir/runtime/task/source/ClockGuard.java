@@ -99,7 +99,7 @@ final class ClockGuard<T> {
   private @Nullable Refusal decideRecord(long offset, T record, long value) {
     Refusal refusal = findRefusal(offset, record, value);
     boolean isRejected = refusal != null && !refusal.haltsJob();
-    if (value != EventTime.NO_CLOCK && !isRejected) checkFirstRecord(offset, value);
+    if (value != EventTime.NO_CLOCK && !isRejected) checkFirstRecord(offset, value, refusal);
     if (refusal == null && value != EventTime.NO_CLOCK) {
       boolean isFirst = clock.getClock() == EventTime.NO_CLOCK && maxJumpMillis != Long.MAX_VALUE;
       firstOffset = isFirst ? offset : null;
@@ -107,14 +107,24 @@ final class ClockGuard<T> {
     return refusal;
   }
 
-  /** A decision on the next record itself makes that one the exception. */
-  private void checkFirstRecord(long nextOffset, long nextValue) {
+  /**
+   * A decision on the next record itself makes that one the exception. An accepted first record can
+   * still be rejected while {@code nextRefusal} halts the job, so that halt takes no checkpoint.
+   */
+  private void checkFirstRecord(long nextOffset, long nextValue, @Nullable Refusal nextRefusal) {
     Long offset = firstOffset;
     long value = clock.getClock();
     if (offset == null
         || !exceedsLimit(value, nextValue, maxJumpMillis)
-        || decisions.findDecision(partitionName, offset, value).orElse(false)
         || decisionsByOffset.containsKey(nextOffset)) return;
+    if (decisions.findDecision(partitionName, offset, value).orElse(false)) {
+      if (nextRefusal == null) return;
+      throw new JobHaltedException(
+          ("Job halted before partition=%1$s offset=%2$d: %3$s. Resume with --on-clock-jump"
+                  + " %1$s:%2$d=accept or --on-clock-jump %1$s:%2$d=reject, or with --on-clock-jump"
+                  + " %1$s:%4$d=reject if the accepted record that started the clock is wrong.")
+              .formatted(partitionName, nextOffset, nextRefusal.cause(), offset));
+    }
     throw new JobHaltedException(
         ("Job halted at partition=%1$s offset=%2$d: the clock %3$s of the partition's first record"
                 + " is more than %4$s after the clock %5$s of the next record, at offset=%6$d. If"

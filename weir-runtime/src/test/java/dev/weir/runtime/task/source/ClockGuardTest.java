@@ -68,6 +68,7 @@ class ClockGuardTest {
   @ParameterizedTest
   @CsvSource({
     "0:0, true, 1000 800 499, AAH",
+    "0:0, true, 1000 499, AF",
     "0:0, false, 1000 800 699, RAF",
     "0:1, true, 1000 800 800, AAA",
     "0:1, false, 1000 800 800, ARF",
