@@ -5,11 +5,13 @@ import dev.weir.api.graph.SourceNode;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.task.ExecutionPlan;
+import dev.weir.state.snapshot.StateDescriptor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +42,7 @@ final class SavedClocks {
       ExecutionPlan plan, @Nullable CheckpointManifest saved, ClockJumpDecisions decisions) {
     this.plan = plan;
     operators = saved == null ? List.of() : saved.operators();
-    List<SourceSnapshot> savedSources = saved == null ? List.of() : saved.sources();
+    List<SourceSnapshot> savedSources = saved == null ? List.of() : listSources(saved);
     List<PartitionState> startedPartitions =
         savedSources.stream()
             .filter(source -> !source.isTable())
@@ -47,10 +50,48 @@ final class SavedClocks {
             .filter(SavedClocks::hasStarted)
             .toList();
     hasOnlyFirstRecords =
-        !startedPartitions.isEmpty()
+        saved != null
+            && !mayHaveExpiredState(saved.shape())
+            && !startedPartitions.isEmpty()
             && startedPartitions.stream().allMatch(partition -> partition.firstOffset() != null);
     for (SourceSnapshot source : savedSources)
       sources.add(applyRejections(source, sources.size(), decisions));
+  }
+
+  private static boolean predatesFirstOffsets(JobShape shape) {
+    return shape.clockJumpDecisions() == null;
+  }
+
+  /** Before manifest version 5, only a position one after the start shows a first record. */
+  private static List<SourceSnapshot> listSources(CheckpointManifest saved) {
+    if (!predatesFirstOffsets(saved.shape())) return saved.sources();
+    return saved.sources().stream()
+        .map(
+            source ->
+                source.isTable()
+                    ? source
+                    : new SourceSnapshot(
+                        source.name(),
+                        source.partitions().stream().map(SavedClocks::inferFirstOffset).toList()))
+        .toList();
+  }
+
+  private static PartitionState inferFirstOffset(PartitionState partition) {
+    PartitionPosition position = partition.position();
+    return partition.clock() != EventTime.NO_CLOCK
+            && !position.isFinished()
+            && position.offset() == position.startOffset() + 1
+        ? partition.withFirstOffset(position.startOffset())
+        : partition;
+  }
+
+  /** Before manifest version 5, tasks expired state at their first watermark too. */
+  private static boolean mayHaveExpiredState(JobShape shape) {
+    return predatesFirstOffsets(shape)
+        || shape.operators().values().stream()
+            .flatMap(operator -> operator.states().values().stream())
+            .flatMap(state -> Stream.ofNullable(state.expiry()))
+            .anyMatch(expiry -> expiry.initialExpiredTime() != StateDescriptor.NOT_EXPIRED);
   }
 
   private static boolean hasStarted(PartitionState partition) {

@@ -55,6 +55,7 @@ final class JobPreparerTest {
   private ObjectStore jobObjects;
   private JobRecord record;
   private ObjectNode manifestJson;
+  private Map<String, Boolean> decisions = Map.of();
   private long nowNanos;
   private long outageEndNanos;
 
@@ -84,13 +85,8 @@ final class JobPreparerTest {
         List.of("parameterTexts", "graph", "streamKeys", "earlierValueSchemas", "expiry")) {
       for (JsonNode parent : manifestJson.findParents(name)) ((ObjectNode) parent).remove(name);
     }
-    jobObjects.putObject(
-        "data/old-manifest", CheckpointManifest.FORMAT.encodeDocument(decodeManifest()));
-    record =
-        record
-            .withConfiguration(storeConfiguration(Map.of()))
-            .withCheckpoints(
-                CheckpointLog.EMPTY.withSaved(decodeManifest().createRef("data/old-manifest", 0)));
+    record = record.withConfiguration(storeConfiguration(Map.of()));
+    saveCheckpoint("data/old-manifest", decodeManifest());
   }
 
   @Test
@@ -131,6 +127,30 @@ final class JobPreparerTest {
     assertThat(prepareJob(Map.of(), null).checkpoint()).isEqualTo(1);
   }
 
+  @Test
+  void marksOldFirstRecordButKeepsTheWatermarkAtWhichStateHasExpired() throws IOException {
+    ((ObjectNode) manifestJson.at("/shape")).remove("clockJumpDecisions");
+    ((ObjectNode) manifestJson.at("/sources/0/partitions/0/position")).put("offset", 1);
+    ((ObjectNode) manifestJson.at("/sources/0/partitions/0")).put("clock", 9).put("watermark", 9);
+    ((ObjectNode) manifestJson.at("/operators/0")).put("watermark", 9);
+    saveCheckpoint("data/first-record", decodeManifest());
+
+    CheckpointManifest prepared =
+        CheckpointManifest.FORMAT.readDocument(
+            jobObjects, prepareJob(Map.of(), null).manifestObject());
+    assertThat(prepared.sources().getFirst().partitions().getFirst().firstOffset()).isZero();
+
+    saveCheckpoint("data/prepared", prepared);
+    decisions = Map.of("0:0", false);
+    assertThatThrownBy(() -> prepareJob(Map.of(), null))
+        .hasMessageContaining("0:0=reject: the job watermark has followed");
+  }
+
+  private void saveCheckpoint(String name, CheckpointManifest manifest) throws IOException {
+    jobObjects.putObject(name, CheckpointManifest.FORMAT.encodeDocument(manifest));
+    record = record.withCheckpoints(CheckpointLog.EMPTY.withSaved(manifest.createRef(name, 0)));
+  }
+
   private CheckpointManifest decodeManifest() throws IOException {
     return RecordJson.decodeRecord(
         ("\n" + manifestJson).getBytes(UTF_8), "", CheckpointManifest.class);
@@ -158,7 +178,7 @@ final class JobPreparerTest {
             new JobDefinition("job", null, flags, "/", Map.of()));
     String name = JobRecord.DEFINITION_PREFIX + ContentObjects.computeDigest(definition);
     ContentObjects.storeContent(jobObjects, name, definition, () -> "copy", _ -> true);
-    return new JobRecord.Configuration(name, new JobSettings(1, 1000, 1, Map.of()));
+    return new JobRecord.Configuration(name, new JobSettings(1, 1000, 1, decisions));
   }
 
   private Pipeline buildPipeline(JobArguments arguments) {
