@@ -43,6 +43,13 @@ public record SourceSnapshot(String name, List<PartitionState> partitions, boole
         .orElse(Long.MIN_VALUE);
   }
 
+  /** Returns whether no partition has passed its start offset, and one is unfinished. */
+  public boolean hasReadNothing() {
+    List<PartitionPosition> positions = listPositions();
+    return positions.stream().allMatch(position -> position.offset() == position.startOffset())
+        && !positions.stream().allMatch(PartitionPosition::isFinished);
+  }
+
   public List<PartitionPosition> listPositions() {
     return partitions.stream().map(PartitionState::position).toList();
   }

@@ -1,6 +1,7 @@
 package dev.weir.runtime.worker;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
@@ -52,7 +53,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: a version is checked against the last checkpoint that tasks have taken. A version
  * that has taken none leaves only the start positions of the partitions that it has added, so the
- * previous version can resume.
+ * previous version can resume. No state depends on a source that has read nothing, so unless it is
+ * the first, it may be removed or get another location.
  */
 final class JobPreparer {
   /**
@@ -320,6 +322,7 @@ final class JobPreparer {
     TableUpgrade.checkSources(saved, job.plan().listSources());
     for (SourceSnapshot source : saved.sources()) {
       if (!source.isTable()
+          && !source.hasReadNothing()
           && job.plan().listSources().stream()
               .noneMatch(node -> node.name().equals(source.name()))) {
         throw new ConfigurationException(
@@ -406,10 +409,21 @@ final class JobPreparer {
     // A table's saved rows belong to its saved positions.
     boolean isInputReplaced =
         !node.isTable() && command.origin() != null && command.origin().isInputReplaced();
+    boolean isRelocatable =
+        command.origin() == null
+            && !node.isTable()
+            && !node.name().equals(job.plan().listSources().getFirst().name())
+            && savedSource.map(SourceSnapshot::hasReadNothing).orElse(true);
+    // A version after the checkpoint may have removed the source, or changed its location.
+    boolean isSuperseded =
+        isRelocatable
+            && !savedSource
+                .map(SourceSnapshot::listPositions)
+                .equals(findSource(restorePoint, node).map(SourceSnapshot::listPositions));
     List<PartitionState> partitions =
         new ArrayList<>(
             savedSource
-                .filter(_ -> !isInputReplaced)
+                .filter(_ -> !isInputReplaced && !isSuperseded)
                 .map(SourceSnapshot::partitions)
                 .orElse(List.of()));
     List<PartitionPosition> knownPositions =
@@ -424,7 +438,15 @@ final class JobPreparer {
           .skip(partitions.size())
           .forEach(knownPositions::add);
     }
-    List<PartitionPosition> positions = TableUpgrade.discoverPartitions(node, knownPositions);
+    List<PartitionPosition> positions;
+    try {
+      positions = TableUpgrade.discoverPartitions(node, knownPositions);
+    } catch (JobHaltedException | ConfigurationException refusal) {
+      // At the same location, the refusal may mean that unread records are lost.
+      if (!isRelocatable || !hasNewLocation(node)) throw refusal;
+      partitions.clear();
+      positions = TableUpgrade.discoverPartitions(node, List.of());
+    }
     if (positions.isEmpty())
       throw new ConfigurationException(
           "The input " + node.source().describeLocation() + " has no partitions");
@@ -443,6 +465,15 @@ final class JobPreparer {
       partitions.add(added);
     }
     return new SourceSnapshot(node.name(), partitions, node.isTable());
+  }
+
+  private boolean hasNewLocation(SourceNode<?> node) throws IOException {
+    if (command.job().configuration() == null) return false;
+    String location = node.source().describeLocation();
+    return loadPreviousJob().stream()
+        .flatMap(previous -> previous.plan().listSources().stream())
+        .filter(previous -> previous.name().equals(node.name()))
+        .anyMatch(previous -> !previous.source().describeLocation().equals(location));
   }
 
   private static Optional<SourceSnapshot> findSource(

@@ -3,6 +3,7 @@ package dev.weir.testkit.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.api.DataStream;
 import dev.weir.api.JobArguments;
 import dev.weir.api.JobHaltedException;
@@ -14,6 +15,9 @@ import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.sink.Sink;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.ValueState;
 import dev.weir.runtime.control.JobDefinition;
@@ -45,6 +49,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -82,12 +87,52 @@ final class JobVersionTest {
     }
   }
 
+  /** Refuses the positions of an input with another {@code identity}, as the connectors do. */
+  private record IdentifiedSource(String location, String identity, Source<Long> delegate)
+      implements Source<Long> {
+    @Override
+    public String describeLocation() {
+      return location;
+    }
+
+    @Override
+    public boolean isBounded() {
+      return false;
+    }
+
+    @Override
+    public List<PartitionPosition> discoverPartitions(List<PartitionPosition> savedPositions)
+        throws IOException {
+      if (savedPositions.stream().anyMatch(saved -> !saved.details().equals(identity)))
+        throw new ConfigurationException("The input is not " + identity);
+      return delegate.discoverPartitions(savedPositions).stream().map(this::addIdentity).toList();
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public SourceReader<Long> openReader(List<PartitionPosition> positions, Runnable dataListener)
+        throws IOException {
+      SourceReader<Long> reader = delegate.openReader(positions, dataListener);
+      return (SourceReader<Long>)
+          createProxy(
+              SourceReader.class,
+              reader,
+              (_, result) ->
+                  result instanceof PartitionPosition position ? addIdentity(position) : result);
+    }
+
+    private PartitionPosition addIdentity(PartitionPosition position) {
+      return new PartitionPosition(position.partition(), position.offset(), false, identity);
+    }
+  }
+
   private final EventLoop loop = new EventLoop(1, false);
   private final List<BiConsumer<Pipeline, JobArguments>> versions = new ArrayList<>();
   private final List<WeakReference<JobDefinition>> loadedDefinitions = new ArrayList<>();
   private ClusterClient client;
   private SimulatedSource<Long> source;
   private SimulatedSource<Long> otherSource;
+  private SimulatedSource<Long> invalidSource;
   private SimulatedSink sink;
   private SimulatedSink otherSink;
   private int buildCount;
@@ -306,6 +351,44 @@ final class JobVersionTest {
   }
 
   @Test
+  void resumesPreviousVersionAfterAHaltAtTheFirstRecordOfAnAddedSource() {
+    int first = addSumVersion("total", Codecs.LONG);
+    runScript(
+        () -> {
+          haltAtAddedSource(first);
+
+          submitJob(first);
+          addPartition(source);
+          assertTotals("totals", 1, 2);
+        });
+  }
+
+  @Test
+  void acceptsAnotherLocationOfASourceUntilItHasDeliveredARecord() {
+    int first = addSumVersion("total", Codecs.LONG);
+    runScript(
+        () -> {
+          haltAtAddedSource(first);
+          assertThatThrownBy(() -> submitJob(addSourceVersion("wrong", "recreated", otherSource)))
+              .hasMessageContaining("The input is not recreated");
+          addPartition(otherSource);
+
+          // The saved checkpoint still has the first location when this version is resumed.
+          int failing = addSourceVersion("right", "right", otherSource, true);
+          for (int index = 0; index < 2; index++) {
+            submitJob(failing);
+            assertHalted("Wrong version");
+          }
+          submitJob(addSourceVersion("right", "right", otherSource));
+          assertTotals("added", 1);
+
+          assertThatThrownBy(() -> upgradeJob(first)).hasMessageContaining("would be lost");
+          assertThatThrownBy(() -> upgradeJob(addSourceVersion("other", "other", otherSource)))
+              .hasMessageContaining("The input is not other");
+        });
+  }
+
+  @Test
   void replacesFirstVersionThatHasSavedNoCheckpoint() {
     int failing = addFailingVersion();
     runScript(
@@ -372,6 +455,34 @@ final class JobVersionTest {
     addPartition(source);
     submitJob(JOB_NAME, addFailingVersion(), Map.of("new-rate", "2"), null);
     assertHalted("Wrong version");
+  }
+
+  private void haltAtAddedSource(int version) {
+    submitJob(version);
+    invalidSource.addPartition(List.of(new LogEntry.Invalid<>("Not a number")), 1, 1);
+    upgradeJob(addSourceVersion("wrong", "wrong", invalidSource));
+    loop.sleepFor(TIMEOUT.toNanos());
+    assertHalted("the record is invalid");
+  }
+
+  private int addSourceVersion(String location, String identity, Source<Long> input) {
+    return addSourceVersion(location, identity, input, false);
+  }
+
+  private int addSourceVersion(
+      String location, String identity, Source<Long> input, boolean isFailing) {
+    return addVersion(
+        (pipeline, _) -> {
+          addSum(pipeline, "total", Codecs.LONG, 1).writeAppends("totals", Row.class);
+          pipeline
+              .readSource("added", new IdentifiedSource(location, identity, input))
+              .mapRecords(
+                  key -> {
+                    if (isFailing) throw new JobHaltedException("Wrong version");
+                    return new Row(key, 1);
+                  })
+              .writeAppends("added", Row.class);
+        });
   }
 
   private long countReachableDefinitions() {
@@ -463,6 +574,7 @@ final class JobVersionTest {
       client = new ClusterClient(cluster);
       source = cluster.addSource(false);
       otherSource = cluster.addSource(false);
+      invalidSource = cluster.addSource(false);
       sink = cluster.addSink(new SimulatedSink.Settings(2, false, 1));
       otherSink = cluster.addSink(new SimulatedSink.Settings(2, false, 1));
       cluster.startNodes(
@@ -484,19 +596,24 @@ final class JobVersionTest {
   }
 
   private static Sink createOrderedSink(Sink delegate) {
-    return (Sink)
+    return createProxy(
+        Sink.class, delegate, (name, result) -> name.equals("isOrderedPerShard") ? true : result);
+  }
+
+  /** {@code resultMapper} gets the name and the result of each method of {@code delegate}. */
+  private static <T> T createProxy(
+      Class<T> type, T delegate, BiFunction<String, Object, Object> resultMapper) {
+    return type.cast(
         Proxy.newProxyInstance(
-            Sink.class.getClassLoader(),
-            new Class<?>[] {Sink.class},
+            type.getClassLoader(),
+            new Class<?>[] {type},
             (_, method, arguments) -> {
               try {
-                return method.getName().equals("isOrderedPerShard")
-                    ? true
-                    : method.invoke(delegate, arguments);
+                return resultMapper.apply(method.getName(), method.invoke(delegate, arguments));
               } catch (InvocationTargetException exception) {
                 throw exception.getCause();
               }
-            });
+            }));
   }
 
   /** Adds one record for each key. */
