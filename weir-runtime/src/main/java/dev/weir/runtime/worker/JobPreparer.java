@@ -121,7 +121,12 @@ final class JobPreparer {
   private @Nullable CheckpointManifest readLastCheckpoint() throws IOException {
     if (savedRef == null || isTrial() || command.origin() != null) return restorePoint;
     if (savedRef.checkpoint() == 0) return null;
-    CheckpointRef last = command.job().checkpoints().findLastCheckpoint().orElse(savedRef);
+    Optional<CheckpointRef> taken = command.job().checkpoints().findLastCheckpoint();
+    JobRecord.Origin origin = command.job().origin();
+    if (taken.isEmpty() && origin != null)
+      return ForkBaseline.readBaseline(
+          platform.objects(), origin, Objects.requireNonNull(restorePoint));
+    CheckpointRef last = taken.orElse(savedRef);
     return last.equals(savedRef)
         ? restorePoint
         : CheckpointManifest.FORMAT.readDocument(savedObjects, last.manifestObject());

@@ -402,6 +402,30 @@ final class JobVersionTest {
   }
 
   @Test
+  void resumesVersionOfTheParentUntilAForkHasSavedACheckpoint() {
+    int first = addSumVersion("total", new VersionedCodec(1));
+    runScript(
+        () -> {
+          submitJob("parent", first, Map.of(), null);
+          long savepoint =
+              client.sendRequest(control -> control.stopJob("parent"), TIMEOUT).orElseThrow();
+          addPartition(source);
+          sink = otherSink;
+          submitJob(
+              JOB_NAME,
+              addFailingVersion(),
+              Map.of("new-rate", "2"),
+              new SavepointOrigin("parent", savepoint, false, false));
+          assertHalted("Wrong version");
+
+          assertThatThrownBy(() -> submitJob(addSumVersion("renamed", new VersionedCodec(1))))
+              .hasMessageContaining("total, which would be lost");
+          submitJob(first);
+          assertTotals("totals", 2);
+        });
+  }
+
+  @Test
   void refusesAnotherKindOfStreamWhileOutputIsUnpublished() {
     int appends = addSumVersion("total", Codecs.LONG);
     runScript(
