@@ -21,11 +21,16 @@ final class TimerTest {
 
   private record Firing(long timestamp, long watermark) {}
 
-  /** Runs {@code function} on one key, with records that are their own times. */
   private static JobHarness createHarness(KeyedFunction<Long, Long, Firing> function) {
+    return createHarness(function, RECORD_COUNT);
+  }
+
+  /** Runs {@code function} on one key, with records that are their own times. */
+  private static JobHarness createHarness(
+      KeyedFunction<Long, Long, Firing> function, int recordCount) {
     TestInput<Long> input =
         TestInput.fromRecords(
-            LongStream.range(0, RECORD_COUNT).map(index -> index * 1000).boxed().toList());
+            LongStream.range(0, recordCount).map(index -> index * 1000).boxed().toList());
     return JobHarness.forPipeline(
         connectors -> {
           Pipeline pipeline = new Pipeline(connectors.getSink());
@@ -165,6 +170,54 @@ final class TimerTest {
 
     assertThatThrownBy(() -> createHarness(function).runJob())
         .hasMessageContaining("a timer of the function timers has registered 1000000 successors");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -1})
+  void haltsChainThatDoesNotAdvanceBeforeTheEndOfInput(long stepMillis) {
+    KeyedFunction<Long, Long, Firing> function =
+        new KeyedFunction<>() {
+          private int firingCount;
+
+          @Override
+          public void processRecord(Long time, KeyedContext<Long, Firing> context) {
+            if (time == 0) context.registerTimer(0);
+          }
+
+          @Override
+          public void processTimer(long timestamp, KeyedContext<Long, Firing> context) {
+            // The chain is finite, so that a missed halt fails the test instead of blocking it.
+            if (++firingCount < 1_100_000) context.registerTimer(timestamp + stepMillis);
+          }
+        };
+
+    assertThatThrownBy(() -> createHarness(function, 20_000).runJob())
+        .hasMessageContaining("without an advance of time");
+  }
+
+  /** Each of 1,200,000 timers registers an earlier one, and its successor. */
+  @Test
+  void finishesLongChainThatAdvancesBeforeTheEndOfInput() {
+    long endTimestamp = 2_400_000;
+    KeyedFunction<Long, Long, Firing> function =
+        new KeyedFunction<>() {
+          @Override
+          public void processRecord(Long time, KeyedContext<Long, Firing> context) {
+            if (time == 3_000_000) context.registerTimer(0);
+          }
+
+          @Override
+          public void processTimer(long timestamp, KeyedContext<Long, Firing> context) {
+            if (timestamp == endTimestamp) {
+              context.emitRecord(new Firing(timestamp, context.getRecordWatermark()));
+            } else if (timestamp % 2 == 0) {
+              context.registerTimer(timestamp - 1);
+              context.registerTimer(timestamp + 2);
+            }
+          }
+        };
+
+    assertThat(createHarness(function, 20_000).runJob().getRows("firings")).hasSize(1);
   }
 
   @Test

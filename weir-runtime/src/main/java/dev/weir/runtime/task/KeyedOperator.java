@@ -139,13 +139,16 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
         deferred.deferTimers(load);
         return false;
       }
-      if (!store.selectDueTimer(watermark)) return true;
+      if (!store.selectDueTimer(watermark)) {
+        chainGuard.endTimers();
+        return true;
+      }
       runDueCallback();
       long timestamp = store.getSelectedTimer();
       timerWatermark = timestamp == Long.MIN_VALUE ? timestamp : timestamp - 1;
       position.moveTo(
           RecordPosition.NONE, RecordPosition.NONE, Math.max(timerWatermark, jobWatermark));
-      if (watermark == Long.MAX_VALUE && !isWindow) chainGuard.beginTimer(timestamp);
+      if (!isWindow) chainGuard.beginTimer(timestamp, watermark);
       store.migrateSelectedKey();
       isInTimer = true;
       function.processTimer(timestamp, this);

@@ -9,7 +9,8 @@ import java.util.function.Supplier;
 
 /**
  * Halts a job whose timers keep registering successors after the end of its input, where every
- * timer is due.
+ * timer is due. Before the end, only a chain that does not advance can be endless, so only
+ * successors that are not later than their timer count, and only within one watermark.
  *
  * <p>It follows the keys of the 1st, 2nd, 4th, 8th and so on of the timers that register one. If
  * those timers never end, it therefore comes to follow a key whose own timers never end.
@@ -35,6 +36,7 @@ final class TimerChainGuard {
 
   private long firingTimestamp;
   private boolean isFiringUncounted;
+  private boolean hasInputEnded;
   private long firingCount;
   private int callbackRoundCount;
 
@@ -69,25 +71,41 @@ final class TimerChainGuard {
             .formatted(functionName, MAX_CHAIN_LENGTH));
   }
 
-  /** Precedes each timer that fires after the end of the input. */
-  void beginTimer(long timestamp) {
+  /** Precedes each timer that {@code watermark} fires. */
+  void beginTimer(long timestamp, long watermark) {
     firingTimestamp = timestamp;
     isFiringUncounted = true;
+    hasInputEnded = watermark == Long.MAX_VALUE;
+  }
+
+  /** Records that no timer is due. After the end of the input, a callback may continue a chain. */
+  void endTimers() {
+    if (hasInputEnded || firingCount == 0) return;
+    chainsByKey.clear();
+    firingCount = 0;
   }
 
   /** Records that the current timer registered {@code timestamp}. */
   void recordSuccessor(long timestamp) {
-    if (!isFiringUncounted) return;
+    if (!isFiringUncounted || (!hasInputEnded && timestamp > firingTimestamp)) return;
     isFiringUncounted = false;
     ByteBuffer key = ByteBuffer.wrap(selectedKey.get());
     if (Long.bitCount(++firingCount) == 1) chainsByKey.putIfAbsent(key, new Chain());
     Chain chain = chainsByKey.get(key);
     if (chain == null) return;
     boolean followsInput =
-        firingTimestamp > chain.latestTimestamp && firingTimestamp <= latestInputTime;
+        firingTimestamp > chain.latestTimestamp
+            && (!hasInputEnded || firingTimestamp <= latestInputTime);
     chain.latestTimestamp = Math.max(chain.latestTimestamp, firingTimestamp);
     chain.length = followsInput ? 0 : chain.length + 1;
     if (chain.length <= MAX_CHAIN_LENGTH) return;
+    if (!hasInputEnded) {
+      throw new JobHaltedException(
+          ("A timer of the function %s has registered %d successors in a row without an advance of"
+                  + " time, the last for timestamp=%d. Each is due at once, so no checkpoint can"
+                  + " complete. Change processTimer to register a later timestamp, and resume the job.")
+              .formatted(functionName, MAX_CHAIN_LENGTH, timestamp));
+    }
     throw new JobHaltedException(
         ("The input has ended, but a timer of the function %s has registered %d successors in a row,"
                 + " the last for timestamp=%d. All timers fire at the end of the input, so the job"
