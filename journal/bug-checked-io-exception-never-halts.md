@@ -7,6 +7,6 @@
 **Cause.** A task took every `IOException` for an outage of its reader. Only a `RuntimeException` was attributed to its operator.
 
 **Fix.** Operators attribute every exception. An `IOException` counts as the reader's only in a source task, and only if it did not come out of the reader's consumer. Any other halts the job at its twelfth occurrence, like an `UncheckedIOException`.
-One that a mapper throws inside a reader still counts as the reader's, and one of a function's factory is still retried. It costs nothing.
+One that a mapper throws inside a reader still counts as the reader's. A function's factory has [its own entry](bug-factory-io-exception-never-halts.md). It costs nothing.
 
 **Test.** `CaughtFailureTest.haltsAtCheckedIoExceptionOfFunction`.

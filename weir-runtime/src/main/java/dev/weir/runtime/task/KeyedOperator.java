@@ -11,6 +11,7 @@ import dev.weir.api.internal.SlidingWindowOperator;
 import dev.weir.api.internal.table.TableRuntime;
 import dev.weir.runtime.exchange.BatchReader;
 import dev.weir.runtime.exchange.RecordPosition;
+import dev.weir.runtime.operator.OperatorException;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.PendingSnapshot;
 import java.lang.invoke.MethodHandle;
@@ -58,7 +59,11 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     super(chain, nodeIndex);
     this.store = store;
     this.deferred = deferred;
-    function = node.factory().apply(new LatchedStateRegistry(store, latch));
+    try {
+      function = node.factory().apply(new LatchedStateRegistry(store, latch));
+    } catch (Exception exception) {
+      throw OperatorException.attributeTo(node.name(), exception);
+    }
     hasReadOnlyCallback = function.isCheckpointCallbackReadOnly();
     isWindow =
         function instanceof SlidingWindowOperator || function instanceof SessionWindowOperator;

@@ -15,6 +15,7 @@ import dev.weir.runtime.exchange.Exchange;
 import dev.weir.runtime.exchange.ExchangeLayout;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.FrameCodec;
+import dev.weir.runtime.operator.OperatorException;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.AttemptMetrics;
@@ -249,8 +250,19 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
                                     },
                                     thrown ->
                                         handleFailure(
-                                            Failure.classifyFailure(
-                                                "restore " + plan.getStageName(stage), thrown)))));
+                                            classifyRestoreFailure(
+                                                plan.getStageName(stage), thrown)))));
+  }
+
+  /**
+   * An I/O failure of the job's code is no outage of the snapshot store, so it can halt the job.
+   */
+  private static Failure classifyRestoreFailure(String stageName, Throwable thrown) {
+    return thrown instanceof OperatorException attributed
+        ? Failure.classifyOperatorFailure(
+            "The factory of the function %s failed".formatted(attributed.getOperatorName()),
+            Objects.requireNonNull(attributed.getCause()))
+        : Failure.classifyFailure("restore " + stageName, thrown);
   }
 
   /**

@@ -36,6 +36,7 @@ import dev.weir.testkit.simulation.SimulatedSink;
 import dev.weir.testkit.simulation.SimulatedSource;
 import java.io.IOError;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -48,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -306,6 +308,30 @@ final class JobVersionTest {
             });
     runScript(
         () -> assertThatThrownBy(() -> submitJob(version)).hasMessageContaining("No rate file"));
+  }
+
+  @Test
+  void haltsIfAFactoryKeepsThrowingAnIoExceptionInRecoveries() {
+    AtomicBoolean isFileMissing = new AtomicBoolean();
+    int version =
+        addSumVersion(
+            registry -> {
+              // Only a task's registry, so that the submission is accepted.
+              if (isFileMissing.get() && registry.getClass().getName().contains(".task."))
+                throw new UncheckedIOException(new IOException("No rate file"));
+              return createSum(registry, "total", Codecs.LONG, 1);
+            });
+    runScript(
+        () -> {
+          isFileMissing.set(true);
+          submitJob(version);
+          loop.sleepFor(Duration.ofMinutes(5).toNanos());
+          assertHalted("The factory of the function sum failed", "No rate file");
+
+          isFileMissing.set(false);
+          submitJob(version);
+          assertTotals("totals", 1);
+        });
   }
 
   @Test
