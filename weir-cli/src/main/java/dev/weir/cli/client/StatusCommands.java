@@ -53,6 +53,9 @@ public final class StatusCommands {
             worker.taskCount());
       }
       List<String> sections = new ArrayList<>(List.of(processes.toString()));
+      if (status.isUnconfirmed())
+        sections.add(
+            "The metadata store does not confirm this leader, so its status may be outdated.");
       if (!status.lostProcesses().isEmpty()) sections.add(describeLosses(status.lostProcesses()));
       status.jobs().forEach(job -> sections.add(describeJob(job)));
       return new Result(status, String.join("\n\n", sections));

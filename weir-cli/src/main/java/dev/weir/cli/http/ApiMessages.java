@@ -6,8 +6,14 @@ import dev.weir.runtime.control.CheckpointLocation;
 public final class ApiMessages {
   private ApiMessages() {}
 
-  /** {@code leaderUrl} is empty if the coordinator knows no leader. */
-  public record Leadership(boolean isLeader, String leaderUrl) {}
+  /**
+   * What a coordinator knows of the election.
+   *
+   * @param isLeader whether it leads, as the metadata store has confirmed
+   * @param isUnconfirmed whether it leads without that confirmation
+   * @param leaderUrl empty if the coordinator knows no leader
+   */
+  public record Leadership(boolean isLeader, boolean isUnconfirmed, long term, String leaderUrl) {}
 
   public record Savepoint(long savepoint) {}
 

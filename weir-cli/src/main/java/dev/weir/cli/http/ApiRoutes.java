@@ -67,7 +67,10 @@ public final class ApiRoutes {
   void addRoutes(RoutesConfig routes) {
     addReadRoute(routes, "/health", respondWith(_ -> readStatus(_ -> Map.of())), PUBLIC);
     addReadRoute(
-        routes, "/health/leader", respondWith(_ -> readLeaderStatus(_ -> Map.of())), PUBLIC);
+        routes,
+        "/health/leader",
+        respondWith(_ -> readStatus(ApiRoutes::checkConfirmedLeader)),
+        PUBLIC);
     addReadRoute(routes, "/", context -> DashboardFiles.sendFile(context, "index.html"), PUBLIC);
     addReadRoute(
         routes, "/dashboard/{file}", c -> DashboardFiles.sendFile(c, c.pathParam("file")), PUBLIC);
@@ -144,15 +147,25 @@ public final class ApiRoutes {
     return readStatus(
         status -> {
           if (status.isLeader()) return view.apply(status);
-          throw new CommandException(
-              ExitCode.UNAVAILABLE,
-              "This coordinator is not the leader, or cannot confirm that it is");
+          throw createNotLeaderException();
         });
+  }
+
+  private static Map<String, String> checkConfirmedLeader(ClusterStatus status) {
+    if (status.isConfirmedLeader()) return Map.of();
+    throw createNotLeaderException();
+  }
+
+  private static CommandException createNotLeaderException() {
+    return new CommandException(
+        ExitCode.UNAVAILABLE, "This coordinator is not the leader, or cannot confirm that it is");
   }
 
   private static Leadership getLeadership(ClusterStatus status) {
     return new Leadership(
-        status.isLeader(),
+        status.isConfirmedLeader(),
+        status.isUnconfirmed(),
+        status.term(),
         status.coordinators().stream()
             .filter(CoordinatorStatus::isLeader)
             .map(CoordinatorStatus::httpAddress)

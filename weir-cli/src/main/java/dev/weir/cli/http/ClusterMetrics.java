@@ -42,7 +42,11 @@ final class ClusterMetrics {
   }
 
   private void addCluster(ClusterStatus status) {
-    addGauge("leader", Tags.empty(), status.isLeader() ? 1 : 0, "1 on the leader, 0 on a standby");
+    addGauge(
+        "leader",
+        Tags.empty(),
+        status.isConfirmedLeader() ? 1 : 0,
+        "1 on the leader while its term is confirmed, otherwise 0");
     status
         .staleWriteCounts()
         .forEach(

@@ -22,11 +22,14 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -39,16 +42,22 @@ import org.jspecify.annotations.Nullable;
  * <p>A request may take as long as its leader stays the leader. It is sent again after a failover,
  * which the coordinator's operations tolerate, and fails once no leader has answered for {@code
  * leaderTimeout}.
+ *
+ * <p>An unconfirmed leader is used only if no confirmed one answers, and no later term is known.
+ * The search is repeated at intervals, because such a leader may have been replaced.
  */
 final class LeaderClient implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration SEARCH_INTERVAL = Duration.ofSeconds(3);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
   private final HttpClient http;
   private final Supplier<List<String>> urlSource;
   private final String token;
   private final Duration leaderTimeout;
+  private final AtomicLong highestTerm = new AtomicLong();
   private @Nullable String leaderUrl;
+  private long searchEndNanos;
   private volatile String hintedUrl = "";
   private volatile String lastFailure = "no coordinator is running";
 
@@ -87,7 +96,10 @@ final class LeaderClient implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + leaderTimeout.toNanos();
     try {
       while (true) {
-        if (leaderUrl == null) leaderUrl = findLeader().orElse(null);
+        if (leaderUrl == null || System.nanoTime() - searchEndNanos > SEARCH_INTERVAL.toNanos()) {
+          leaderUrl = findLeader().orElse(null);
+          searchEndNanos = System.nanoTime();
+        }
         if (leaderUrl != null) {
           long startNanos = System.nanoTime();
           Optional<byte[]> response = sendAttempt(leaderUrl, method, path, body);
@@ -151,9 +163,10 @@ final class LeaderClient implements AutoCloseable {
     Set<String> urls = new LinkedHashSet<>(urlSource.get());
     if (!hintedUrl.isEmpty()) urls.add(hintedUrl);
     CompletableFuture<Optional<String>> leader = new CompletableFuture<>();
+    Map<Long, String> unconfirmedUrlsByTerm = new ConcurrentHashMap<>();
     CompletableFuture<?>[] probes =
         urls.stream()
-            .map(url -> probeCoordinator(url, leader))
+            .map(url -> probeCoordinator(url, leader, unconfirmedUrlsByTerm))
             .toArray(CompletableFuture<?>[]::new);
     try {
       CompletableFuture.anyOf(leader, CompletableFuture.allOf(probes)).get();
@@ -161,11 +174,15 @@ final class LeaderClient implements AutoCloseable {
       if (exception.getCause() instanceof CommandException refusal) throw refusal;
       lastFailure = Failures.describeFailure(exception);
     }
-    return leader.getNow(Optional.empty());
+    return leader
+        .getNow(Optional.empty())
+        .or(() -> Optional.ofNullable(unconfirmedUrlsByTerm.get(highestTerm.get())));
   }
 
   private CompletableFuture<?> probeCoordinator(
-      String url, CompletableFuture<Optional<String>> leader) {
+      String url,
+      CompletableFuture<Optional<String>> leader,
+      Map<Long, String> unconfirmedUrlsByTerm) {
     HttpRequest request = createRequest(url, "/leader").timeout(PROBE_TIMEOUT).build();
     return http.sendAsync(request, BodyHandlers.ofByteArray())
         .handle(
@@ -178,8 +195,12 @@ final class LeaderClient implements AutoCloseable {
             json -> {
               if (json.isEmpty()) return;
               Leadership answer = ApiJson.parseResponse(json.get(), Leadership.class);
+              highestTerm.accumulateAndGet(answer.term(), Math::max);
               if (answer.isLeader()) {
                 leader.complete(Optional.of(url));
+              } else if (answer.isUnconfirmed()) {
+                unconfirmedUrlsByTerm.put(answer.term(), url);
+                lastFailure = url + " cannot confirm that it is the leader";
               } else {
                 lastFailure =
                     url

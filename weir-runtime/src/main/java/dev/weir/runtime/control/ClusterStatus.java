@@ -6,6 +6,9 @@ import java.util.Map;
 /**
  * A cluster as one coordinator sees it.
  *
+ * @param isUnconfirmed whether the metadata store has not confirmed this leader's term lately. It
+ *     may be down, or another coordinator may lead.
+ * @param term the latest term that this coordinator knows, or 0
  * @param epochMillis the coordinator's clock
  * @param lostProcesses the latest losses, oldest first, including those of earlier leaders
  * @param staleWriteCounts the refused writes of old epochs, by boundary, summed over this
@@ -13,12 +16,18 @@ import java.util.Map;
  */
 public record ClusterStatus(
     boolean isLeader,
+    boolean isUnconfirmed,
+    long term,
     long epochMillis,
     List<CoordinatorStatus> coordinators,
     List<WorkerStatus> workers,
     List<LostProcess> lostProcesses,
     List<JobStatus> jobs,
     Map<String, Long> staleWriteCounts) {
+  public boolean isConfirmedLeader() {
+    return isLeader && !isUnconfirmed;
+  }
+
   /**
    * A coordinator that is the leader or is connected to it. {@code httpAddress} is empty if it
    * serves no HTTP API.

@@ -218,7 +218,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
               true));
     }
     return new ClusterStatus(
-        false,
+        /* isLeader= */ false,
+        /* isUnconfirmed= */ false,
+        leaderRecord == null ? 0 : leaderRecord.term(),
         platform.scheduler().getEpochMillis(),
         coordinators,
         List.of(),

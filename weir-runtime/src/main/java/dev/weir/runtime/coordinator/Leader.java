@@ -62,6 +62,9 @@ final class Leader {
 
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A shorter delay of the metadata store, as in a change of its server, is not reported. */
+  private static final Duration UNCONFIRMED_STATUS_DELAY = Duration.ofSeconds(3);
+
   /** After a pause, the loss of the workers shows a replacement within this time. */
   private static final Duration PAUSE_CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
 
@@ -148,9 +151,8 @@ final class Leader {
   }
 
   /**
-   * Returns whether nothing confirms this term any more. Workers and standbys follow the highest
-   * term, so during an outage of the metadata store they confirm it for as long as all standbys and
-   * one worker stay.
+   * Returns whether there is a sign of a takeover. Workers and standbys follow the highest term, so
+   * an outage of the metadata store is more likely for as long as all standbys and one worker stay.
    */
   boolean mayBeReplaced() {
     return context.getMillisSince(confirmationNanos) > CONFIRMATION_TIMEOUT.toMillis()
@@ -556,6 +558,8 @@ final class Leader {
   ClusterStatus buildStatus(ClusterStatus.CoordinatorStatus self, Optional<String> electionOutage) {
     return new ClusterStatus(
         true,
+        context.getMillisSince(confirmationNanos) > UNCONFIRMED_STATUS_DELAY.toMillis(),
+        getTerm(),
         context.platform().scheduler().getEpochMillis(),
         Stream.concat(Stream.of(self), context.workers().getStandbys().stream()).toList(),
         context.workers().listResponsive().stream()

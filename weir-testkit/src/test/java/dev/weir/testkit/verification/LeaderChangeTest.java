@@ -42,6 +42,31 @@ final class LeaderChangeTest {
   }
 
   @Test
+  void replacedLeaderThatKeepsWorkerAndKnewNoStandbyIsUnconfirmed() {
+    CopyingCluster run = new CopyingCluster(2);
+    run.runScript(
+        () -> {
+          startJob(run, 2);
+          ClusterControl replaced = run.getLeader();
+          String leader = run.getLeaderName();
+          String standby = leader.equals("coordinator0") ? "coordinator1" : "coordinator0";
+          run.cluster.restartNode(standby, Duration.ofSeconds(20));
+          run.sleepFor(Duration.ofSeconds(15));
+          assertThat(run.client.findStatus().orElseThrow().isConfirmedLeader()).isTrue();
+          for (String node : List.of(leader, "worker0")) {
+            run.cluster.getService("metadata").startOutage(node, LONG_TIME.toNanos());
+            run.cluster.cutRoute(node, standby, LONG_TIME.toNanos());
+            run.cluster.cutRoute(standby, node, LONG_TIME.toNanos());
+          }
+          run.sleepFor(Duration.ofSeconds(30));
+          CompletableFuture<ClusterStatus> status = replaced.getStatus();
+          run.sleepFor(Duration.ofSeconds(1));
+
+          assertThat(status.resultNow().isConfirmedLeader()).isFalse();
+        });
+  }
+
+  @Test
   void leaderReportsOutageOfMetadataStoreForAll() {
     CopyingCluster run = new CopyingCluster(2);
     run.runScript(

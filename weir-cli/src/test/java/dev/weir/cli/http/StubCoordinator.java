@@ -1,0 +1,54 @@
+package dev.weir.cli.http;
+
+import dev.weir.runtime.control.ClusterControl;
+import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.security.ClusterCredentials;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The real HTTP server and routes, in front of a coordinator whose answers a test sets. */
+final class StubCoordinator implements AutoCloseable {
+  private final ApiServer server;
+  private volatile ClusterStatus status = createStatus(false, false, 0);
+
+  StubCoordinator(ClusterCredentials credentials, ObjectStore objects) throws IOException {
+    ApiRoutes routes = new ApiRoutes(objects, "snapshots");
+    routes.attachControl(
+        (ClusterControl)
+            Proxy.newProxyInstance(
+                ClusterControl.class.getClassLoader(),
+                new Class<?>[] {ClusterControl.class},
+                (_, _, _) -> CompletableFuture.completedFuture(status)));
+    server =
+        new ApiServer(
+            new ApiServer.Binding("127.0.0.1", "127.0.0.1", 0, null),
+            new ApiTokens(credentials),
+            routes);
+  }
+
+  void setLeader(long term, boolean isUnconfirmed) {
+    status = createStatus(true, isUnconfirmed, term);
+  }
+
+  void setStandby(long term) {
+    status = createStatus(false, false, term);
+  }
+
+  String getUrl() {
+    return server.getUrl();
+  }
+
+  private static ClusterStatus createStatus(boolean isLeader, boolean isUnconfirmed, long term) {
+    return new ClusterStatus(
+        isLeader, isUnconfirmed, term, 0, List.of(), List.of(), List.of(), List.of(), Map.of());
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+}
