@@ -13,8 +13,9 @@ A change of a value, map, time map or timer now spills from inside the call, if 
 Waiting for it could deadlock, because its bundle waits for other tasks, which may wait for a barrier that this task has queued. So the task copies and uploads that snapshot itself (`SnapshotLock`).
 Due callbacks cannot run inside another call, so they stay due, and those uploads keep the expiring entries that they may read.
 
-The two cases now take 612 and 625 MiB, of which 256 MiB are heap; the control took 576 MiB before.
+That alone left the two cases at 609 to 663 MiB, around their limit of 634. About 200 MiB were freed pages that the C allocator kept, so it is now trimmed each time a budget's worth of small pages has been freed.
+They then took 395 to 425 MiB in two runs each, with a heap of 256 MiB.
 
-**Cost.** One volatile read for each such change. A spill inside a call holds its thread, and so does the read of evicted marks. A worker has a limit on keys that wait for a callback: about 28 million for each GiB.
+**Cost.** One volatile read for each such change, and page faults after a trim; neither was measured. A spill inside a call holds its thread, and so does the read of evicted marks. A worker has a limit on keys that wait for a callback: about 28 million for each GiB.
 
 **Test.** `ExceededBudgetTest`, `StoreModelTest.matchesModelWithSpillsInsideChanges` and `StateSpillTest`.

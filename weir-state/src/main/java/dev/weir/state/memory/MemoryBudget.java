@@ -22,6 +22,8 @@ import java.util.Set;
  * such a job took its bytes before the others opened their accounts, their shares exceed the third.
  */
 public final class MemoryBudget {
+  private static final long MIN_PERIODIC_TRIM_BYTES = 32 << 20;
+
   /** The changed bytes of one job's open accounts. */
   private static final class JobChanges {
     long byteCount;
@@ -147,6 +149,8 @@ public final class MemoryBudget {
         if (byteCount < HUGE_PAGE_BYTES) untrimmedBytes += byteCount;
         trimPool();
       }
+      // A small budget has no huge pages, and the C allocator reuses little of its aligned ones.
+      trimAllocatorAbove(Math.max(MIN_PERIODIC_TRIM_BYTES, limitBytes));
     }
 
     private void addUsedBytes(long delta) {
@@ -271,8 +275,12 @@ public final class MemoryBudget {
      * Call it after a store has freed its rows. Huge pages are returned when they are freed.
      */
     public void trimAllocator() {
+      trimAllocatorAbove(Math.max(HUGE_PAGE_BYTES, limitBytes / 32));
+    }
+
+    private void trimAllocatorAbove(long minBytes) {
       synchronized (MemoryBudget.this) {
-        if (untrimmedBytes < Math.max(HUGE_PAGE_BYTES, limitBytes / 32)) return;
+        if (untrimmedBytes < minBytes) return;
         untrimmedBytes = 0;
       }
       NativeMemory.trimAllocator();
