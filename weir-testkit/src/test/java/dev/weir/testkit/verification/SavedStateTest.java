@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +184,30 @@ final class SavedStateTest {
           assertThat(run.readRecord().checkpoints().getPublishedNumber())
               .isGreaterThan(savepoint + 15);
           assertSavepointIntact(objects);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesStopOfJobThatIsResumedWhileItsStateIsRead(boolean isCancelledFirst) {
+    runScript(
+        DISK_BYTES,
+        _ -> {
+          run.waitForStatus(status -> status.publishedCheckpoint() == status.latestCheckpoint());
+          if (isCancelledFirst) run.cancelJob();
+          var store = run.cluster.getService("objects");
+          store.setReadDelay("coordinator0", Duration.ofMinutes(1));
+          CompletableFuture<Long> stop =
+              run.sendRequest(
+                  control -> CompletableFuture.completedFuture(control.stopJob(JOB_NAME)));
+          run.sleepFor(Duration.ofMillis(100));
+          store.setReadDelay("coordinator0", Duration.ZERO);
+          run.cancelJob();
+          run.resumeJob();
+          run.sleepFor(Duration.ofMinutes(2));
+
+          assertThat(run.readRecord().goal().state().isActive()).isTrue();
+          assertThatThrownBy(() -> stop.getNow(0L)).hasMessageContaining("was resumed while");
         });
   }
 

@@ -84,6 +84,7 @@ public final class JobController implements AttemptListener {
   private final PlacementPolicy placements;
   private final RestartPolicy restarts = new RestartPolicy();
   private final CheckpointRequests requests = new CheckpointRequests();
+  private long endCount;
   private final GarbageCollector collector;
   private final SavepointVerifier verifier;
   private final DefinitionCollector definitions;
@@ -539,7 +540,13 @@ public final class JobController implements AttemptListener {
     reconcileJob();
   }
 
+  /** Returns how often the job has ended under this leader. */
+  long getEndCount() {
+    return endCount;
+  }
+
   private void finishJob() {
+    endCount++;
     Goal goal = job.getRecord().goal();
     String state = goal.state().name().toLowerCase(Locale.ROOT);
     LOG.info("Job {} is {}: {}", job.getRecord().name(), state, goal.message());

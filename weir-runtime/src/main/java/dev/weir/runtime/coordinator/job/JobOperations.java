@@ -164,6 +164,7 @@ public record JobOperations(JobController controller) {
   private CompletableFuture<Long> createSavepoint(
       boolean stopsJob, @Nullable CheckpointRef verified) {
     checkSavepointLimits(stopsJob);
+    if (stopsJob && verified != null && controller.isActive()) throw refuseStopOfResumedJob();
     if (controller.isActive())
       return stopsJob ? stopActiveJob() : takeSavepoint(ConcurrentHashMap.newKeySet(), 1);
     if (controller.getPreparation().isPresent()
@@ -206,14 +207,22 @@ public record JobOperations(JobController controller) {
   }
 
   private CompletableFuture<Long> stopActiveJob() {
+    long endCount = controller.getEndCount();
     return controller
         .getVerifier()
         .preverifyTables()
         .thenCompose(
-            _ ->
-                controller.isActive()
-                    ? controller.requestCheckpoint(Kind.STOP, "")
-                    : createSavepoint(true));
+            _ -> {
+              if (!controller.isActive()) return createSavepoint(true);
+              if (controller.getEndCount() != endCount) throw refuseStopOfResumedJob();
+              return controller.requestCheckpoint(Kind.STOP, "");
+            });
+  }
+
+  /** A stop never ends a run that was requested after it. */
+  private RequestException refuseStopOfResumedJob() {
+    return refuseRequest(
+        "The job was resumed while this stop read its state. Repeat the request to stop it.");
   }
 
   /** Keeps a new checkpoint once it is verified. After a loss, the next one has the repairs. */
