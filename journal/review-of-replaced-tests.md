@@ -21,12 +21,37 @@ A developer who wrote none of the changes read those to existing tests, mutation
 | Ten mutations | Follow the changed code | Same bugs; `spilled-output-reordered` reorders at another site. All patches applied at e2ec1a5, and were not run |
 | All others | Added cases, moved helpers, changed signatures | Same assertions |
 
+## After 9fa36ee
+
+Another developer who wrote none of the changes read those up to e45a5db. One test was removed without cause, and is restored.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The expected failure `files/replaced-jar-stays-in-store` | Deleted with its fix | **Restored**: it [still fails](bug-K21-replaced-jar-stays-in-store.md). It now checks the same limit after each of five runs |
+| The expected failures `large-parameter-file-fills-heap`, `damaged-table-in-savepoint`, `other-json-type-is-decoded` | Deleted with their fixes | The first two were run unchanged, and pass. `KafkaInputOptionsTest` asserts the halt of the third |
+| `JarJobLoaderTest.givesTheEnginesClientsTheirOwnClasses` | Replaced | Stricter. The old test required [a bug](bug-own-kafka-client-gets-engine-classes.md). The new one asserts the engine's class through `createClient` and Kafka's own lookup, the jar's class otherwise, and the restored loader |
+| `PublicationEvidenceTest` | The halt has rows of one key; the foreign producer overwrites each key | [Justified](bug-K23-compaction-after-administrator-abort.md): Weir writes no tombstones, so compaction needs a later record for each key. Same assertions, and the former setup must now publish exactly |
+| `RestartPolicyTest` | An advance of the offsets can pass a failure without a record | The old expectation was [a bug](bug-transient-callback-halts-busy-job.md). It remains for a stalled partition |
+| `ContinuationTest` | The job waits for a second worker | Removes a race with the first checkpoint; same assertion |
+| `KafkaInputOptionsTest`, `FramingTest` | Avro has `schema-ids` | Same assertions; the halt without it has its own test |
+| `KafkaTableReaderTest`, `FencedBrokerInputTest` | The new position format | Same counts; the check of an invalid value is stricter |
+| The verifier's `ClockModel` | Compares no first record with one that a range rejects | The old check was [a bug](bug-range-rejection-blames-first-record.md). It still applies to the next record |
+| `weir chaos`, `ServerProcess.pause`, `PublicationRuleTest` | A skipped fault fails; a pause awaits its signal; one more invariant | Stricter |
+| The fixtures in `formats/current` | Written again | `manifest-4` has the six archives of 6e56040, byte for byte |
+| Six mutations | Follow the changed code | Same bugs. The simulator detected each at 32c066b, where 1,000 seeds pass without a patch. All 45 patches apply and compile; the other 39 were not run |
+| All others | Added cases, moved helpers, changed signatures | Same assertions, limits and seeds |
+
 ## Adapted reproductions
 
-The reviewer wrote these, and changed no verdict. Each fails at 6e56040, and passes at e2ec1a5, as does its control.
+The second reviewer wrote these. Each fails at 6e56040, and passes at 71d173f, as does its control. At 6e56040, which lacks `schema-ids`, they omit that option.
 
 | Reproduction | Adaptation | 6e56040 | Now |
 | --- | --- | --- | --- |
-| `K4-lost-marker-then-retention` | The power loss takes only batches beyond the broker's recovery point | 161 of 200 rows | 200 |
+| `K4-lost-marker-then-retention` | The power loss takes only output batches beyond the broker's recovery point. It still takes the commit decision | 161 of 200 rows | 200 |
 | `K4-rows-lost-with-commit-record` | The same | 200 rows for 100 | 100 |
-| `K1-other-protobuf-type` | `schema-ids=1`, except at 6e56040, which lacks the option | 115100 for 100 | Halts at the other type |
+| `K1-other-protobuf-type` | `schema-ids=1`. A halt counts only if it names the other type's id and offset | 115100 for 100 | Halts at the other type |
+| `halted-table-cannot-change-topic` | `schema-ids=1` | The upgrade is refused | Both rows |
+| `avro-decimal-not-a-double` | `schema-ids=1`, because the record's name is not that of the job's class | Halts | 125.94 |
+| `avro-decimal-read-as-text` | `schema-ids=1,2,3`, likewise. A halt at a schema id, with which the original passes while its control fails, does not count | 12 for 125.94 | Halts at the decimal type |
+
+`worker-cut-from-registry-keeps-tasks`, `table-ignores-key-format` and `mapper-catch-rejects-valid-avro` pass unchanged, as do their controls.
