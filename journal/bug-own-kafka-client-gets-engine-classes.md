@@ -9,7 +9,7 @@
 **Fix.** A job's code runs with the plain loader of its jar, and the engine's clients set their own. `KafkaClientConfig.createClient`, which creates all of them for Kafka, prefers the
 engine's classes and falls back to the jar for a class such as a login handler. The thread of each S3 request has the engine's loader.
 
-**Not tested.** Kafka registers its SCRAM and OAuth mechanisms once in a process, so two copies of the library that both use one of them share the first copy's provider.
+Two copies of the library also [share their SASL providers](bug-own-kafka-client-breaks-oauth.md).
 
 **Cost.** One small object for each Kafka client.
 

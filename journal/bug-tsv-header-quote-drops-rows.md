@@ -7,6 +7,7 @@ Found by the independent test of files and types. The support for line breaks in
 **Cause.** The header was joined without [the check that records get](bug-tsv-quote-merges-rows.md).
 
 **Fix.** With a tab or `|` as separator, a file is refused if the header's first line names every field, and its last line has as many cells.
+The first attempt compared the names with their quotes, and an independent test showed that it missed a header with another quoted name.
 
 **Cost.** None.
 

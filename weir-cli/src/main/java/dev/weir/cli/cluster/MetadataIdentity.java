@@ -39,7 +39,7 @@ final class MetadataIdentity {
       throws IOException {
     Path file = getIdentityFile(directory);
     if (!settings.isZookeeperEmbedded() || containsStore(directory, settings.snapshots())) {
-      Files.deleteIfExists(file);
+      if (Files.exists(file)) Files.delete(file);
     } else if (!Files.exists(file)) {
       DurableFiles.createPrivateDirectory(directory.getZooKeeperDirectory());
       Path temporaryFile = Files.writeString(file.resolveSibling("identity.tmp"), "");

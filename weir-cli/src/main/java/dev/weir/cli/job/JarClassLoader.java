@@ -20,6 +20,7 @@ final class JarClassLoader extends URLClassLoader {
 
   static {
     registerAsParallelCapable();
+    KafkaOAuthProvider.installProvider();
   }
 
   JarClassLoader(Path jarFile) throws MalformedURLException {

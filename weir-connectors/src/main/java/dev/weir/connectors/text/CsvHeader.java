@@ -119,6 +119,7 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
     List<List<String>> rows =
         lines
             .getLineText()
+            .replace("\"", "")
             .lines()
             .map(line -> List.of(line.split(Pattern.quote(String.valueOf(separator)), -1)))
             .toList();

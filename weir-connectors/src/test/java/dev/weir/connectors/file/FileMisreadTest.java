@@ -94,6 +94,8 @@ class FileMisreadTest {
     String merged = "key\tvalue\t\"note\n1\t2\tpipe 12\"\n3\t4\tx\n";
     assertThatThrownBy(() -> readRecords(Entry.class, "a.tsv", merged))
         .hasMessageContaining("from byte 0 to byte 29 are one record if quotes enclose cells");
+    assertThatThrownBy(() -> readRecords(Entry.class, "c.tsv", merged.replace("key", "\"key\"")))
+        .hasMessageContaining("are one record if quotes enclose cells");
     assertThat(readRecords(Entry.class, "b.tsv", "key\t\"a\nb\"\tvalue\n1\tx\t2\n"))
         .containsExactly(new Entry("1", "2"));
   }
