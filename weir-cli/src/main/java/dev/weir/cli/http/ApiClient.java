@@ -17,7 +17,10 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -68,19 +71,41 @@ public final class ApiClient implements AutoCloseable {
   }
 
   public void submitJob(JobSubmission submission) {
-    postSubmission("/jobs", submission);
+    // A stored submission has no origin, so it shows the effect only if the job is new.
+    boolean isNewFork = submission.origin() != null && findSubmission(submission.name()).isEmpty();
+    postSubmission("/jobs", submission, () -> isNewFork && isRecorded(submission));
   }
 
   public void upgradeJob(JobSubmission submission) {
-    postSubmission(getJobPath(submission.name()) + "/upgrade", submission);
+    postSubmission(
+        getJobPath(submission.name()) + "/upgrade", submission, () -> isRecorded(submission));
   }
 
-  private void postSubmission(String path, JobSubmission submission) {
+  private boolean isRecorded(JobSubmission submission) {
+    return findSubmission(submission.name())
+        .filter(recorded -> recorded.settings().equals(submission.settings()))
+        .filter(
+            recorded ->
+                Arrays.equals(
+                    encodeJson(recorded.definition()), encodeJson(submission.definition())))
+        .isPresent();
+  }
+
+  private Optional<JobSubmission> findSubmission(String jobName) {
+    try {
+      return Optional.of(getSubmission(jobName));
+    } catch (CommandException exception) {
+      if (exception.getExitCode() != ExitCode.NOT_FOUND) throw exception;
+      return Optional.empty();
+    }
+  }
+
+  private void postSubmission(String path, JobSubmission submission, BooleanSupplier effectCheck) {
     byte[] body = encodeJson(submission);
     if (body.length > ApiRoutes.MAX_JSON_BYTES) {
       throw new ConfigurationException("The job's flags and files exceed the limit of 32 MiB");
     }
-    leader.sendRequest("POST", path, body);
+    leader.postChange(path, body, effectCheck);
   }
 
   /** After a failover the job may have two new savepoints; the later one is returned. */
@@ -107,8 +132,13 @@ public final class ApiClient implements AutoCloseable {
   }
 
   public void rescaleJob(String jobName, int parallelism) {
-    leader.sendRequest(
-        "POST", getJobPath(jobName) + "/rescale", encodeJson(new Rescale(parallelism)));
+    leader.postChange(
+        getJobPath(jobName) + "/rescale",
+        encodeJson(new Rescale(parallelism)),
+        () ->
+            findSubmission(jobName)
+                .filter(recorded -> recorded.settings().parallelism() == parallelism)
+                .isPresent());
   }
 
   public void drainWorker(String workerName) {
