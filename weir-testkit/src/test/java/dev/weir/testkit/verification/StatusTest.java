@@ -158,6 +158,33 @@ final class StatusTest {
   }
 
   @Test
+  void countsLagBehindOpenTransactionThroughRecovery() {
+    reportEndOffsets();
+    run.runScript(
+        () -> {
+          run.addNumbers(10, Duration.ofMillis(1));
+          run.submitJob(2);
+          for (long expectedMillis : List.of(0L, 30_000L)) {
+            run.sleepFor(Duration.ofSeconds(30));
+            assertThat(run.getStatus().lagMillis())
+                .isBetween(expectedMillis, expectedMillis + 2000);
+            // In the second pass, it is a new reader that observes the transaction.
+            long observedNanos = run.loop.getNanos();
+            endSupplier =
+                () -> new EndOffset(0, 10, (run.loop.getNanos() - observedNanos) / 1_000_000, true);
+          }
+          run.cluster.restartNode(run.getLeaderName(), DOWNTIME);
+          run.sleepFor(Duration.ofSeconds(30));
+          assertThat(run.getStatus().lagMillis()).isBetween(58_000L, 62_000L);
+          assertThat(run.getStatus().message()).contains("open transaction", "partition 0");
+
+          endSupplier = () -> new EndOffset(0, 10, 0);
+          run.sleepFor(Duration.ofSeconds(2));
+          assertThat(run.getStatus().lagMillis()).isLessThan(2000);
+        });
+  }
+
+  @Test
   void keepsLagOfResumedJobUntilEndIsKnown() {
     reportEndOffsets();
     runJob(

@@ -247,7 +247,14 @@ final class ConsumerFetcher extends Fetcher {
     ClientCredentials credentials = new ClientCredentials(properties);
     KafkaConsumer<byte[], byte[]> created =
         new KafkaConsumer<>(properties, new ListeningDeserializer(), valueDeserializer);
-    new DecompressionLimit(maxRecordBytes, codecs, consumedBatches, this::countConnections)
+    new DecompressionLimit(
+            maxRecordBytes,
+            codecs,
+            consumedBatches,
+            this::countConnections,
+            (partition, result) ->
+                Objects.requireNonNull(queuesByPartition.get(partition))
+                    .recordUnstableRecords(result))
         .limitConsumer(created);
     consumerCredentials = credentials;
     earlierConnectionCount = countConnections();

@@ -7,11 +7,13 @@ import java.lang.reflect.Proxy;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -50,11 +52,16 @@ final class DecompressionLimit {
   private final ConsumedBatches consumedBatches;
   private final LongSupplier connectionCounter;
 
+  /** Receives each fetch result, because the consumer does not reveal the high watermark. */
+  private final BiConsumer<TopicPartition, FetchResponseData.PartitionData> resultListener;
+
   DecompressionLimit(
       int maxRecordBytes,
       NativeCodecs codecs,
       ConsumedBatches consumedBatches,
-      LongSupplier connectionCounter) {
+      LongSupplier connectionCounter,
+      BiConsumer<TopicPartition, FetchResponseData.PartitionData> resultListener) {
+    this.resultListener = resultListener;
     this.maxRecordBytes = maxRecordBytes;
     this.codecs = codecs;
     this.connectionCounter = connectionCounter;
@@ -77,11 +84,13 @@ final class DecompressionLimit {
   }
 
   private void limitFetch(Object fetch) {
-    int partition = ((TopicPartition) readField(fetch, "partition")).partition();
+    TopicPartition partition = (TopicPartition) readField(fetch, "partition");
     Iterator<?> batches = (Iterator<?>) readField(fetch, "batches");
     // A paused partition's fetch is queued again.
     if (batches instanceof LimitedBatches) return;
-    writeField(fetch, "batches", new LimitedBatches(batches, partition));
+    writeField(fetch, "batches", new LimitedBatches(batches, partition.partition()));
+    resultListener.accept(
+        partition, (FetchResponseData.PartitionData) readField(fetch, "partitionData"));
   }
 
   private final class LimitedBatches implements Iterator<Object> {

@@ -289,6 +289,7 @@ final class DirectFetcher extends Fetcher {
         PartitionFetchState partition = broker.removeRequestedPartition(result.partitionIndex());
         if (partition != null && checkResult(broker, partition, result)) {
           if (queueBatches(partition, result, hasEarlierRecords)) servedPartitions.add(partition);
+          partition.queue.recordUnstableRecords(result);
           partition.queue.recordEndOffset(result.lastStableOffset());
           isBacklogChanged |=
               partition.queue.updateBacklog(

@@ -137,7 +137,10 @@ final class KafkaReader<T> implements SourceReader<T> {
         .map(
             end ->
                 new EndOffset(
-                    end.partition(), end.offset(), Math.max(end.ageMillis(), minAgeMillis)))
+                    end.partition(),
+                    end.offset(),
+                    Math.max(end.ageMillis(), minAgeMillis),
+                    end.awaitsTransaction()))
         .toList();
   }
 

@@ -5,7 +5,10 @@ import dev.weir.api.source.ReadStatus;
 import dev.weir.connectors.kafka.MonotonicTime;
 import java.util.ArrayDeque;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +32,7 @@ final class PartitionQueue {
 
   private record Failure(String cause, long startMillis) {}
 
-  private record LogEnd(long offset, long observedMillis) {}
+  private record LogEnd(long offset, long observedMillis, boolean awaitsTransaction) {}
 
   final DecompressionBuffer decompressionBuffer;
 
@@ -38,10 +41,11 @@ final class PartitionQueue {
   private final ReadPosition fetchPosition;
   private final ReadPosition readPosition;
   private final MemoryBudget.Lease lease;
+  private final UnstableRecords unstableRecords = new UnstableRecords();
   private volatile boolean hasBacklog = true;
   private volatile @Nullable Failure failure;
   private volatile LogEnd logEnd =
-      new LogEnd(EndOffset.UNKNOWN_OFFSET, MonotonicTime.INSTANCE.milliseconds());
+      new LogEnd(EndOffset.UNKNOWN_OFFSET, MonotonicTime.INSTANCE.milliseconds(), false);
 
   // Guarded by this.
   private final Queue<RecordChunk> chunks = new ArrayDeque<>();
@@ -149,9 +153,23 @@ final class PartitionQueue {
     return isChanged;
   }
 
-  /** Records the last stable offset of a fetch response. */
+  /** Records what an open transaction holds back, for the next {@link #recordEndOffset}. */
+  void recordUnstableRecords(FetchResponseData.PartitionData result) {
+    if (result.errorCode() != Errors.NONE.code()) return;
+    unstableRecords.recordFetch(
+        result.lastStableOffset(), result.highWatermark(), MonotonicTime.INSTANCE.milliseconds());
+  }
+
+  /** Records the last stable offset. It was the log's end only until later records appeared. */
   void recordEndOffset(long offset) {
-    logEnd = new LogEnd(offset, MonotonicTime.INSTANCE.milliseconds());
+    OptionalLong unstableMillis = unstableRecords.findOldestMillis();
+    logEnd =
+        new LogEnd(
+            offset,
+            unstableMillis.orElseGet(MonotonicTime.INSTANCE::milliseconds),
+            unstableMillis.isPresent()
+                && fetchPosition.getOffset() >= offset
+                && !fetchPosition.isFinished());
   }
 
   synchronized void recordFailure(String cause) {
@@ -246,14 +264,19 @@ final class PartitionQueue {
 
   /**
    * The end of a drained partition is current, since a broker answers a fetch when data comes,
-   * until that answer is overdue.
+   * until that answer is overdue or a transaction holds records back.
    */
   EndOffset getEndOffset() {
     boolean isDrained = !hasBacklog && failure == null && isEmpty();
     LogEnd end = logEnd;
     long ageMillis = MonotonicTime.INSTANCE.milliseconds() - end.observedMillis();
-    boolean isCurrent = isDrained && ageMillis <= MAX_CURRENT_AGE_MILLIS;
-    return new EndOffset(readPosition.getPartition(), end.offset(), isCurrent ? 0 : ageMillis);
+    boolean isCurrent =
+        isDrained && !end.awaitsTransaction() && ageMillis <= MAX_CURRENT_AGE_MILLIS;
+    return new EndOffset(
+        readPosition.getPartition(),
+        end.offset(),
+        isCurrent ? 0 : ageMillis,
+        end.awaitsTransaction());
   }
 
   synchronized void close() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.Source;
@@ -105,6 +106,31 @@ final class KafkaSourceTest {
             }
           });
       assertThat(driver.getCollector(0).records).isEqualTo(expectedRecords);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"direct", "consumer"})
+  void agesEndOffsetBehindOpenTransaction(String readerName) throws Exception {
+    topic.createTopic(1);
+    topic.appendValues(0, generateValues("before", 1));
+    try (var producer = topic.createProducer(Map.of("transactional.id", topic.name));
+        ReaderDriver driver = new ReaderDriver(topic.createUnboundedSource(readerName))) {
+      driver.readToOffset(0, 1);
+      producer.initTransactions();
+      producer.beginTransaction();
+      topic.appendValues(producer, 0, generateValues("open", 1));
+      topic.appendValues(0, generateValues("committed", 1));
+      ReaderDriver.waitUntil(
+          "the end has aged through several fetches",
+          () -> driver.reader.listEndOffsets().getFirst().ageMillis() > 3000);
+      assertThat(driver.reader.listEndOffsets().getFirst().awaitsTransaction()).isTrue();
+
+      producer.abortTransaction();
+      driver.readToOffset(0, 4);
+      ReaderDriver.waitUntil(
+          "the end is current",
+          () -> driver.reader.listEndOffsets().equals(List.of(new EndOffset(0, 4, 0))));
     }
   }
 

@@ -120,7 +120,7 @@ public record JobStatusBuilder(
             () ->
                 Optional.of("The streams wait until the tables are read to their ends.")
                     .filter(_ -> current.isLoadingTables()))
-        .or(() -> findHighLag(lagMillis))
+        .or(() -> findHighLag(current, lagMillis))
         // Partitions drift apart while the job reads a backlog as fast as it can.
         .or(
             () ->
@@ -169,15 +169,31 @@ public record JobStatusBuilder(
   }
 
   /** A job that keeps up lags by at most about two intervals. */
-  private Optional<String> findHighLag(long lagMillis) {
+  private Optional<String> findHighLag(AttemptController current, long lagMillis) {
     if (lagMillis
         <= 2 * job.getConfiguration().settings().checkpointIntervalMillis() + SLOW_PHASE_MILLIS)
       return Optional.empty();
+    Optional<String> transaction = findOpenTransaction(current);
+    if (transaction.isPresent()) return transaction;
     return Optional.of(
         (monitor.hasBacklog()
                 ? "Output lags, because the input has a backlog."
                 : "Output lags, because no recent checkpoint is published.")
             + monitor.findBottleneck().map(" "::concat).orElse(""));
+  }
+
+  private static Optional<String> findOpenTransaction(AttemptController current) {
+    return current.getInputEnds().samples().stream()
+        .flatMap(sample -> sample.endOffsetsBySource().entrySet().stream())
+        .flatMap(
+            source ->
+                source.getValue().stream()
+                    .filter(end -> end.awaitsTransaction() && end.ageMillis() > SLOW_PHASE_MILLIS)
+                    .map(
+                        end ->
+                            "Output lags, because an open transaction holds partition %d of the source %s back at offset %d. Its producer must commit or abort it."
+                                .formatted(end.partition(), source.getKey(), end.offset())))
+        .findFirst();
   }
 
   /**

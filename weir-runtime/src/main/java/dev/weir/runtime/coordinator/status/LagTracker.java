@@ -111,12 +111,14 @@ final class LagTracker {
     hasSamples = true;
     String name = formatName(source, end.partition());
     boolean isUnknown = end.offset() == EndOffset.UNKNOWN_OFFSET;
-    if (isUnknown || end.ageMillis() > 0) unobservedNames.add(name);
+    if (isUnknown || end.ageMillis() > 0 || end.awaitsTransaction()) unobservedNames.add(name);
     else unobservedNames.remove(name);
     if (isUnknown) return;
-    timelines
-        .computeIfAbsent(name, _ -> new OffsetTimeline(List.of()))
-        .addPoint(new Point(nowMillis - end.ageMillis(), end.offset()));
+    Point point = new Point(nowMillis - end.ageMillis(), end.offset());
+    OffsetTimeline timeline =
+        timelines.computeIfAbsent(name, _ -> new OffsetTimeline(List.of(point)));
+    // After a recovery, the new reader does not know how long the transaction has been open.
+    if (!end.awaitsTransaction() || !timeline.hasReachedEarlier(point)) timeline.addPoint(point);
   }
 
   /**

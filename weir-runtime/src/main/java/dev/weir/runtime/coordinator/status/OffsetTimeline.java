@@ -43,6 +43,11 @@ final class OffsetTimeline {
     return previous.offset() == point.offset() || previous.millis() <= point.millis();
   }
 
+  /** Returns whether the last point has the offset of {@code point}, and no later time. */
+  boolean hasReachedEarlier(Point point) {
+    return points.getLast().offset() == point.offset() && getLastMillis() <= point.millis();
+  }
+
   long getLastMillis() {
     return points.getLast().millis();
   }
