@@ -8,7 +8,7 @@ public enum ExitCode {
   /** The request does not fit the job's state, input or output, or the token is wrong. */
   REFUSED(3),
   NOT_FOUND(4),
-  /** No leader or no metadata store answered in time. */
+  /** No leader or no store answered in time. */
   UNAVAILABLE(5),
   /** The job halted, or was stopped or cancelled before its input ended. */
   JOB_ENDED(6);

@@ -2,6 +2,7 @@ package dev.weir.cli.console;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobHaltedException;
+import dev.weir.runtime.concurrent.OutageException;
 import dev.weir.runtime.control.RequestException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,9 +48,10 @@ public final class Failures {
       case CommandException exception -> exception.getExitCode();
       case ConfigurationException _, ParameterException _ -> ExitCode.USAGE;
       case JobHaltedException _ -> ExitCode.JOB_ENDED;
+      case OutageException _ -> ExitCode.UNAVAILABLE;
       case RequestException exception ->
           switch (exception.getReason()) {
-            case NOT_LEADER -> ExitCode.UNAVAILABLE;
+            case NOT_LEADER, OUTAGE -> ExitCode.UNAVAILABLE;
             case NOT_FOUND -> ExitCode.NOT_FOUND;
             case REFUSED -> ExitCode.REFUSED;
           };

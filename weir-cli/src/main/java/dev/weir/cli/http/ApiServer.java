@@ -3,6 +3,8 @@ package dev.weir.cli.http;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.weir.cli.console.Failures;
 import dev.weir.cli.http.ApiMessages.Failure;
+import dev.weir.runtime.concurrent.OutageException;
+import dev.weir.runtime.control.RequestException;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
@@ -168,6 +170,10 @@ public final class ApiServer implements AutoCloseable {
         status = HttpStatus.BAD_REQUEST.getCode();
         message = "Invalid request body: " + invalid.getOriginalMessage();
       }
+      // A client would repeat the request after a 503.
+      case OutageException _ -> status = HttpStatus.GATEWAY_TIMEOUT.getCode();
+      case RequestException request when request.getReason() == RequestException.Reason.OUTAGE ->
+          status = HttpStatus.GATEWAY_TIMEOUT.getCode();
       default -> status = HttpStatuses.getStatus(Failures.getExitCode(exception));
     }
     if (status == HttpStatus.INTERNAL_SERVER_ERROR.getCode()) {

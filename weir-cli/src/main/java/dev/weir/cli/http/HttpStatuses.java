@@ -4,6 +4,7 @@ import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
@@ -30,7 +31,7 @@ final class HttpStatuses {
       case HTTP_BAD_REQUEST, HTTP_ENTITY_TOO_LARGE -> ExitCode.USAGE;
       case HTTP_NOT_FOUND -> ExitCode.NOT_FOUND;
       case HTTP_CONFLICT, HTTP_UNAUTHORIZED, HTTP_FORBIDDEN -> ExitCode.REFUSED;
-      case HTTP_UNAVAILABLE -> ExitCode.UNAVAILABLE;
+      case HTTP_UNAVAILABLE, HTTP_GATEWAY_TIMEOUT -> ExitCode.UNAVAILABLE;
       default -> ExitCode.FAILURE;
     };
   }

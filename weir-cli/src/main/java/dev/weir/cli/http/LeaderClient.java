@@ -244,7 +244,8 @@ final class LeaderClient implements AutoCloseable {
       message = "%s answered with HTTP status %d".formatted(url, response.statusCode());
     }
     ExitCode exitCode = HttpStatuses.getExitCode(response.statusCode());
-    if (exitCode != ExitCode.UNAVAILABLE) throw new CommandException(exitCode, message);
+    if (response.statusCode() != HttpURLConnection.HTTP_UNAVAILABLE)
+      throw new CommandException(exitCode, message);
     lastFailure = url + ": " + message;
     return Optional.empty();
   }

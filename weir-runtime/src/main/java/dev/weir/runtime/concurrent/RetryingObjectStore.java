@@ -61,7 +61,7 @@ public record RetryingObjectStore(ObjectStore store, Scheduler scheduler) implem
           LOG.warn("{}; retrying for {} s", failure.getMessage(), TIMEOUT.toSeconds());
         }
         if (scheduler.getNanos() - deadlineNanos >= 0) {
-          if (hasTimeout) throw failure;
+          if (hasTimeout) throw new OutageException(failure);
           deadlineNanos = scheduler.getNanos() + TIMEOUT.toNanos();
           LOG.error("{}; still retrying", failure.getMessage());
         }

@@ -11,6 +11,8 @@ public final class RequestException extends RuntimeException {
      */
     NOT_LEADER,
     NOT_FOUND,
+    /** A store, input or output did not answer in time. */
+    OUTAGE,
     /** The request does not fit the job's state, input or output. */
     REFUSED
   }
@@ -20,6 +22,11 @@ public final class RequestException extends RuntimeException {
   public RequestException(Reason reason, String message) {
     super(message);
     this.reason = reason;
+  }
+
+  /** Creates the failure of a request that was refused, unless {@code isOutage}. */
+  public static RequestException createFailure(boolean isOutage, String message) {
+    return new RequestException(isOutage ? Reason.OUTAGE : Reason.REFUSED, message);
   }
 
   public Reason getReason() {

@@ -20,7 +20,8 @@ public final class MessageTooLargeException extends RuntimeException {
     Failure failure = new Failure(String.valueOf(getMessage()), 1);
     return Optional.ofNullable(
         switch (unsent) {
-          case Command.Prepare prepare -> new Report.PrepareFailed(prepare.requestId(), failure);
+          case Command.Prepare prepare ->
+              new Report.PrepareFailed(prepare.requestId(), failure, /* isOutage= */ false);
           case Command.Deploy deploy -> new Report.Failed(deploy.attempt(), failure);
           case Command.AttemptCommand command -> new Report.Failed(command.attempt(), failure);
           case Report.AttemptReport report -> new Report.Failed(report.attempt(), failure);

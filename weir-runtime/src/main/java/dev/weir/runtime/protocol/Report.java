@@ -64,7 +64,7 @@ public sealed interface Report {
   record Prepared(String requestId, CheckpointRef restorePoint) implements Report {}
 
   /** Refuses a {@link Command.Prepare}. */
-  record PrepareFailed(String requestId, Failure failure) implements Report {}
+  record PrepareFailed(String requestId, Failure failure, boolean isOutage) implements Report {}
 
   /**
    * A {@link Command.Probe} or {@link Command.ProbeMachine} has passed.

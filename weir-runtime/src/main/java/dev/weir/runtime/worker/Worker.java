@@ -1,6 +1,7 @@
 package dev.weir.runtime.worker;
 
 import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.concurrent.OutageException;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.JobLoader;
 import dev.weir.runtime.exchange.FrameCodec;
@@ -182,7 +183,11 @@ public final class Worker implements AutoCloseable {
           Failure failure = Failure.classifyFailure("start the job", thrown);
           if (failure.haltCount() > 1)
             LOG.warn("{}", failure.message(), Failure.ensurePrintable(thrown));
-          leader.sendReport(new Report.PrepareFailed(command.requestId(), failure));
+          leader.sendReport(
+              new Report.PrepareFailed(
+                  command.requestId(),
+                  failure,
+                  failure.haltCount() == 0 && OutageException.isOutage(thrown)));
         });
   }
 

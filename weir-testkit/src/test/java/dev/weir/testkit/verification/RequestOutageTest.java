@@ -18,6 +18,7 @@ import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.testkit.simulation.ClusterClient;
@@ -73,6 +74,24 @@ final class RequestOutageTest {
           outageStarter.run();
           submitJob("original", null);
           JOB_NAMES.forEach(this::waitUntilRunning);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"objects,worker0", "objects,coordinator0", "source,worker0", "sink,worker0"})
+  void distinguishesLongOutageFromRefusal(String service, String node) {
+    runScript(
+        () -> {
+          submitJob("original", null);
+          waitUntilRunning("original");
+          sendRequest(control -> control.stopJob("original"));
+          cluster.getService(service).startOutage(node, TIMEOUT.toNanos());
+
+          assertThatThrownBy(() -> submitJob("original", null))
+              .isInstanceOfSatisfying(
+                  RequestException.class,
+                  failure ->
+                      assertThat(failure.getReason()).isEqualTo(RequestException.Reason.OUTAGE));
         });
   }
 

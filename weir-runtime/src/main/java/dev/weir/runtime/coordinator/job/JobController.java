@@ -339,18 +339,16 @@ public final class JobController implements AttemptListener {
     getUpgrade().ifPresent(upgrade -> upgrade.handlePrepareFailed(report));
     Preparation refused = getPreparation().orElse(null);
     if (refused == null || !refused.recordFailure(this, report)) return;
-    failPreparation(report.failure().message());
+    failPreparation(RequestException.createFailure(report.isOutage(), report.failure().message()));
     // After a refused upgrade, the previous configuration continues.
     if (isActive() && refused.getKind() != Preparation.Kind.UPGRADE)
       handleFailure(report.failure());
   }
 
-  private void failPreparation(String message) {
+  private void failPreparation(RequestException failure) {
     if (!(phase instanceof Preparing(var preparation, _))) return;
     endPreparation();
-    preparation
-        .getResult()
-        .completeExceptionally(new RequestException(RequestException.Reason.REFUSED, message));
+    preparation.getResult().completeExceptionally(failure);
   }
 
   private void endPreparation() {
@@ -376,7 +374,7 @@ public final class JobController implements AttemptListener {
   void endJob(JobState state, String message, Runnable completionHandler) {
     endAttempt(state == JobState.CANCELLED);
     getUpgrade().ifPresent(upgrade -> upgrade.refuseRequest(message));
-    failPreparation(message);
+    failPreparation(new RequestException(RequestException.Reason.REFUSED, message));
     job.store()
         .updateRecord(
             record -> record.withGoal(new Goal(state, message, false)),

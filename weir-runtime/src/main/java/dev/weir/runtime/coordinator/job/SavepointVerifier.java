@@ -3,6 +3,7 @@ package dev.weir.runtime.coordinator.job;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.collection.ObjectAudit;
+import dev.weir.runtime.concurrent.OutageException;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.attempt.GarbageCollector;
@@ -114,7 +115,8 @@ final class SavepointVerifier {
   }
 
   static RequestException createStoreRefusal(Throwable failure) {
-    return new RequestException(
-        RequestException.Reason.REFUSED, "Cannot use the snapshot store: " + failure.getMessage());
+    return RequestException.createFailure(
+        OutageException.isOutage(failure),
+        "Cannot use the snapshot store: " + failure.getMessage());
   }
 }

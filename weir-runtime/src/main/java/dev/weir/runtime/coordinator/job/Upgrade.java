@@ -101,7 +101,8 @@ final class Upgrade {
 
   void handlePrepareFailed(Report.PrepareFailed report) {
     if (step == Step.CHECKING && trial.recordFailure(controller, report))
-      refuseRequest(report.failure().message());
+      result.completeExceptionally(
+          RequestException.createFailure(report.isOutage(), report.failure().message()));
   }
 
   void handleWorkerLoss(WorkerSession worker) {
