@@ -12,6 +12,8 @@ is invalid if it is a type of `invalid-schema-ids`, and otherwise halts the job.
 
 **Other formats.** A Protobuf value is decoded only at `message-index` of a listed id, and the halt now says that the index matters. A JSON value has no branch index.
 Neither format reads the schema, so a listed id whose schema has another type at that index, or in a `oneOf`, is not detected.
+That is a condition of `schema-ids`, which [the manual](../docs/kafka-input.md#formats) states: the list is the user's declaration of the type, and these formats need no registry.
+With the id of a Protobuf `Voltage` in the list, its value was billed as a reading.
 
 **Cost.** The records of such a union need ids of their own. A branch that is in no list waits, instead of halting, while a listed id is missing in the registry.
 

@@ -14,4 +14,15 @@ The pace alone does not suffice: it arrives late in other tasks, and does not re
 **Cost.** While a partition with exactly one valid record cannot be fetched, other partitions pause, and after a restart each barrier is delayed by 5 s.
 If that record is more than `--max-clock-jump` ahead of the restored job watermark, no checkpoint or savepoint is taken until the partition answers.
 
+**Still open.** Checkpoints can move the job watermark while the second record is unavailable. If its fetch stalls while the job runs, or for over 5 s after a restart without a job watermark,
+only the drift limit restrains the other partitions. If it has not been written, nothing does. After the rejection the partition joins at that watermark, so its readings are late, which the contract forbids.
+With Kafka and 5 minutes of another partition, an alarm was missing both when a proxy held the fetch and when the records were written later. The restart was not tried.
+The expected failure `kafka/stray-first-record-closes-windows` shows the later write.
+
+A barrier that waits for the fetch is the failed attempt above, and does not help with a later write. Until the second record exists, the input equals a correct one whose partition is ahead,
+and for that the contract requires the windows to close. So the watermark cannot be held either.
+
+**Also open.** `6e56040` did not save which record started a clock, so `SavedClocks` infers it only from a position one after the start. With an invalid record before the stray one,
+or a transaction marker after it, the upgraded job did not halt, and an alarm was missing. Without either it halted. This has no test, because it needs that revision.
+
 **Test.** `SavedClocksTest.publishesNoBacklogBeforeStrayFirstRecordIsCompared` and `stopsWhileRecordAfterPlausibleFirstRecordIsUnavailable`.

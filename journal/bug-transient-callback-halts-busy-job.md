@@ -12,5 +12,9 @@ reports, or if the readers were caught up at five checkpoints of the attempt.
 **Cost.** None beyond the earlier rule's. If an idle partition holds the watermark back and its reader reports no end offsets, three equal failures still halt the job unless five checkpoints,
 or a minute of them, lie between two.
 
+**Still open.** The expected failure `files/transient-failures-halt-job` shows that halt: a callback fails once at every second checkpoint, and the job exits with code 6 at the third failure.
+It finishes if the reader reports the idle partition's end, as Kafka's does. Without an end, an idle partition looks like one whose failing record has not arrived yet,
+so an earlier pass could restart a job with a permanent failure forever. No fix was tried.
+
 **Test.** `JobProgressTest.continuesAfterTransientCallbackFailuresBesideIdlePartition`; `RestartPolicyTest`. The latter's test that only the watermark passes such a failure asserted this bug.
 Its replacement keeps that assertion for a stalled partition.
