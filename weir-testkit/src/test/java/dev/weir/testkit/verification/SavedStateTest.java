@@ -199,7 +199,9 @@ final class SavedStateTest {
           store.setReadDelay("coordinator0", Duration.ofMinutes(1));
           CompletableFuture<Long> stop =
               run.sendRequest(
-                  control -> CompletableFuture.completedFuture(control.stopJob(JOB_NAME)));
+                      control ->
+                          CompletableFuture.completedFuture(List.of(control.stopJob(JOB_NAME))))
+                  .getFirst();
           run.sleepFor(Duration.ofMillis(100));
           store.setReadDelay("coordinator0", Duration.ZERO);
           run.cancelJob();
