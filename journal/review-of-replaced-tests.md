@@ -23,7 +23,7 @@ A developer who wrote none of the changes read those to existing tests, mutation
 
 ## After 9fa36ee
 
-Another developer who wrote none of the changes read those up to e45a5db. One test was removed without cause, and is restored.
+Another developer who wrote none of the changes read those up to efad5ac. One test was removed without cause, and is restored.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
@@ -38,12 +38,12 @@ Another developer who wrote none of the changes read those up to e45a5db. One te
 | The verifier's `ClockModel` | Compares no first record with one that a range rejects | The old check was [a bug](bug-range-rejection-blames-first-record.md). It still applies to the next record |
 | `weir chaos`, `ServerProcess.pause`, `PublicationRuleTest` | A skipped fault fails; a pause awaits its signal; one more invariant | Stricter |
 | The fixtures in `formats/current` | Written again | `manifest-4` has the six archives of 6e56040, byte for byte |
-| Six mutations | Follow the changed code | Same bugs. The simulator detected each at 32c066b, where 1,000 seeds pass without a patch. All 45 patches apply and compile; the other 39 were not run |
+| Seven mutations | Follow the changed code | Same bugs, and the simulator detected each at seeds that pass without a patch. All 45 patches apply and compile at efad5ac; the other 38 were not run |
 | All others | Added cases, moved helpers, changed signatures | Same assertions, limits and seeds |
 
 ## Adapted reproductions
 
-The second reviewer wrote these. Each fails at 6e56040, and passes at 71d173f, as does its control. At 6e56040, which lacks `schema-ids`, they omit that option.
+The second reviewer wrote these. Each fails at 6e56040, and passes at 71d173f, as does its control. Each passed again at efad5ac. At 6e56040, which lacks `schema-ids`, they omit that option.
 
 | Reproduction | Adaptation | 6e56040 | Now |
 | --- | --- | --- | --- |
