@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** {@code -Dweir.state.seeds=N} runs more seeds; {@code -Dweir.state.firstSeed=N} runs others. */
+@Execution(ExecutionMode.CONCURRENT)
 class StoreModelTest {
   static LongStream generateSeeds() {
     long firstSeed = Long.getLong("weir.state.firstSeed", 0);
