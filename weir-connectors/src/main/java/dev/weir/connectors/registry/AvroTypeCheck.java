@@ -3,6 +3,7 @@ package dev.weir.connectors.registry;
 import dev.weir.api.source.InvalidRecordException;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.avro.Schema;
 
 /**
@@ -37,7 +38,14 @@ record AvroTypeCheck(
       throw new UnknownSchemaException(schemaId, optionName);
     }
     if (isVersionOfAny(branch, knownIds)) return;
-    if (isVersionOfAny(branch, invalidIds))
+    Set<Integer> resolvableIds =
+        invalidIds.stream().filter(id -> !registry.isNotFound(id)).collect(Collectors.toSet());
+    boolean isInvalid = isVersionOfAny(branch, resolvableIds);
+    // An invalid id may be a bad version of the job's type, or another type with its name.
+    if (hasTypeName(branch) && (isInvalid || !resolvableIds.equals(invalidIds)))
+      throw UnknownSchemaException.createForAmbiguousBranch(
+          schemaId, branch.getFullName(), optionName);
+    if (isInvalid)
       throw new InvalidRecordException(
           "the branch %s of schema id %d is a type of invalid-schema-ids"
               .formatted(branch.getFullName(), schemaId));

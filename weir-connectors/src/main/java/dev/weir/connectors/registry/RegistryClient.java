@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -93,7 +94,9 @@ final class RegistryClient implements AutoCloseable {
   }
 
   private static void checkStatus(int status) throws IOException {
-    if (status != 200) throw new IOException("HTTP status " + status + describeRemedy(status));
+    if (status == 200) return;
+    String message = "HTTP status " + status + describeRemedy(status);
+    throw status == 404 ? new FileNotFoundException(message) : new IOException(message);
   }
 
   private JsonNode fetchDocument(String path) throws IOException {

@@ -2,11 +2,13 @@ package dev.weir.connectors.registry;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.source.InvalidRecordException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -32,6 +34,7 @@ public final class SchemaRegistry {
   private final Map<Integer, Optional<Schema>> schemasById = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<Void>> lookupsById = new ConcurrentHashMap<>();
   private final Map<Integer, String> failuresById = new ConcurrentHashMap<>();
+  private final Set<Integer> notFoundIds = ConcurrentHashMap.newKeySet();
 
   public SchemaRegistry(URI url, PropertyLoader propertyLoader) {
     this.url = url;
@@ -62,6 +65,13 @@ public final class SchemaRegistry {
         () -> new InvalidRecordException("schema id %d is not an Avro schema".formatted(id)));
   }
 
+  /**
+   * Returns whether the registry has answered "not found" and has not returned the schema since.
+   */
+  boolean isNotFound(int id) {
+    return notFoundIds.contains(id) && !schemasById.containsKey(id);
+  }
+
   private CompletableFuture<Void> startLookup(int id) {
     return lookupsById.compute(
         id,
@@ -78,6 +88,7 @@ public final class SchemaRegistry {
       schemasById.put(id, client.fetchAvroSchema(id));
       failuresById.remove(id);
     } catch (IOException | RuntimeException exception) {
+      if (exception instanceof FileNotFoundException) notFoundIds.add(id);
       boolean isMessageSafe =
           exception instanceof IOException || exception instanceof ConfigurationException;
       failuresById.put(

@@ -23,4 +23,18 @@ public final class UnknownSchemaException extends RuntimeException {
                 + " invalid-schema-ids; register that schema if it has no id")
             .formatted(schemaId, branchName, optionName));
   }
+
+  private UnknownSchemaException(String message) {
+    super(message);
+  }
+
+  static UnknownSchemaException createForAmbiguousBranch(
+      int schemaId, String branchName, String optionName) {
+    return new UnknownSchemaException(
+        ("the record is the branch %2$s of the union with schema id %1$d; it has the name of the"
+                + " job's type, but an id in invalid-schema-ids has that record too or is not in the"
+                + " registry; resume the job with the id of a valid schema that has only the job's"
+                + " record in the location's option %3$s; register that schema if it has no id")
+            .formatted(schemaId, branchName, optionName));
+  }
 }

@@ -182,6 +182,7 @@ final class JobPreparer {
     checkNewParameters();
     Map<String, JobShape.StreamKey> savedKeys = readSavedKeys();
     Map<String, JobShape.StreamKey> streamKeys = continueStreams(savedKeys);
+    JobRecord.Configuration previous = command.job().configuration();
     SavedClocks clocks =
         new SavedClocks(
             job.plan(),
@@ -189,7 +190,11 @@ final class JobPreparer {
             new ClockJumpDecisions(
                 origin != null && origin.isInputReplaced()
                     ? Map.of()
-                    : command.configuration().settings().clockJumpDecisions()));
+                    : command.configuration().settings().clockJumpDecisions()),
+            new ClockJumpDecisions(
+                previous == null || origin != null
+                    ? Map.of()
+                    : previous.settings().clockJumpDecisions()));
     List<SourceSnapshot> sources = new ArrayList<>();
     for (SourceNode<?> node : job.plan().listSources())
       sources.add(callServer(() -> discoverPartitions(node, clocks)));

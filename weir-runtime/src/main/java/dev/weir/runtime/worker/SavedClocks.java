@@ -39,10 +39,14 @@ final class SavedClocks {
   private final Set<String> discardedRecords = new HashSet<>();
 
   SavedClocks(
-      ExecutionPlan plan, @Nullable CheckpointManifest saved, ClockJumpDecisions decisions) {
+      ExecutionPlan plan,
+      @Nullable CheckpointManifest saved,
+      ClockJumpDecisions decisions,
+      ClockJumpDecisions previousDecisions) {
     this.plan = plan;
     operators = saved == null ? List.of() : saved.operators();
-    List<SourceSnapshot> savedSources = saved == null ? List.of() : listSources(saved);
+    List<SourceSnapshot> savedSources =
+        saved == null ? List.of() : listSources(saved, previousDecisions);
     List<PartitionState> startedPartitions =
         savedSources.stream()
             .filter(source -> !source.isTable())
@@ -63,26 +67,63 @@ final class SavedClocks {
   }
 
   /** Before manifest version 5, only a position one after the start shows a first record. */
-  private static List<SourceSnapshot> listSources(CheckpointManifest saved) {
+  private List<SourceSnapshot> listSources(
+      CheckpointManifest saved, ClockJumpDecisions previousDecisions) {
     if (!predatesFirstOffsets(saved.shape())) return saved.sources();
-    return saved.sources().stream()
-        .map(
-            source ->
-                source.isTable()
-                    ? source
-                    : new SourceSnapshot(
-                        source.name(),
-                        source.partitions().stream().map(SavedClocks::inferFirstOffset).toList()))
-        .toList();
+    List<SourceSnapshot> inferred = new ArrayList<>();
+    for (SourceSnapshot source : saved.sources())
+      inferred.add(
+          source.isTable()
+              ? source
+              : inferFirstOffsets(source, inferred.size(), previousDecisions));
+    return inferred;
   }
 
-  private static PartitionState inferFirstOffset(PartitionState partition) {
+  /**
+   * An added partition took the lowest clock of the others, so its first record started none. A
+   * clock that leads the lowest of the others by at most a jump is therefore trusted, as is one
+   * whose first record was rejected when it was read.
+   */
+  private SourceSnapshot inferFirstOffsets(
+      SourceSnapshot source, int sourceIndex, ClockJumpDecisions previousDecisions) {
+    long lowestClock =
+        new SourceSnapshot(
+                source.name(),
+                source.partitions().stream()
+                    .filter(partition -> !isAfterFirstOffset(partition))
+                    .toList())
+            .computeLowestClock();
+    long maxJumpMillis =
+        plan.listSources().stream()
+            .filter(node -> node.name().equals(source.name()))
+            .mapToLong(node -> node.eventTime().maxClockJump().toMillis())
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    List<PartitionState> partitions = new ArrayList<>();
+    for (PartitionState partition : source.partitions()) {
+      boolean isTrusted =
+          lowestClock != EventTime.NO_CLOCK
+              && (partition.clock() <= lowestClock
+                  || Long.compareUnsigned(partition.clock() - lowestClock, maxJumpMillis) <= 0);
+      String name =
+          PartitionState.formatName(sourceIndex, source.name(), partition.position().partition());
+      boolean wasRejected =
+          !previousDecisions
+              .getRecordDecisions(name)
+              .getOrDefault(partition.position().startOffset(), true);
+      partitions.add(
+          isAfterFirstOffset(partition) && !isTrusted && !wasRejected
+              ? partition.withFirstOffset(partition.position().startOffset())
+              : partition);
+    }
+    return new SourceSnapshot(source.name(), partitions);
+  }
+
+  private static boolean isAfterFirstOffset(PartitionState partition) {
     PartitionPosition position = partition.position();
     return partition.clock() != EventTime.NO_CLOCK
-            && !position.isFinished()
-            && position.offset() == position.startOffset() + 1
-        ? partition.withFirstOffset(position.startOffset())
-        : partition;
+        && !position.isFinished()
+        && position.offset() == position.startOffset() + 1;
   }
 
   /** Before manifest version 5, tasks expired state at their first watermark too. */

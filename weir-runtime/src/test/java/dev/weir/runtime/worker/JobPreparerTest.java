@@ -41,9 +41,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Prepares a job whose manifest is of version 2, and whose checkpoint 1 is unpublished. */
 final class JobPreparerTest {
@@ -56,6 +59,7 @@ final class JobPreparerTest {
   private JobRecord record;
   private ObjectNode manifestJson;
   private Map<String, Boolean> decisions = Map.of();
+  private int partitionCount = 1;
   private long nowNanos;
   private long outageEndNanos;
 
@@ -146,6 +150,27 @@ final class JobPreparerTest {
         .hasMessageContaining("0:0=reject: the job watermark has followed");
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, true", "1, true", "10, false"})
+  void trustsOldClockOfAddedPartition(int originalOffset, boolean isRejected) throws IOException {
+    ((ObjectNode) manifestJson.at("/shape")).remove("clockJumpDecisions");
+    ObjectNode original = (ObjectNode) manifestJson.at("/sources/0/partitions/0");
+    ObjectNode added = original.put("clock", 9).put("watermark", 9).deepCopy();
+    ((ObjectNode) original.get("position")).put("offset", originalOffset);
+    ((ObjectNode) added.get("position")).put("partition", 1).put("offset", 1);
+    manifestJson.withArray("/sources/0/partitions").add(added);
+    ((ObjectNode) manifestJson.at("/operators/0")).put("watermark", 9);
+    saveCheckpoint("data/added-partition", decodeManifest());
+    partitionCount = 2;
+    if (isRejected) decisions = Map.of("1:0", false);
+    record = record.withConfiguration(storeConfiguration(Map.of()));
+
+    CheckpointManifest prepared =
+        CheckpointManifest.FORMAT.readDocument(
+            jobObjects, prepareJob(Map.of(), null).manifestObject());
+    assertThat(prepared.sources().getFirst().partitions().getLast().firstOffset()).isNull();
+  }
+
   private void saveCheckpoint(String name, CheckpointManifest manifest) throws IOException {
     jobObjects.putObject(name, CheckpointManifest.FORMAT.encodeDocument(manifest));
     record = record.withCheckpoints(CheckpointLog.EMPTY.withSaved(manifest.createRef(name, 0)));
@@ -213,7 +238,9 @@ final class JobPreparerTest {
           if (method.isDefault()) return InvocationHandler.invokeDefault(proxy, method, arguments);
           if (method.getName().equals("isBounded")) return false;
           if (nowNanos < outageEndNanos) throw new IOException("The broker is down");
-          return List.of(new PartitionPosition(0, 0, false, ""));
+          return IntStream.range(0, partitionCount)
+              .mapToObj(partition -> new PartitionPosition(partition, 0, false, ""))
+              .toList();
         });
   }
 

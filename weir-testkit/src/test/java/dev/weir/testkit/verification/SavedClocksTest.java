@@ -329,6 +329,34 @@ final class SavedClocksTest {
   }
 
   @Test
+  void defersBarrierForFirstRecordWhileJobHasNoWatermark() {
+    runScript(
+        () -> {
+          StallingSource source = new StallingSource(first);
+          graph = pipeline -> addFunction("a", read(pipeline, "first", source));
+          first.addPartition(createEntries(1000, 1200, 5000, 9000), 10 * STEP.toNanos(), 2);
+          first.addPartition(createEntries(STRAY_TIME, 1150), 10 * STEP.toNanos(), 2);
+          addRecords(first, 1200, 5000, 9000);
+          source.emptyPartition = 2;
+          loop.sleepFor(5 * STEP.toNanos());
+          submitJob(null);
+          stopJob();
+          loop.sleepFor(5 * STEP.toNanos());
+          source.emptyPartition = -1;
+          source.stalledPartition = 1;
+          submitJob(null);
+          source.stalledPartition = -1;
+          loop.sleepFor(STEP.toNanos());
+          assertHaltedAt("1");
+
+          decisions = Map.of("1:0", false);
+          submitJob(null);
+          assertThat(readTimes("a-late")).isEmpty();
+          assertThat(readTimes("a-on-time")).contains(1150L, 9000L);
+        });
+  }
+
+  @Test
   void stopsWhileRecordAfterPlausibleFirstRecordIsUnavailable() {
     runScript(
         () -> {
@@ -458,6 +486,7 @@ final class SavedClocksTest {
   private static final class StallingSource implements Source<Long> {
     private final Source<Long> source;
     private int stalledPartition = -1;
+    private int emptyPartition = -1;
 
     StallingSource(Source<Long> source) {
       this.source = source;
@@ -487,6 +516,7 @@ final class SavedClocksTest {
         @Override
         public ReadStatus readRecords(
             int partition, int maxRecordCount, RecordConsumer<Long> consumer) throws IOException {
+          if (partition == emptyPartition) return ReadStatus.CAUGHT_UP;
           return partition == stalledPartition
               ? ReadStatus.FETCHING
               : reader.readRecords(partition, maxRecordCount, consumer);

@@ -65,10 +65,13 @@ final class ClockGuard<T> {
     return firstOffset;
   }
 
-  /** Returns whether the partition's watermark leads {@code watermark} by more than a jump. */
+  /**
+   * Returns whether the partition's watermark leads {@code watermark} by more than a jump. An unset
+   * {@code watermark} bounds no lead.
+   */
   boolean exceedsMaxJump(long watermark) {
-    return watermark != Long.MIN_VALUE
-        && exceedsLimit(clock.getWatermark(), watermark, maxJumpMillis);
+    return watermark == Long.MIN_VALUE
+        || exceedsLimit(clock.getWatermark(), watermark, maxJumpMillis);
   }
 
   /**

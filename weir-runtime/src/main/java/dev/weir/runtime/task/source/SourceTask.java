@@ -200,7 +200,8 @@ public final class SourceTask<T> extends Task {
   /**
    * Returns whether a first record must be compared with the next one before the barrier. A stray
    * one does not hold the job watermark back, so the checkpoint would close the windows of its
-   * partition's backlog. The delay is unlimited if the restored job watermark suggests a stray one.
+   * partition's backlog. The delay is unlimited if the restored job watermark is unset or suggests
+   * a stray one.
    */
   private boolean isBarrierDeferred() {
     if (isWaitingForTables() || environment.gate().isAfterLastCheckpoint(checkpoint)) return false;
