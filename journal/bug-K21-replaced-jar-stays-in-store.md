@@ -10,7 +10,7 @@
 and no retained checkpoint or savepoint lies between that checkpoint and the definition's replacement. It spares copies of later terms, and stops if the store is ahead of the record.
 
 A jar is uploaded before any definition names it, through any coordinator, so only time can protect it. Its copy names the upload's time, and is reused for 12 hours.
-`JarStore` deletes copies after a day, except the latest one of a jar that any definition in the store names, also one of another cluster.
+`JarStore` deletes copies after a day, except the latest intact one of a jar that any definition in the store names, also one of another cluster.
 
 **Cost.** A replaced jar stays for up to 30 hours, and while a savepoint from its time exists. A new leader does not know when a definition was replaced, so it also keeps it for later savepoints that already exist.
 A jar's protection between upload and submission needs the coordinators' clocks to agree within 12 hours. A leader lists the jars and each job's definitions when its term starts, and all jobs' objects if a jar seems unused.

@@ -48,9 +48,15 @@ class ReplacedJarTest extends ProcessTest {
     for (String name : listObjects("jars/"))
       Files.move(
           getStore().resolve(name), getStore().resolve(name.replaceFirst("/at-\\d+-", "/at-1-")));
+    // A later submission has repaired the definition of the remaining savepoint.
+    Path repairedCopy =
+        getStore().resolve(secondDefinition.replaceFirst("-from-\\d+-", "-from-999999-"));
+    Files.move(getStore().resolve(secondDefinition), repairedCopy);
+    Files.writeString(getStore().resolve(secondDefinition), "damaged");
     weir.runCommand(START_CLUSTER);
     assertThat(Weir.waitUntil(() -> listObjects("jars/"), names -> names.size() < 3)).hasSize(2);
     waitForProgress(output);
+    assertThat(repairedCopy).exists();
   }
 
   private Path getStore() {

@@ -22,12 +22,15 @@ import java.util.regex.Pattern;
  * Stores and collects the jars, which all jobs of a snapshot store share. Its methods block.
  *
  * <p>Invariant: after an upload, a jar has a copy that no collector deletes for half of {@link
- * #RETENTION}. By then a definition references it, and a referenced jar keeps its latest copy.
+ * #RETENTION}. By then a definition references it, and a referenced jar keeps its latest intact
+ * copy.
  */
 public record JarStore(ObjectStore objects) {
   public static final String PREFIX = "jars/";
 
   private static final Duration RETENTION = Duration.ofDays(1);
+  private static final Pattern COPY_PATTERN =
+      Pattern.compile(ContentObjects.getCopyPrefix(PREFIX + "[0-9a-f]{64}\\.jar") + "[^/]+");
   private static final Pattern TIME_PATTERN = Pattern.compile("/at-(\\d{1,18})-");
 
   public void storeJar(String name, byte[] content, long epochMillis, Supplier<String> uniqueIds)
@@ -48,6 +51,7 @@ public record JarStore(ObjectStore objects) {
     Map<String, List<String>> copiesByJar = new TreeMap<>();
     objects.listObjects(PREFIX).stream()
         .map(ObjectInfo::name)
+        .filter(COPY_PATTERN.asMatchPredicate()) // The store may also hold a user's files.
         .filter(copy -> epochMillis - parseUploadMillis(copy) > RETENTION.toMillis())
         .sorted(Comparator.comparingLong(JarStore::parseUploadMillis))
         .forEach(
@@ -60,12 +64,19 @@ public record JarStore(ObjectStore objects) {
       removeUsedJars(unusedJars, JobRecord.getPrefix(jobId) + JobRecord.DEFINITION_PREFIX);
     removeUsedJars(unusedJars, JobRecord.PARENT_KEY + "/");
     List<String> garbage = new ArrayList<>();
-    copiesByJar.forEach(
-        (jar, copies) -> {
-          if (!unusedJars.contains(jar)) copies.removeLast();
-          garbage.addAll(copies);
-        });
+    for (Map.Entry<String, List<String>> entry : copiesByJar.entrySet()) {
+      String jar = entry.getKey();
+      List<String> copies = entry.getValue();
+      garbage.addAll(unusedJars.contains(jar) ? copies : findRedundantCopies(jar, copies));
+    }
     if (!garbage.isEmpty()) objects.deleteObjects(garbage);
+  }
+
+  /** Returns the {@code copies} that precede the last intact one. */
+  private List<String> findRedundantCopies(String jar, List<String> copies) throws IOException {
+    int index = copies.size() - 1;
+    while (index > 0 && !ContentObjects.isIntact(objects, copies.get(index), jar)) index--;
+    return copies.subList(0, index);
   }
 
   /** Throws if a definition cannot be read, because it may need any jar. */

@@ -69,6 +69,28 @@ class JarStoreTest {
     assertThat(listCopies()).hasSize(1);
   }
 
+  @Test
+  void keepsObjectsThatAreNotCopiesOfAJar() throws IOException {
+    List<String> names =
+        List.of("jars/billing-1.jar", "jars/team/notes.txt", "jars/" + "0".repeat(64) + ".jar");
+    for (String name : names) objects.putObject(name, new byte[1]);
+
+    jars.deleteUnusedJars(List.of(), toMillis(50));
+
+    assertThat(listCopies()).containsExactlyInAnyOrderElementsOf(names);
+  }
+
+  @Test
+  void keepsTheIntactCopyOfAUsedJar() throws IOException {
+    String jar = storeJar(1, 0);
+    storeDefinition("own", jar);
+    objects.putObject(ContentObjects.getCopyPrefix(jar) + "at-" + toMillis(13) + "-a", new byte[1]);
+
+    jars.deleteUnusedJars(List.of("own"), toMillis(50));
+
+    assertThat(ContentObjects.readContent(objects, jar)).containsExactly(1);
+  }
+
   private String storeJar(int version, int hour) throws IOException {
     byte[] content = {(byte) version};
     String name = JarStore.PREFIX + ContentObjects.computeDigest(content) + ".jar";

@@ -85,7 +85,8 @@ public final class ContentObjects {
     objects.uploadObject(() -> getCopyPrefix(name) + uniqueIds.get(), content);
   }
 
-  private static boolean isIntact(ObjectStore objects, String copyName, String name)
+  /** Returns whether {@code copyName} exists and has the digest in {@code name}. */
+  public static boolean isIntact(ObjectStore objects, String copyName, String name)
       throws IOException {
     try {
       readVerified(objects, copyName, name);

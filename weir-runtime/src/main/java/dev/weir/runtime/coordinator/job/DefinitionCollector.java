@@ -123,7 +123,12 @@ final class DefinitionCollector {
 
   private List<String> findGarbage() {
     if (submissionCount > 0 || job.store().hasPendingChanges()) return List.of();
-    return copyNames.stream().filter(name -> !isNeeded(name)).toList();
+    // A needed copy may be damaged, so all copies of its definition stay.
+    List<String> neededDefinitions =
+        copyNames.stream().filter(this::isNeeded).map(ContentObjects::getLogicalName).toList();
+    return copyNames.stream()
+        .filter(name -> !neededDefinitions.contains(ContentObjects.getLogicalName(name)))
+        .toList();
   }
 
   private boolean isNeeded(String copyName) {
