@@ -35,6 +35,7 @@ import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -424,22 +425,21 @@ final class JobPreparer {
             && !node.isTable()
             && !node.name().equals(job.plan().listSources().getFirst().name())
             && savedSource.map(SourceSnapshot::hasReadNothing).orElse(true);
-    // A version after the checkpoint may have removed the source, or changed its location.
-    boolean isSuperseded =
-        isRelocatable
-            && !savedSource
-                .map(SourceSnapshot::listPositions)
-                .equals(findSource(restorePoint, node).map(SourceSnapshot::listPositions));
     List<PartitionState> partitions =
         new ArrayList<>(
             savedSource
-                .filter(_ -> !isInputReplaced && !isSuperseded)
+                .filter(_ -> !isInputReplaced)
                 .map(SourceSnapshot::partitions)
                 .orElse(List.of()));
     List<PartitionPosition> knownPositions =
         new ArrayList<>(partitions.stream().map(PartitionState::position).toList());
+    List<PartitionPosition> restorePositions =
+        findSource(restorePoint, node).map(SourceSnapshot::listPositions).orElse(List.of());
+    // A version after the checkpoint may have removed the source, or changed its location.
+    boolean isSuperseded =
+        isRelocatable && Collections.indexOfSubList(restorePositions, knownPositions) != 0;
     // A start position may depend on the time of its discovery.
-    if (!isInputReplaced && !node.isTable()) {
+    if (!isInputReplaced && !node.isTable() && !isSuperseded) {
       startManifests.stream()
           .flatMap(manifest -> findSource(manifest, node).stream())
           .max(Comparator.comparingInt(source -> source.partitions().size()))
@@ -453,9 +453,15 @@ final class JobPreparer {
       positions = TableUpgrade.discoverPartitions(node, knownPositions);
     } catch (JobHaltedException | ConfigurationException refusal) {
       // At the same location, the refusal may mean that unread records are lost.
-      if (!isRelocatable || !hasNewLocation(node)) throw refusal;
+      // If isSuperseded, any location but the previous version's may be the checkpoint's.
+      boolean isRelocated =
+          isSuperseded
+              ? !restorePositions.isEmpty() && !hasNewLocation(node)
+              : isRelocatable && hasNewLocation(node);
+      if (!isRelocated) throw refusal;
       partitions.clear();
-      positions = TableUpgrade.discoverPartitions(node, List.of());
+      positions =
+          TableUpgrade.discoverPartitions(node, isSuperseded ? restorePositions : List.of());
     }
     if (positions.isEmpty())
       throw new ConfigurationException(

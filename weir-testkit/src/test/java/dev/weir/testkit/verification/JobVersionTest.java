@@ -54,6 +54,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -411,6 +412,52 @@ final class JobVersionTest {
           assertThatThrownBy(() -> upgradeJob(first)).hasMessageContaining("would be lost");
           assertThatThrownBy(() -> upgradeJob(addSourceVersion("other", "other", otherSource)))
               .hasMessageContaining("The input is not other");
+        });
+  }
+
+  @Test
+  void restoresThePositionsOfAnUnreadSourceThatAFailedVersionRemoved() {
+    assertRollbackRestoresPositions(
+        () ->
+            addVersion(
+                (pipeline, _) ->
+                    addSum(pipeline, "total", Codecs.LONG, 1)
+                        .<Row>mapRecords(
+                            _ -> {
+                              throw new JobHaltedException("Wrong version");
+                            })
+                        .writeAppends("totals", Row.class)),
+        () -> addPartition(source));
+  }
+
+  @Test
+  void restoresThePositionsOfAnUnreadSourceThatAFailedVersionRelocated() {
+    assertRollbackRestoresPositions(
+        () -> addSourceVersion("other", "other", invalidSource, true),
+        () -> {
+          addPartition(invalidSource);
+          addPartition(invalidSource);
+        });
+  }
+
+  /** {@code inputWriter} adds the records at which the version of {@code versionFactory} halts. */
+  private void assertRollbackRestoresPositions(IntSupplier versionFactory, Runnable inputWriter) {
+    runScript(
+        () -> {
+          otherSource.addPartition(List.of(), 1, 1);
+          int first = addSourceVersion("right", "right", otherSource);
+          submitJob(first);
+          stopJob();
+          inputWriter.run();
+          submitJob(versionFactory.getAsInt());
+          assertHalted("Wrong version");
+
+          // Only the positions of the last checkpoint have the identity "right".
+          assertThatThrownBy(() -> submitJob(addSourceVersion("right", "recreated", otherSource)))
+              .hasMessageContaining("The input is not recreated");
+          submitJob(first);
+          addPartition(otherSource);
+          assertTotals("added", 1);
         });
   }
 
