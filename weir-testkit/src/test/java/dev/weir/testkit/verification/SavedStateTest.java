@@ -172,6 +172,29 @@ final class SavedStateTest {
   }
 
   @Test
+  void stopContinuesBeyondTheCheckpointTimeoutWhileItsReadsComplete() {
+    runScript(
+        DISK_BYTES,
+        objects -> {
+          long epoch = run.readRecord().epoch();
+          // The first pass fails on the manifest, which leaves all tables to the last checkpoint.
+          String manifest = run.readRecord().checkpoints().saved().manifestObject();
+          run.cluster.getStoredObjects().invertContent(getJobPrefix() + manifest);
+          run.cluster.getService("objects").setReadDelay("coordinator0", Duration.ofMinutes(6));
+          CompletableFuture<Long> stop = startStop();
+          run.sleepFor(Duration.ofMinutes(11));
+
+          assertThat(run.readRecord().epoch()).isEqualTo(epoch);
+          assertThat(run.waitForStatus(_ -> true).message())
+              .contains("waits until the leader has verified");
+          assertThat(run.loop.waitUntil(stop::isDone, Duration.ofHours(1))).isTrue();
+          assertThat(stop).isCompleted();
+          assertThat(run.readRecord().epoch()).isEqualTo(epoch);
+          assertSavepointIntact(objects);
+        });
+  }
+
+  @Test
   void publishesWhileASavepointIsVerified() {
     runScript(
         DISK_BYTES,
@@ -197,11 +220,7 @@ final class SavedStateTest {
           if (isCancelledFirst) run.cancelJob();
           var store = run.cluster.getService("objects");
           store.setReadDelay("coordinator0", Duration.ofMinutes(1));
-          CompletableFuture<Long> stop =
-              run.sendRequest(
-                      control ->
-                          CompletableFuture.completedFuture(List.of(control.stopJob(JOB_NAME))))
-                  .getFirst();
+          CompletableFuture<Long> stop = startStop();
           run.sleepFor(Duration.ofMillis(100));
           store.setReadDelay("coordinator0", Duration.ZERO);
           run.cancelJob();
@@ -211,6 +230,12 @@ final class SavedStateTest {
           assertThat(run.readRecord().goal().state().isActive()).isTrue();
           assertThatThrownBy(() -> stop.getNow(0L)).hasMessageContaining("was resumed while");
         });
+  }
+
+  private CompletableFuture<Long> startStop() {
+    return run.sendRequest(
+            control -> CompletableFuture.completedFuture(List.of(control.stopJob(JOB_NAME))))
+        .getFirst();
   }
 
   private void sendSavepointRequest(String request) {

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,9 +61,11 @@ public final class AttemptController {
   private final BitSet restoredWorkers = new BitSet();
   private final BitSet workersWithTables = new BitSet();
   private final Map<String, RereadHistory> tableGenerations = new TreeMap<>();
+  private final AtomicLong saveCheckReadCount = new AtomicLong();
   private @Nullable CheckpointManifest savedManifest;
   private @Nullable PendingCheckpoint pending;
   private boolean isOutputChecked;
+  private boolean isSaveCheckRunning;
   private long nextCheckpoint;
   private int tickCount;
   private int pendingTickCount;
@@ -242,11 +245,13 @@ public final class AttemptController {
     CheckpointManifest manifest =
         checkpoint.buildManifest(Objects.requireNonNull(savedManifest), placement.getParallelism());
     publication.beginEarly(manifest);
-    new SaveCheck(job, loop, retrier, listener)
+    isSaveCheckRunning = true;
+    new SaveCheck(job, loop, retrier, listener, saveCheckReadCount)
         .checkObjects(savedManifest, manifest, () -> uploadManifest(checkpoint, manifest));
   }
 
   private void uploadManifest(PendingCheckpoint checkpoint, CheckpointManifest manifest) {
+    isSaveCheckRunning = false;
     loop.runBlocking(
         () ->
             retrier.uploadObject(
@@ -295,7 +300,11 @@ public final class AttemptController {
    * if {@code areServersReachable}, because the outage is then its worker's own.
    */
   public void handleTick(boolean areServersReachable) {
-    List<Long> progress = listMetrics().stream().map(AttemptMetrics::checkpointProgress).toList();
+    List<Long> progress =
+        Stream.concat(
+                listMetrics().stream().map(AttemptMetrics::checkpointProgress),
+                Stream.of(saveCheckReadCount.get()))
+            .toList();
     if (!progress.equals(checkpointProgress)) pendingTickCount = 0;
     checkpointProgress = progress;
     if (!isRunning()) {
@@ -369,13 +378,17 @@ public final class AttemptController {
   }
 
   /**
-   * Describes the checkpoint in flight, if it has waited for a worker for longer than {@code
-   * thresholdMillis}.
+   * Describes the checkpoint in flight, if it has waited for a worker or for {@link SaveCheck} for
+   * longer than {@code thresholdMillis}.
    */
   public Optional<String> findSlowCheckpoint(long thresholdMillis) {
     if (pending == null
         || job.leader().getMillisSince(pending.getTriggerNanos()) <= thresholdMillis)
       return Optional.empty();
+    if (isSaveCheckRunning)
+      return Optional.of(
+          "Checkpoint %d waits until the leader has verified its state in the snapshot store."
+              .formatted(nextCheckpoint - 1));
     return pending.findMissingWorker().stream()
         .mapToObj(
             index ->

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Checks that the objects of the savepoint of a stop or upgrade are intact before it is saved, and
@@ -22,8 +23,15 @@ import java.util.concurrent.Executor;
  *
  * <p>A loss ends the attempt. The first snapshots of the next one upload the lost tables again, or
  * halt the job.
+ *
+ * @param readCount is incremented after each successful read, which is the check's progress
  */
-record SaveCheck(JobContext job, EventLoop loop, Retrier retrier, AttemptListener listener) {
+record SaveCheck(
+    JobContext job,
+    EventLoop loop,
+    Retrier retrier,
+    AttemptListener listener,
+    AtomicLong readCount) {
   private static final String ACTION = "verify the objects of a checkpoint";
 
   /** Allows one attempt to store the roots again, and one to store the tables. */
@@ -62,7 +70,7 @@ record SaveCheck(JobContext job, EventLoop loop, Retrier retrier, AttemptListene
       Set<String> verifiedTables)
       throws IOException {
     Executor executor = job.leader().platform().scheduler().getReadAheadExecutor();
-    ObjectAudit audit = new ObjectAudit(job.objects());
+    ObjectAudit audit = new ObjectAudit(new ReadCountingObjectStore(job.objects(), readCount));
     SortedMap<String, IOException> savedLosses =
         isResumed
             ? audit.findLosses(saved.streamHandles().toList(), List.of(), executor)
