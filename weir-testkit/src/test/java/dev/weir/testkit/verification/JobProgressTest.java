@@ -78,6 +78,32 @@ final class JobProgressTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"getPosition, 1", "getPosition, 3000", "findOutage, 1", "findOutage, 100"})
+  void haltsAtThrowingReaderMethod(String methodName, int recordCount) {
+    run.source =
+        CopyingCluster.interceptMethod(
+            Source.class,
+            run.source,
+            "openReader",
+            (_, open) ->
+                CopyingCluster.interceptMethod(
+                    SourceReader.class,
+                    (SourceReader<?>) open.call(),
+                    methodName,
+                    (_, _) -> {
+                      throw new IllegalStateException("The reader is defective");
+                    }));
+    run.runScript(
+        () -> {
+          run.addNumbers(recordCount, Duration.ofMillis(100L * recordCount));
+          run.submitJob(1);
+
+          assertThat(run.waitForStatus(status -> status.state() == JobState.HALTED).message())
+              .contains("The reader is defective");
+        });
+  }
+
   private static void rejectNegativeNumber(long number) {
     if (number < 0) throw new IllegalStateException("Invalid number");
   }
