@@ -14,7 +14,7 @@ or a minute of them, lie between two.
 
 **Still open.** The expected failure `files/transient-failures-halt-job` shows that halt: a callback fails once at every second checkpoint, and the job exits with code 6 at the third failure.
 It finishes if the reader reports the idle partition's end, as Kafka's does. Without an end, an idle partition looks like one whose failing record has not arrived yet,
-so an earlier pass could restart a job with a permanent failure forever. No fix was tried.
+so an earlier pass could restart a job with a permanent failure forever. The [rule for backlogs](bug-transient-callback-halts-backlog.md) does not cover it, because its checkpoints reach no further partition.
 
 **Test.** `JobProgressTest.continuesAfterTransientCallbackFailuresBesideIdlePartition`; `RestartPolicyTest`. The latter's test that only the watermark passes such a failure asserted this bug.
 Its replacement keeps that assertion for a stalled partition.

@@ -41,12 +41,16 @@ record FailurePoint(Failure failure, List<SourceSnapshot> savedSources) {
       return input.pendingSourceCount() < savedInput.pendingSourceCount();
     if (isStable || input.watermark() > savedInput.watermark()) return true;
     return input.offsetSum() > savedInput.offsetSum()
-        && (staysCaughtUp
-            || sources.stream().noneMatch(source -> hasStalledPartition(source, ends)));
+        && (staysCaughtUp || countStalledPartitions(sources, ends) == 0);
   }
 
-  private boolean hasStalledPartition(SourceSnapshot source, InputEnds ends) {
-    if (source.isTable()) return false;
+  /** Counts the partitions of streams that have not advanced and are not known to be idle. */
+  long countStalledPartitions(List<SourceSnapshot> sources, InputEnds ends) {
+    return sources.stream().mapToLong(source -> countStalledPartitions(source, ends)).sum();
+  }
+
+  private long countStalledPartitions(SourceSnapshot source, InputEnds ends) {
+    if (source.isTable()) return 0;
     Map<Integer, Long> savedOffsets =
         savedSources.stream()
             .filter(saved -> saved.name().equals(source.name()))
@@ -57,7 +61,8 @@ record FailurePoint(Failure failure, List<SourceSnapshot> savedSources) {
     return source.listPositions().stream()
         .filter(
             position -> position.offset() <= savedOffsets.getOrDefault(position.partition(), 0L))
-        .anyMatch(position -> !position.isFinished() && !ends.isAtEnd(source.name(), position));
+        .filter(position -> !position.isFinished() && !ends.isAtEnd(source.name(), position))
+        .count();
   }
 
   private static InputProgress measureInput(Failure failure, List<SourceSnapshot> sources) {

@@ -33,9 +33,19 @@ public final class RestartPolicy {
   /** A reader may report that it is caught up before its first records arrive. */
   private static final int MIN_CAUGHT_UP_SAVE_COUNT = 5;
 
+  /** This many saves that each reach further partitions make earlier failures inconclusive. */
+  private static final int MIN_ADVANCING_SAVE_COUNT = 4;
+
   private record BrokenLink(LinkCheck.Link link, long expiryTickCount) {}
 
   private final Deque<FailurePoint> failures = new ArrayDeque<>();
+
+  /**
+   * Failures without a record, after which the input has advanced, but not in every partition. A
+   * reader may not have reached the others yet, so these count only towards the history's size.
+   */
+  private final List<FailurePoint> inconclusiveFailures = new ArrayList<>();
+
   private final List<BrokenLink> brokenLinks = new ArrayList<>();
   private @Nullable FailurePoint latestFailure;
   private long tickCount;
@@ -43,6 +53,8 @@ public final class RestartPolicy {
   private List<WorkerSession> quarantinedAtStart = List.of();
   private int restartCount;
   private long caughtUpSaveCount;
+  private long advancingSaveCount;
+  private long minStalledCount = Long.MAX_VALUE;
 
   /**
    * Records a failure after the checkpoint with {@code savedSources}, and returns the message with
@@ -59,7 +71,7 @@ public final class RestartPolicy {
     // A message that differs each time, such as one with an object's address, fills the history.
     boolean isRecurring =
         Collections.frequency(failureMessages, failure.message()) >= failure.haltCount()
-            || failureMessages.size() == MAX_HISTORY_SIZE;
+            || failureMessages.size() + inconclusiveFailures.size() >= MAX_HISTORY_SIZE;
     return isRecurring
         ? Optional.of(
             "Job halted after a fault that recurs. Correct its cause, such as the job's code, then resume the job. "
@@ -70,6 +82,8 @@ public final class RestartPolicy {
   public void recordAttempt(List<WorkerSession> workers) {
     stableTickCount = Long.MAX_VALUE;
     caughtUpSaveCount = 0;
+    advancingSaveCount = 0;
+    minStalledCount = Long.MAX_VALUE;
     quarantinedAtStart = workers.stream().filter(WorkerSession::isQuarantined).toList();
   }
 
@@ -135,15 +149,28 @@ public final class RestartPolicy {
     Predicate<FailurePoint> isPassed =
         point -> point.isPassedBy(sources, ends, staysCaughtUp, isStable);
     failures.removeIf(isPassed);
+    inconclusiveFailures.removeIf(isPassed);
+    if (latestFailure != null)
+      recordStalledCount(latestFailure.countStalledPartitions(sources, ends));
     if (latestFailure != null && isPassed.test(latestFailure)) {
       latestFailure = null;
       restartCount = 0;
     }
   }
 
+  private void recordStalledCount(long stalledCount) {
+    if (stalledCount >= minStalledCount) return;
+    minStalledCount = stalledCount;
+    if (++advancingSaveCount < MIN_ADVANCING_SAVE_COUNT) return;
+    Predicate<FailurePoint> hasNoRecord = point -> point.failure().position() == null;
+    failures.stream().filter(hasNoRecord).forEach(inconclusiveFailures::add);
+    failures.removeIf(hasNoRecord);
+  }
+
   /** Forgets all failures, because an operator may have removed their cause. */
   public void recordProgress() {
     failures.clear();
+    inconclusiveFailures.clear();
     latestFailure = null;
     brokenLinks.clear();
     restartCount = 0;

@@ -14,6 +14,8 @@ import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -125,6 +127,27 @@ class RestartPolicyTest {
     assertThat(policy.recordFailure(RECORD_FAILURE, sources).isEmpty())
         .as(name)
         .isEqualTo(isPassed);
+  }
+
+  /** The 10 saves of an attempt advance its first partitions in turn, and never partition 10. */
+  @ParameterizedTest
+  @CsvSource({"1, false, 3", "3, false, 3", "4, false, 100", "10, true, 3"})
+  void haltsLaterIfSavesReachFurtherPartitions(
+      int advancingPartitionCount, boolean hasRecord, int expectedFailureCount) {
+    Failure failure = hasRecord ? RECORD_FAILURE.withPosition(10, 0) : RECORD_FAILURE;
+    List<Long> offsets = new ArrayList<>(Collections.nCopies(11, 0L));
+    int failureCount = 1;
+    while (policy.recordFailure(failure, createSources(offsets, 0)).isEmpty()
+        && failureCount < 1000) {
+      failureCount++;
+      policy.recordAttempt(workers);
+      for (int count = 0; count < 10; count++) {
+        int partition = count % advancingPartitionCount;
+        offsets.set(partition, offsets.get(partition) + 1);
+        policy.recordSave(createSources(offsets, 0), InputEnds.UNKNOWN);
+      }
+    }
+    assertThat(failureCount).isEqualTo(expectedFailureCount);
   }
 
   @Test
