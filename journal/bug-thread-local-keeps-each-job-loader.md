@@ -6,7 +6,7 @@
 
 **Cause.** The value references its class loader, and so the `ThreadLocal` that is its weak key. Only the end of the thread frees it, and the worker's threads never ended.
 
-**Fix.** When the scope of a jar [is closed](bug-jdbc-driver-lost-after-resume.md), the worker replaces its task, blocking and control threads, each after its current action.
+**Fix.** When the scope of a jar that [uses `ThreadLocal`](bug-thread-renewal-leaks-connections.md) [is closed](bug-jdbc-driver-lost-after-resume.md), the worker replaces its task, blocking and control threads, each after its current action.
 New threads inherit no thread-local values.
 
 **Considered.** Clearing the values by reflection needs access to JDK internals. Threads for each job would change how jobs share the cores.

@@ -23,12 +23,18 @@ final class JarClassLoader extends URLClassLoader {
     KafkaOAuthProvider.installProvider();
   }
 
+  private static final List<String> THREAD_LOCAL_CLASS_NAMES =
+      List.of(ThreadLocal.class.getName(), InheritableThreadLocal.class.getName());
+
+  private volatile boolean usesThreadLocals;
+
   JarClassLoader(Path jarFile) throws MalformedURLException {
     super(new URL[] {jarFile.toUri().toURL()}, JarClassLoader.class.getClassLoader());
   }
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    if (THREAD_LOCAL_CLASS_NAMES.contains(name)) usesThreadLocals = true;
     synchronized (getClassLoadingLock(name)) {
       Class<?> loadedClass = findLoadedClass(name);
       if (loadedClass != null) return loadedClass;
@@ -37,6 +43,11 @@ final class JarClassLoader extends URLClassLoader {
               && findResource(getFileName(name)) != null;
       return isInJar ? findClass(name) : super.loadClass(name, resolve);
     }
+  }
+
+  /** Returns whether a class of the jar has resolved a thread-local type. */
+  boolean usesThreadLocals() {
+    return usesThreadLocals;
   }
 
   /** Defines a class of the engine in this loader, once for each {@code engineClass}. */

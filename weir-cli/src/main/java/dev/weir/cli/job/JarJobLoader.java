@@ -78,7 +78,8 @@ public final class JarJobLoader implements JobLoader {
   public void closeScope() {
     List<JarClassLoader> loaders = List.copyOf(openLoaders);
     if (loaders.isEmpty()) return;
-    threadRenewal.run();
+    // A renewal also discards the thread-local values of the other jobs.
+    if (loaders.stream().anyMatch(JarClassLoader::usesThreadLocals)) threadRenewal.run();
     // A driver may block while it is deregistered.
     Thread thread =
         Thread.ofPlatform()

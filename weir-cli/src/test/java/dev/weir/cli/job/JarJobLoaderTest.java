@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.api.Job;
 import dev.weir.cli.testing.CountingJob;
 import dev.weir.cli.testing.CountingJobFiles;
+import dev.weir.cli.testing.CountingLibraryJob;
 import dev.weir.cli.testing.Weir;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.metrics.JmxReporter;
@@ -142,6 +144,29 @@ class JarJobLoaderTest {
     assertThat(
             loadClass(JarJobLoader.createForStore(boundedObjects, directory, () -> {})).getName())
         .isEqualTo(CountingJob.class.getName());
+  }
+
+  @Test
+  void renewsThreadsOnlyForScopeThatUsesThreadLocals() throws IOException {
+    ObjectStore objects = new DirectoryObjectStore(directory.resolve("snapshots"));
+    AtomicInteger renewalCount = new AtomicInteger();
+    JarJobLoader loader =
+        JarJobLoader.createForStore(objects, directory, renewalCount::incrementAndGet);
+    jar.storeJar(objects);
+    JarJobLoader plainScope = loader.createScope();
+    loadClass(plainScope);
+    plainScope.closeScope();
+    assertThat(renewalCount).hasValue(0);
+
+    jar =
+        JobJar.readJar(
+            CountingJobFiles.writeJar(
+                directory, CountingLibraryJob.class, "library.jar", "Counting"));
+    jar.storeJar(objects);
+    JarJobLoader threadLocalScope = loader.createScope();
+    var _ = threadLocalScope.applyToJob("library", jar.getObjectName(), Job::getName);
+    threadLocalScope.closeScope();
+    assertThat(renewalCount).hasValue(1);
   }
 
   private static void collectGarbageUntil(BooleanSupplier condition) throws Exception {
