@@ -40,13 +40,22 @@ def parse_row(stream, text):
 
 def read_sends(directory, job):
     """Returns (send time, confirmation time, record) in offset order, by the partition's name in a commit record."""
-    sends = defaultdict(list)
+    sends, repeated_batches = defaultdict(list), []
     for send_time, confirmation_time, topic, partition, offset, record in read_lines(directory / "sends.gz"):
         if topic in job["topics"]:
             log = sends[str(partition) if topic == job["topics"][0] else f"{topic}/{partition}"]
+            # librdkafka may raise its epoch and send a batch again, and then confirms only the second copy.
+            if isinstance(offset, int) and offset > len(log):
+                repeated_batches.append((topic, log, len(log), offset))
+                log.extend([None] * (offset - len(log)))
             # Kafka may confirm a repeated batch without an offset.
             require(offset in (len(log), None), "input: topic=%s answered %s, expected offset=%d", topic, offset, len(log))
             log.append((send_time, confirmation_time, record))
+    for topic, log, start, end in repeated_batches:
+        batch = log[end:2 * end - start]
+        require(len(batch) == end - start and None not in batch,
+                "input: topic=%s answered %s, expected offset=%d", topic, end, start)
+        log[start:end] = batch
     return sends
 
 
