@@ -41,6 +41,20 @@ Another developer who wrote none of the changes read those up to efad5ac. One te
 | Seven mutations | Follow the changed code | Same bugs, and the simulator detected each at seeds that pass without a patch. All 45 patches apply and compile at efad5ac; the other 38 were not run |
 | All others | Added cases, moved helpers, changed signatures | Same assertions, limits and seeds |
 
+## After f6a63a5b
+
+A third developer who wrote none of the changes read those up to 32b2d244, and ran only the checker. No expected failure was changed or deleted.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `deploy/check/checker.py` | Takes a gap in the confirmed offsets for a first copy of the next sends | [Justified](bug-check-producer-repeats-batch.md). It infers the gap's content, but still requires the exact rows of every offset. The job `fixed` of the recorded run passes, and fails with each of six falsifications: a longer gap, a shorter gap, other content in the gap, a repeated offset, and a removed send near the start or the end |
+| `FramingTest.decidesOnEachBranchOfUnion` | Without `schema-ids`, an invalid type with the job's type name halts the job instead of being rejected | [Justified](bug-invalid-schema-id-rejects-union-branch.md), as a recorded cost of the fix. The outcome is still exact, the branch is never decoded, and a new row asserts the rejection with `schema-ids` |
+| `StoreModelTest` | Four seeds run in parallel | As strict: same seeds, checkpoint counts, assertions and timeout. Each seed has its own simulation and directory |
+| `ReplacedJarTest` | A definition is damaged and has a repaired copy before the restart | Same assertions, and the copy must remain |
+| `JobPreparerTest`, `SavedClocksTest`, `SavedStateTest` | Helpers have a new setting, or were extracted | The defaults keep the former behavior; same assertions |
+| The mutations | None | All 45 patches apply at 32b2d244, and were not run |
+| All others | Added cases | Same assertions, limits and seeds |
+
 ## Adapted reproductions
 
 The second reviewer wrote these. Each fails at 6e56040, and passes at 71d173f, as does its control. Each passed again at efad5ac. At 6e56040, which lacks `schema-ids`, they omit that option.
