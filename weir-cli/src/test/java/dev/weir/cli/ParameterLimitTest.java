@@ -10,6 +10,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Gives parameter files of up to 16 MiB to processes with a heap of 128 MiB. */
 class ParameterLimitTest extends ProcessTest {
@@ -49,6 +51,26 @@ class ParameterLimitTest extends ProcessTest {
     }
     writeLimits(130_000);
     weir.runCommand(command);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"128, 145000, 13", "256, 100000, 79", "256, 340000, 14"})
+  void runsFileWhoseBytesAreNearTheLimit(int heapMebibytes, int feederCount, int noteLength)
+      throws Exception {
+    weir.addEnvironment(
+        Map.of(
+            "WEIR_JAVA_OPTIONS", "-Xms64m -XX:ActiveProcessorCount=2 -Xmx" + heapMebibytes + "m"));
+    Files.writeString(
+        directory.resolve("limits.csv"),
+        IntStream.rangeClosed(1, feederCount)
+            .mapToObj(feederId -> feederId + ",1000," + "n".repeat(noteLength) + "\n")
+            .collect(Collectors.joining("", "feeder_id,limit_w,note\n", "")));
+    weir.runCommand(
+        "cluster start --directory cluster --workers 1 --coordinators 1 --worker-cores 2 --worker-memory 1g");
+    weir.runCommand("submit " + METER_JOB + " --cluster cluster --wait");
+    weir.runCommand(
+        "run " + METER_JOB.replace("output output", "output other") + " --directory state");
+    assertThat(directory.resolve("other")).isNotEmptyDirectory();
   }
 
   private void writeLimits(int feederCount) throws IOException {

@@ -8,7 +8,7 @@ import dev.weir.api.ConfigurationException;
  */
 public enum ParameterLimit {
   /** The files of one job, or one decompressed table. */
-  FILE_BYTES("bytes", 32),
+  FILE_BYTES("bytes", 24),
 
   /** The fields of one table. The launcher aligns objects to 64 bytes, and a job is built twice. */
   TABLE_FIELDS("fields", 320),
