@@ -449,7 +449,9 @@ public final class BrokerClient implements AutoCloseable {
     if (response.hasResponse()) {
       pending.setResponse(response.responseBody());
       connection.receivedByteCount = 0;
-      connection.restartTimeouts(TIME.milliseconds());
+      long nowMillis = TIME.milliseconds();
+      connection.restartTimeouts(
+          nowMillis + networkClient.throttleDelayMs(connection.node, nowMillis));
       return;
     }
     Exception failure;
