@@ -23,6 +23,11 @@ import org.apache.avro.Schema;
 public final class SchemaRegistry {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
+  /** A reader that awaits a schema starts the next try well within this time. */
+  private static final Duration FAILURE_EXPIRY = Duration.ofSeconds(5);
+
+  private record Failure(String message, long timeNanos) {}
+
   /** Loads the client properties anew for each try, so that credentials can be replaced. */
   @FunctionalInterface
   public interface PropertyLoader {
@@ -33,7 +38,7 @@ public final class SchemaRegistry {
   private final PropertyLoader propertyLoader;
   private final Map<Integer, Optional<Schema>> schemasById = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<Void>> lookupsById = new ConcurrentHashMap<>();
-  private final Map<Integer, String> failuresById = new ConcurrentHashMap<>();
+  private final Map<Integer, Failure> failuresById = new ConcurrentHashMap<>();
   private final Set<Integer> notFoundIds = ConcurrentHashMap.newKeySet();
 
   public SchemaRegistry(URI url, PropertyLoader propertyLoader) {
@@ -41,9 +46,18 @@ public final class SchemaRegistry {
     this.propertyLoader = propertyLoader;
   }
 
-  /** Returns why the last try to look up a schema that is still missing has failed. */
+  /** Returns why the last try to look up a schema that is still awaited has failed. */
   public Optional<String> findOutage() {
-    return failuresById.values().stream().findFirst();
+    return failuresById.entrySet().stream()
+        .filter(entry -> isAwaited(entry.getKey(), entry.getValue()))
+        .map(entry -> entry.getValue().message())
+        .findFirst();
+  }
+
+  private boolean isAwaited(int id, Failure failure) {
+    CompletableFuture<Void> lookup = lookupsById.get(id);
+    return (lookup != null && !lookup.isDone())
+        || System.nanoTime() - failure.timeNanos() < FAILURE_EXPIRY.toNanos();
   }
 
   /** Throws unless the registry answers this process and accepts its credentials. It blocks. */
@@ -91,13 +105,11 @@ public final class SchemaRegistry {
       if (exception instanceof FileNotFoundException) notFoundIds.add(id);
       boolean isMessageSafe =
           exception instanceof IOException || exception instanceof ConfigurationException;
-      failuresById.put(
-          id,
+      String message =
           "Cannot get schema id %d from the Schema Registry at %s: %s"
               .formatted(
-                  id,
-                  url,
-                  isMessageSafe ? exception.getMessage() : exception.getClass().getName()));
+                  id, url, isMessageSafe ? exception.getMessage() : exception.getClass().getName());
+      failuresById.put(id, new Failure(message, System.nanoTime()));
       LockSupport.parkNanos(RETRY_DELAY.toNanos());
     }
   }

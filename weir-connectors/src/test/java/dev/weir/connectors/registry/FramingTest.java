@@ -9,13 +9,16 @@ import com.sun.net.httpserver.HttpsServer;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.connectors.text.RecordDecoder;
+import dev.weir.servers.Polling;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -193,6 +196,21 @@ final class FramingTest {
     awaitLookup(decoder, "000000000702");
     awaitLookup(decoder, "000000000702");
     assertThat(registry.findOutage().orElseThrow()).contains("Cannot get schema id 7");
+  }
+
+  @Test
+  void reportsNoOutageForSchemaThatNoRecordAwaits() throws Exception {
+    try (MockRegistry server = new MockRegistry("a:b")) {
+      SchemaRegistry registry =
+          new SchemaRegistry(server.getUrl(), () -> Map.of("basic.auth.user.info", "a:b"));
+      assertThatThrownBy(() -> registry.getAvroSchema(9))
+          .isInstanceOfSatisfying(
+              SchemaPendingException.class, pending -> pending.getLookup().join());
+      assertThat(registry.isNotFound(9)).isTrue();
+
+      assertThat(Polling.waitUntil(registry::findOutage, Optional::isEmpty, Duration.ofSeconds(30)))
+          .isEmpty();
+    }
   }
 
   @Test
