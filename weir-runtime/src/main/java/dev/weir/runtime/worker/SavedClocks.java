@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,8 +83,9 @@ final class SavedClocks {
 
   /**
    * An added partition took the lowest clock of the others, so its first record started none. A
-   * clock that leads the lowest of the others by at most a jump is therefore trusted, as is one
-   * whose first record was rejected when it was read.
+   * clock that leads the lowest of the others by at most a jump is therefore trusted. If no
+   * partition is further on, so is the clock that a partition with a rejected record has taken from
+   * another. A rejection alone shows nothing, because it may be newer than the checkpoint.
    */
   private SourceSnapshot inferFirstOffsets(
       SourceSnapshot source, int sourceIndex, ClockJumpDecisions previousDecisions) {
@@ -99,20 +102,27 @@ final class SavedClocks {
             .mapToLong(node -> node.eventTime().maxClockJump().toMillis())
             .findFirst()
             .orElse(Long.MAX_VALUE);
+    Predicate<PartitionState> wasRejected =
+        partition ->
+            !previousDecisions
+                .getRecordDecisions(
+                    PartitionState.formatName(
+                        sourceIndex, source.name(), partition.position().partition()))
+                .getOrDefault(partition.position().startOffset(), true);
+    Set<Long> acceptedClocks =
+        source.partitions().stream()
+            .filter(wasRejected.negate())
+            .map(PartitionState::clock)
+            .collect(Collectors.toSet());
     List<PartitionState> partitions = new ArrayList<>();
     for (PartitionState partition : source.partitions()) {
       boolean isTrusted =
-          lowestClock != EventTime.NO_CLOCK
-              && (partition.clock() <= lowestClock
-                  || Long.compareUnsigned(partition.clock() - lowestClock, maxJumpMillis) <= 0);
-      String name =
-          PartitionState.formatName(sourceIndex, source.name(), partition.position().partition());
-      boolean wasRejected =
-          !previousDecisions
-              .getRecordDecisions(name)
-              .getOrDefault(partition.position().startOffset(), true);
+          lowestClock == EventTime.NO_CLOCK
+              ? wasRejected.test(partition) && acceptedClocks.contains(partition.clock())
+              : partition.clock() <= lowestClock
+                  || Long.compareUnsigned(partition.clock() - lowestClock, maxJumpMillis) <= 0;
       partitions.add(
-          isAfterFirstOffset(partition) && !isTrusted && !wasRejected
+          isAfterFirstOffset(partition) && !isTrusted
               ? partition.withFirstOffset(partition.position().startOffset())
               : partition);
     }

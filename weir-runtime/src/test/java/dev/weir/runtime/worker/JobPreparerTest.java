@@ -14,12 +14,14 @@ import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.sink.Sink;
+import dev.weir.api.source.EventTime;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
@@ -47,6 +49,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Prepares a job whose manifest is of version 2, and whose checkpoint 1 is unpublished. */
 final class JobPreparerTest {
@@ -171,6 +174,36 @@ final class JobPreparerTest {
     assertThat(prepared.sources().getFirst().partitions().getLast().firstOffset()).isNull();
   }
 
+  /** The previous configuration has the rejection, but has saved no checkpoint. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void discardsOldStrayClockAtEachResume(int originalOffset) throws IOException {
+    long strayClock = Duration.ofDays(100).toMillis();
+    ((ObjectNode) manifestJson.at("/shape")).remove("clockJumpDecisions");
+    ObjectNode original = (ObjectNode) manifestJson.at("/sources/0/partitions/0");
+    ((ObjectNode) original.put("clock", 9).put("watermark", 9).get("position"))
+        .put("offset", originalOffset);
+    partitionCount = 3;
+    for (int partition = 1; partition < partitionCount; partition++) {
+      long clock = strayClock + (originalOffset == 1 ? partition : 0);
+      ObjectNode stray = original.deepCopy().put("clock", clock).put("watermark", clock);
+      ((ObjectNode) stray.get("position")).put("partition", partition).put("offset", 1);
+      manifestJson.withArray("/sources/0/partitions").add(stray);
+    }
+    ((ObjectNode) manifestJson.at("/operators/0")).put("watermark", 9);
+    saveCheckpoint("data/stray-records", decodeManifest());
+    decisions = Map.of("1:0", false);
+    record = record.withConfiguration(storeConfiguration(Map.of()));
+    decisions = Map.of("1:0", false, "2:0", false);
+
+    CheckpointManifest prepared =
+        CheckpointManifest.FORMAT.readDocument(
+            jobObjects, prepareJob(Map.of(), null).manifestObject());
+    assertThat(prepared.sources().getFirst().partitions())
+        .extracting(PartitionState::clock)
+        .containsExactly(9L, 9L, 9L);
+  }
+
   private void saveCheckpoint(String name, CheckpointManifest manifest) throws IOException {
     jobObjects.putObject(name, CheckpointManifest.FORMAT.encodeDocument(manifest));
     record = record.withCheckpoints(CheckpointLog.EMPTY.withSaved(manifest.createRef(name, 0)));
@@ -212,7 +245,11 @@ final class JobPreparerTest {
     Pipeline pipeline = new Pipeline(createSink());
     var keys =
         pipeline
-            .readSource("input", createSource())
+            .readSource(
+                "input",
+                createSource(),
+                EventTime.<Long>fromClock(time -> time, Duration.ZERO)
+                    .withClockLimits(Duration.ofHours(1), Duration.ofHours(1)))
             .partitionByKey(key -> key, Long.class, Long.class)
             .applyFunction(
                 "history",
