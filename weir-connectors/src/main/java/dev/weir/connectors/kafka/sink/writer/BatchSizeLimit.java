@@ -20,14 +20,17 @@ public final class BatchSizeLimit {
     return limitBytes;
   }
 
-  /** Lowers the limit after a slow request, and raises it after a fast one that was near it. */
+  /**
+   * Lowers the limit after a slow request, and raises it after a fast one that was not far below
+   * it. A timeout does not show how slow the link is, so the limit then starts at its minimum.
+   */
   synchronized void recordRequest(int largestBatchBytes, Duration duration, boolean hasResponse) {
     if (duration.compareTo(SLOW_REQUEST_TIME) > 0 && largestBatchBytes > MIN_BYTES) {
-      limitBytes = Math.clamp(largestBatchBytes / 4, MIN_BYTES, limitBytes);
+      limitBytes =
+          hasResponse ? Math.clamp(largestBatchBytes / 4, MIN_BYTES, limitBytes) : MIN_BYTES;
     } else if (hasResponse
         && duration.compareTo(FAST_REQUEST_TIME) < 0
-        && largestBatchBytes >= limitBytes / 4
-        && largestBatchBytes <= limitBytes) {
+        && largestBatchBytes >= limitBytes / 4) {
       limitBytes = Math.min(2 * limitBytes, BatchIterator.MAX_BATCH_BYTES);
     }
   }

@@ -1,0 +1,30 @@
+package dev.weir.connectors.kafka.sink.writer;
+
+import static dev.weir.connectors.kafka.sink.chunk.BatchIterator.MAX_BATCH_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.connectors.kafka.sink.client.RetryingClient;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+final class BatchSizeLimitTest {
+  private final BatchSizeLimit limit = new BatchSizeLimit();
+
+  @Test
+  void fallsToMinimumAfterOneTimeout() {
+    limit.recordRequest(MAX_BATCH_BYTES, RetryingClient.REQUEST_TIMEOUT, false);
+
+    assertThat(limit.getLimitBytes()).isEqualTo(16 << 10);
+  }
+
+  @Test
+  void recoversAlthoughEachRowExceedsLimit() {
+    int rowBytes = 100_000;
+    for (int count = 0; count < 3; count++)
+      limit.recordRequest(limit.getLimitBytes(), RetryingClient.REQUEST_TIMEOUT, false);
+    for (int count = 0; count < 6; count++)
+      limit.recordRequest(Math.max(rowBytes, limit.getLimitBytes()), Duration.ZERO, true);
+
+    assertThat(limit.getLimitBytes()).isEqualTo(MAX_BATCH_BYTES);
+  }
+}
