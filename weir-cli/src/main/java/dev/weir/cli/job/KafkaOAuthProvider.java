@@ -3,6 +3,7 @@ package dev.weir.cli.job;
 import java.security.Provider;
 import java.security.Security;
 import java.util.Map;
+import java.util.stream.Stream;
 import javax.security.auth.callback.CallbackHandler;
 import javax.security.sasl.SaslClient;
 import javax.security.sasl.SaslClientFactory;
@@ -20,6 +21,10 @@ final class KafkaOAuthProvider extends Provider {
   private static final long serialVersionUID = 1;
   private static final String MECHANISM = OAuthBearerLoginModule.OAUTHBEARER_MECHANISM;
 
+  // A jar may have relocated the library to another package.
+  private static final String HANDLER_SUFFIX = getNameSuffix(AuthenticateCallbackHandler.class);
+  private static final String FACTORY_SUFFIX = getNameSuffix(OAuthBearerSaslClientFactory.class);
+
   private KafkaOAuthProvider() {
     super("WeirKafkaOAuth", "1", "Selects Kafka's OAuth client by the callback handler's loader");
     putService(
@@ -35,6 +40,16 @@ final class KafkaOAuthProvider extends Provider {
     Security.insertProviderAt(new KafkaOAuthProvider(), 1);
   }
 
+  private static String getNameSuffix(Class<?> type) {
+    return type.getName().substring("org.apache.kafka".length());
+  }
+
+  private static Stream<Class<?>> streamSupertypes(Class<?> type) {
+    return Stream.<Class<?>>concat(
+            Stream.of(type.getInterfaces()), Stream.ofNullable(type.getSuperclass()))
+        .flatMap(parent -> Stream.concat(Stream.of(parent), streamSupertypes(parent)));
+  }
+
   private static final class Factory implements SaslClientFactory {
     /** Returns null for a handler of another library, so that the next provider is asked. */
     @Override
@@ -47,11 +62,17 @@ final class KafkaOAuthProvider extends Provider {
         @Nullable CallbackHandler handler)
         throws SaslException {
       if (handler == null) return null;
-      ClassLoader loader = handler.getClass().getClassLoader();
+      Class<?> handlerType =
+          streamSupertypes(handler.getClass())
+              .filter(type -> type.getName().endsWith(HANDLER_SUFFIX))
+              .findFirst()
+              .orElse(null);
+      if (handlerType == null) return null;
       try {
-        if (!Class.forName(AuthenticateCallbackHandler.class.getName(), false, loader)
-            .isInstance(handler)) return null;
-        return Class.forName(OAuthBearerSaslClientFactory.class.getName(), true, loader)
+        return Class.forName(
+                handlerType.getName().replace(HANDLER_SUFFIX, FACTORY_SUFFIX),
+                true,
+                handlerType.getClassLoader())
             .asSubclass(SaslClientFactory.class)
             .getConstructor()
             .newInstance()
