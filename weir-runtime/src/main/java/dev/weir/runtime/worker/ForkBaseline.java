@@ -11,6 +11,7 @@ import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +28,7 @@ final class ForkBaseline {
   /**
    * Returns {@code restorePoint} with only the sources, functions, states and parameters of {@code
    * origin}, and with no output streams. Returns it unchanged if the origin's manifest is deleted,
-   * or if a source or function of the origin was removed. Blocks.
+   * or if a function or a source with saved progress was removed. Blocks.
    */
   static CheckpointManifest readBaseline(
       ObjectStore store, JobRecord.Origin origin, CheckpointManifest restorePoint)
@@ -36,8 +37,7 @@ final class ForkBaseline {
         findManifest(store.withPrefix(JobRecord.getPrefix(origin.jobId())), restorePoint)
             .orElse(null);
     if (parent == null) return restorePoint;
-    List<SourceSnapshot> sources =
-        selectElements(restorePoint.sources(), parent.sources(), SourceSnapshot::name);
+    List<SourceSnapshot> sources = selectSources(restorePoint, parent, origin);
     List<OperatorSnapshot> operators =
         selectElements(restorePoint.operators(), parent.operators(), OperatorSnapshot::name);
     if (sources.size() < parent.sources().size() || operators.size() < parent.operators().size())
@@ -61,6 +61,20 @@ final class ForkBaseline {
         sources,
         operators,
         List.of());
+  }
+
+  /** A version may have removed or relocated a source that has read nothing. */
+  private static List<SourceSnapshot> selectSources(
+      CheckpointManifest restorePoint, CheckpointManifest parent, JobRecord.Origin origin) {
+    Map<String, SourceSnapshot> sourcesByName = new LinkedHashMap<>();
+    for (SourceSnapshot source :
+        selectElements(restorePoint.sources(), parent.sources(), SourceSnapshot::name))
+      sourcesByName.put(source.name(), source);
+    for (SourceSnapshot source : parent.sources()) {
+      if (!origin.isInputReplaced() && !source.isTable() && source.hasReadNothing())
+        sourcesByName.put(source.name(), source);
+    }
+    return List.copyOf(sourcesByName.values());
   }
 
   /** Returns the parent's oldest manifest of the checkpoint that {@code restorePoint} continues. */

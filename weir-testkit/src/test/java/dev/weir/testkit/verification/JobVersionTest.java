@@ -57,6 +57,8 @@ import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that all workers run one version of a job, and which version may follow another. */
 final class JobVersionTest {
@@ -418,16 +420,7 @@ final class JobVersionTest {
   @Test
   void restoresThePositionsOfAnUnreadSourceThatAFailedVersionRemoved() {
     assertRollbackRestoresPositions(
-        () ->
-            addVersion(
-                (pipeline, _) ->
-                    addSum(pipeline, "total", Codecs.LONG, 1)
-                        .<Row>mapRecords(
-                            _ -> {
-                              throw new JobHaltedException("Wrong version");
-                            })
-                        .writeAppends("totals", Row.class)),
-        () -> addPartition(source));
+        () -> addHaltingVersion(null, otherSource), () -> addPartition(source));
   }
 
   @Test
@@ -495,6 +488,38 @@ final class JobVersionTest {
               .hasMessageContaining("total, which would be lost");
           submitJob(first);
           assertTotals("totals", 2);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresThePositionsOfAnUnreadSourceInTheRollbackOfAFork(boolean isRelocated) {
+    runScript(
+        () -> {
+          otherSource.addPartition(List.of(), 1, 1);
+          int first = addSourceVersion("right", "right", otherSource);
+          submitJob("parent", first, Map.of(), null);
+          long savepoint =
+              client.sendRequest(control -> control.stopJob("parent"), TIMEOUT).orElseThrow();
+          addPartition(source);
+          sink = otherSink;
+          submitJob(
+              JOB_NAME,
+              addHaltingVersion(isRelocated ? "right" : null, otherSource),
+              Map.of(),
+              new SavepointOrigin("parent", savepoint, false, false));
+          if (isRelocated) {
+            addPartition(invalidSource);
+            submitJob(addHaltingVersion("other", invalidSource));
+          }
+          assertHalted("Wrong version");
+
+          // Only the positions of the savepoint have the identity "right".
+          assertThatThrownBy(() -> submitJob(addSourceVersion("right", "recreated", otherSource)))
+              .hasMessageContaining("The input is not recreated");
+          submitJob(first);
+          addPartition(otherSource);
+          assertTotals("added", 1);
         });
   }
 
@@ -578,6 +603,24 @@ final class JobVersionTest {
                     if (isFailing) throw new JobHaltedException("Wrong version");
                     return new Row(key, 1);
                   })
+              .writeAppends("added", Row.class);
+        });
+  }
+
+  /** Halts at its first source's first record. It has a second source unless location is null. */
+  private int addHaltingVersion(String location, Source<Long> input) {
+    return addVersion(
+        (pipeline, _) -> {
+          addSum(pipeline, "total", Codecs.LONG, 1)
+              .<Row>mapRecords(
+                  _ -> {
+                    throw new JobHaltedException("Wrong version");
+                  })
+              .writeAppends("totals", Row.class);
+          if (location == null) return;
+          pipeline
+              .readSource("added", new IdentifiedSource(location, location, input))
+              .mapRecords(key -> new Row(key, 1))
               .writeAppends("added", Row.class);
         });
   }
