@@ -6,7 +6,7 @@
 
 **Cause.** The check of a savepoint compared only the sizes of its tables with a listing.
 
-**Fix.** A checkpoint enters the record as a savepoint only after the leader has checked every checksum of its tables (`SavepointVerifier`). It reads 32 MiB at a time, whatever the size of a table or value.
+**Fix.** A checkpoint enters the record as a savepoint only after the leader has checked every checksum of its tables (`SavepointVerifier`). It reads up to 32 MiB at a time, whatever the size of a table or value, within a [limit for all jobs](bug-concurrent-stops-fill-leader-heap.md).
 
 - `weir savepoint` takes an ordinary checkpoint, which the collector retains while the leader reads it and the job continues. After a loss, the workers repair the table from a local copy or halt the job,
   and the request takes another checkpoint. That needs no recovery any more.

@@ -64,6 +64,7 @@ public final class ObjectAudit {
       List<StateHandle> handles,
       List<StagedPart> output,
       Set<String> verifiedTables,
+      ReadBudget.Account account,
       Executor readAheadExecutor)
       throws IOException {
     Map<String, Table> tablesByName = new TreeMap<>();
@@ -77,7 +78,7 @@ public final class ObjectAudit {
     TableReader reader = TableReader.createUncachedReader(objects);
     ReadAhead<Optional<IOException>> damages =
         new ReadAhead<>(
-            tables.stream().map(table -> createTableRead(reader, table)).toList(),
+            tables.stream().map(table -> createTableRead(reader, table, account)).toList(),
             MAX_TABLE_READ_AHEAD_BYTES,
             readAheadExecutor);
     for (Table table : tables) {
@@ -91,10 +92,11 @@ public final class ObjectAudit {
   }
 
   private static ReadAhead.SizedRead<Optional<IOException>> createTableRead(
-      TableReader reader, Table table) {
-    return new ReadAhead.SizedRead<>(
-        Math.min(table.getByteCount(), TableReader.MAX_VERIFIED_RANGE_BYTES),
-        () -> findDamage(reader, table).isEmpty() ? Optional.empty() : findDamage(reader, table));
+      TableReader reader, Table table, ReadBudget.Account account) {
+    long byteCount = Math.min(table.getByteCount(), TableReader.MAX_VERIFIED_RANGE_BYTES);
+    ReadAhead.Read<Optional<IOException>> read =
+        () -> findDamage(reader, table).isEmpty() ? Optional.empty() : findDamage(reader, table);
+    return new ReadAhead.SizedRead<>(byteCount, () -> account.runRead(byteCount, read));
   }
 
   /** A store gives false answers during faults, so only the result of a second call is a loss. */

@@ -2,6 +2,7 @@ package dev.weir.runtime.coordinator;
 
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.collection.JarStore;
+import dev.weir.runtime.collection.ReadBudget;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
@@ -101,6 +102,7 @@ final class Leader {
       long term,
       EventLoop loop,
       StaleWriteCounter staleWrites,
+      ReadBudget readBudget,
       Runnable fenceHandler) {
     WorkerRegistry workers =
         new WorkerRegistry(
@@ -111,7 +113,14 @@ final class Leader {
             this::postReport);
     context =
         new LeaderContext(
-            platform, settings, term, loop.createScope(), workers, staleWrites, fenceHandler);
+            platform,
+            settings,
+            term,
+            loop.createScope(),
+            workers,
+            staleWrites,
+            readBudget,
+            fenceHandler);
     startNanos = context.getNanos();
     lastActiveNanos = startNanos;
     storeCheck = new LeaderStoreCheck(context);

@@ -2,6 +2,7 @@ package dev.weir.runtime.coordinator.attempt;
 
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.collection.ObjectAudit;
+import dev.weir.runtime.collection.ReadBudget;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.coordinator.context.JobContext;
@@ -24,7 +25,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>A loss ends the attempt. The first snapshots of the next one upload the lost tables again, or
  * halt the job.
  *
- * @param readCount is incremented after each successful read, which is the check's progress
+ * @param readCount is the check's progress. It is incremented after each successful read, and while
+ *     the check waits for other checks in the {@link ReadBudget}.
  */
 record SaveCheck(
     JobContext job,
@@ -46,10 +48,13 @@ record SaveCheck(
       return;
     }
     Set<String> verifiedTables = listener.getVerifiedTables();
+    ReadBudget.Account account =
+        job.leader().readBudget().createAccount(readCount::incrementAndGet);
     loop.runBlocking(
         () ->
             retrier.callUntilSuccess(
-                ACTION, () -> findLosses(saved, next, isResumed, isSavepoint, verifiedTables)),
+                ACTION,
+                () -> findLosses(saved, next, isResumed, isSavepoint, verifiedTables, account)),
         losses -> {
           if (losses.isEmpty()) {
             continuation.run();
@@ -67,7 +72,8 @@ record SaveCheck(
       CheckpointManifest next,
       boolean isResumed,
       boolean isSavepoint,
-      Set<String> verifiedTables)
+      Set<String> verifiedTables,
+      ReadBudget.Account account)
       throws IOException {
     Executor executor = job.leader().platform().scheduler().getReadAheadExecutor();
     ObjectAudit audit = new ObjectAudit(new ReadCountingObjectStore(job.objects(), readCount));
@@ -80,7 +86,7 @@ record SaveCheck(
     }
     List<StateHandle> handles = next.streamHandles().toList();
     if (isSavepoint)
-      return audit.findLossesAndDamage(handles, next.output(), verifiedTables, executor);
+      return audit.findLossesAndDamage(handles, next.output(), verifiedTables, account, executor);
     return savedLosses.isEmpty() ? savedLosses : audit.findLosses(handles, next.output(), executor);
   }
 }

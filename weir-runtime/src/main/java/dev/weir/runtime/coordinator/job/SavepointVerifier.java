@@ -69,7 +69,7 @@ final class SavepointVerifier {
   /**
    * Passes the cause for each lost object of {@code checkpoint}, which must be the latest saved one
    * or a savepoint, to {@code lossHandler}. The collector retains the checkpoint until the
-   * handler's future completes. One pass runs at a time, which bounds the heap.
+   * handler's future completes. One pass of a job runs at a time.
    *
    * @param verifiedTables a thread-safe set of the tables to skip; each intact table is added
    */
@@ -111,6 +111,7 @@ final class SavepointVerifier {
             manifest.streamHandles().toList(),
             List.of(),
             verifiedTables,
+            job.leader().readBudget().createAccount(() -> {}),
             scheduler.getReadAheadExecutor());
   }
 
