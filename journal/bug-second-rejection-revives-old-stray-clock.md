@@ -6,8 +6,10 @@
 
 **Cause.** The [earlier fix](bug-old-rejection-refused-after-upgrade.md) took a rejection in the job's previous configuration to mean that the record had been rejected when it was read. That configuration had halted before it saved a checkpoint.
 
-**Fix.** Such a rejection counts only if no partition is past its first record, and a partition without a rejection has the same clock, which is how an added partition gets one.
+**Fix.** Such a rejection is newer than the checkpoint if the previous configuration's restore point has lowered the partition's watermark.
 
-**Cost.** None measured. The checkpoint cannot tell an added partition from two stray first records with the same millisecond in a job that has read nothing else.
+**Failed attempt.** Trusting the rejection only beside another partition with the same clock. An independent test broke it with [an empty partition](bug-empty-partition-revives-old-stray-clock.md) and with [an inherited clock](bug-inherited-clock-rejection-refused.md).
+
+**Cost.** None.
 
 **Test.** `JobPreparerTest.discardsOldStrayClockAtEachResume`.

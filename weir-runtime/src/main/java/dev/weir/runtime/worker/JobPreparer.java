@@ -188,6 +188,7 @@ final class JobPreparer {
         new SavedClocks(
             job.plan(),
             saved,
+            restorePoint,
             new ClockJumpDecisions(
                 origin != null && origin.isInputReplaced()
                     ? Map.of()

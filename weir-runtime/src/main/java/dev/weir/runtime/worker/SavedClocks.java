@@ -19,8 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,15 +35,20 @@ final class SavedClocks {
   private final List<OperatorSnapshot> operators;
   private final boolean hasOnlyFirstRecords;
 
+  /** The sources with which the previous configuration has continued the checkpoint. */
+  private final List<SourceSnapshot> previousSources;
+
   /** The saved first records whose clock values are discarded, as {@code PARTITION:OFFSET}. */
   private final Set<String> discardedRecords = new HashSet<>();
 
   SavedClocks(
       ExecutionPlan plan,
       @Nullable CheckpointManifest saved,
+      @Nullable CheckpointManifest restorePoint,
       ClockJumpDecisions decisions,
       ClockJumpDecisions previousDecisions) {
     this.plan = plan;
+    previousSources = restorePoint == null ? List.of() : restorePoint.sources();
     operators = saved == null ? List.of() : saved.operators();
     List<SourceSnapshot> savedSources =
         saved == null ? List.of() : listSources(saved, previousDecisions);
@@ -83,9 +86,8 @@ final class SavedClocks {
 
   /**
    * An added partition took the lowest clock of the others, so its first record started none. A
-   * clock that leads the lowest of the others by at most a jump is therefore trusted. If no
-   * partition is further on, so is the clock that a partition with a rejected record has taken from
-   * another. A rejection alone shows nothing, because it may be newer than the checkpoint.
+   * clock that leads the lowest of the others by at most a jump is therefore trusted, as is one
+   * whose first record was rejected when it was read.
    */
   private SourceSnapshot inferFirstOffsets(
       SourceSnapshot source, int sourceIndex, ClockJumpDecisions previousDecisions) {
@@ -102,31 +104,34 @@ final class SavedClocks {
             .mapToLong(node -> node.eventTime().maxClockJump().toMillis())
             .findFirst()
             .orElse(Long.MAX_VALUE);
-    Predicate<PartitionState> wasRejected =
-        partition ->
-            !previousDecisions
-                .getRecordDecisions(
-                    PartitionState.formatName(
-                        sourceIndex, source.name(), partition.position().partition()))
-                .getOrDefault(partition.position().startOffset(), true);
-    Set<Long> acceptedClocks =
-        source.partitions().stream()
-            .filter(wasRejected.negate())
-            .map(PartitionState::clock)
-            .collect(Collectors.toSet());
     List<PartitionState> partitions = new ArrayList<>();
     for (PartitionState partition : source.partitions()) {
       boolean isTrusted =
-          lowestClock == EventTime.NO_CLOCK
-              ? wasRejected.test(partition) && acceptedClocks.contains(partition.clock())
-              : partition.clock() <= lowestClock
-                  || Long.compareUnsigned(partition.clock() - lowestClock, maxJumpMillis) <= 0;
+          lowestClock != EventTime.NO_CLOCK
+              && (partition.clock() <= lowestClock
+                  || Long.compareUnsigned(partition.clock() - lowestClock, maxJumpMillis) <= 0);
+      String name =
+          PartitionState.formatName(sourceIndex, source.name(), partition.position().partition());
+      boolean wasRejected =
+          !previousDecisions
+                  .getRecordDecisions(name)
+                  .getOrDefault(partition.position().startOffset(), true)
+              && !wasClockDiscarded(source, partition);
       partitions.add(
-          isAfterFirstOffset(partition) && !isTrusted
+          isAfterFirstOffset(partition) && !isTrusted && !wasRejected
               ? partition.withFirstOffset(partition.position().startOffset())
               : partition);
     }
     return new SourceSnapshot(source.name(), partitions);
+  }
+
+  /** A rejection that is newer than the checkpoint has lowered the partition's watermark. */
+  private boolean wasClockDiscarded(SourceSnapshot source, PartitionState partition) {
+    return previousSources.stream()
+        .filter(previous -> previous.name().equals(source.name()))
+        .flatMap(previous -> previous.partitions().stream())
+        .filter(previous -> previous.position().partition() == partition.position().partition())
+        .anyMatch(previous -> previous.watermark() < partition.watermark());
   }
 
   private static boolean isAfterFirstOffset(PartitionState partition) {

@@ -174,34 +174,66 @@ final class JobPreparerTest {
     assertThat(prepared.sources().getFirst().partitions().getLast().firstOffset()).isNull();
   }
 
-  /** The previous configuration has the rejection, but has saved no checkpoint. */
+  /** The first resume saves no checkpoint. With {@code originalOffset} 0, partition 0 is empty. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 10})
+  @ValueSource(ints = {0, 1, 10})
   void discardsOldStrayClockAtEachResume(int originalOffset) throws IOException {
-    long strayClock = Duration.ofDays(100).toMillis();
-    ((ObjectNode) manifestJson.at("/shape")).remove("clockJumpDecisions");
-    ObjectNode original = (ObjectNode) manifestJson.at("/sources/0/partitions/0");
-    ((ObjectNode) original.put("clock", 9).put("watermark", 9).get("position"))
-        .put("offset", originalOffset);
-    partitionCount = 3;
-    for (int partition = 1; partition < partitionCount; partition++) {
-      long clock = strayClock + (originalOffset == 1 ? partition : 0);
-      ObjectNode stray = original.deepCopy().put("clock", clock).put("watermark", clock);
-      ((ObjectNode) stray.get("position")).put("partition", partition).put("offset", 1);
-      manifestJson.withArray("/sources/0/partitions").add(stray);
-    }
-    ((ObjectNode) manifestJson.at("/operators/0")).put("watermark", 9);
-    saveCheckpoint("data/stray-records", decodeManifest());
+    long clock = originalOffset == 0 ? EventTime.NO_CLOCK : 9;
+    long watermark = originalOffset == 0 ? Long.MIN_VALUE : 9;
+    saveOldPartitions(originalOffset, clock, watermark, Duration.ofDays(100).toMillis(), 3);
     decisions = Map.of("1:0", false);
-    record = record.withConfiguration(storeConfiguration(Map.of()));
+    CheckpointRef restorePoint = prepareJob(Map.of(), null);
+    record =
+        record
+            .withConfiguration(storeConfiguration(Map.of()))
+            .withCheckpoints(record.checkpoints().withRestorePoint(restorePoint));
     decisions = Map.of("1:0", false, "2:0", false);
 
-    CheckpointManifest prepared =
-        CheckpointManifest.FORMAT.readDocument(
-            jobObjects, prepareJob(Map.of(), null).manifestObject());
-    assertThat(prepared.sources().getFirst().partitions())
+    assertThat(listPreparedPartitions())
         .extracting(PartitionState::clock)
-        .containsExactly(9L, 9L, 9L);
+        .containsExactly(clock, clock, clock);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5, 1_000})
+  void trustsOldClockNearThatOfOtherPartitions(long addedClock) throws IOException {
+    saveOldPartitions(10, 9, 5, addedClock, 2);
+
+    assertThat(listPreparedPartitions().getLast().firstOffset()).isNull();
+  }
+
+  @Test
+  void trustsOldClockOfOnlyPartitionWhoseRecordWasRejected() throws IOException {
+    saveOldPartitions(1, 9, 9, 9, 1);
+    decisions = Map.of("0:0", false);
+    record = record.withConfiguration(storeConfiguration(Map.of()));
+
+    assertThat(listPreparedPartitions().getFirst().clock()).isEqualTo(9);
+  }
+
+  /** Partitions after the first have read one record, and have {@code otherClock}. */
+  private void saveOldPartitions(int offset, long clock, long watermark, long otherClock, int count)
+      throws IOException {
+    ((ObjectNode) manifestJson.at("/shape")).remove("clockJumpDecisions");
+    ObjectNode first = (ObjectNode) manifestJson.at("/sources/0/partitions/0");
+    first.put("clock", clock).put("watermark", watermark);
+    ((ObjectNode) first.get("position")).put("offset", offset);
+    partitionCount = count;
+    for (int partition = 1; partition < count; partition++) {
+      ObjectNode other = first.deepCopy().put("clock", otherClock).put("watermark", otherClock);
+      ((ObjectNode) other.get("position")).put("partition", partition).put("offset", 1);
+      manifestJson.withArray("/sources/0/partitions").add(other);
+    }
+    ((ObjectNode) manifestJson.at("/operators/0")).put("watermark", watermark);
+    saveCheckpoint("data/old-partitions", decodeManifest());
+  }
+
+  private List<PartitionState> listPreparedPartitions() throws IOException {
+    return CheckpointManifest.FORMAT
+        .readDocument(jobObjects, prepareJob(Map.of(), null).manifestObject())
+        .sources()
+        .getFirst()
+        .partitions();
   }
 
   private void saveCheckpoint(String name, CheckpointManifest manifest) throws IOException {
