@@ -50,7 +50,11 @@ record AvroTypeCheck(
           "the branch %s of schema id %d is a type of invalid-schema-ids"
               .formatted(branch.getFullName(), schemaId));
     if (!hasTypeName(branch))
-      throw new UnknownSchemaException(schemaId, branch.getFullName(), optionName);
+      throw new UnknownSchemaException(
+          schemaId,
+          branch.getFullName(),
+          optionName,
+          invalidIds.stream().filter(registry::isNotFound).sorted().toList());
   }
 
   private boolean hasTypeName(Schema record) {

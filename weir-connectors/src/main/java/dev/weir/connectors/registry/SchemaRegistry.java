@@ -35,13 +35,21 @@ public final class SchemaRegistry {
   }
 
   private final URI url;
+  private final Duration absenceTime;
   private final PropertyLoader propertyLoader;
   private final Map<Integer, Optional<Schema>> schemasById = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<Void>> lookupsById = new ConcurrentHashMap<>();
   private final Map<Integer, Failure> failuresById = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> firstNotFoundNanosById = new ConcurrentHashMap<>();
   private final Set<Integer> notFoundIds = ConcurrentHashMap.newKeySet();
 
   public SchemaRegistry(URI url, PropertyLoader propertyLoader) {
+    this(url, propertyLoader, Duration.ofMinutes(1));
+  }
+
+  /** An id counts as absent once the registry has answered "not found" for {@code absenceTime}. */
+  SchemaRegistry(URI url, PropertyLoader propertyLoader, Duration absenceTime) {
+    this.absenceTime = absenceTime;
     this.url = url;
     this.propertyLoader = propertyLoader;
   }
@@ -80,10 +88,16 @@ public final class SchemaRegistry {
   }
 
   /**
-   * Returns whether the registry has answered "not found" and has not returned the schema since.
+   * Returns whether the registry has answered "not found" for the absence time, and has not
+   * returned the schema since.
    */
   boolean isNotFound(int id) {
     return notFoundIds.contains(id) && !schemasById.containsKey(id);
+  }
+
+  private void recordNotFound(int id) {
+    long firstNanos = firstNotFoundNanosById.computeIfAbsent(id, _ -> System.nanoTime());
+    if (System.nanoTime() - firstNanos >= absenceTime.toNanos()) notFoundIds.add(id);
   }
 
   private CompletableFuture<Void> startLookup(int id) {
@@ -102,7 +116,7 @@ public final class SchemaRegistry {
       schemasById.put(id, client.fetchAvroSchema(id));
       failuresById.remove(id);
     } catch (IOException | RuntimeException exception) {
-      if (exception instanceof FileNotFoundException) notFoundIds.add(id);
+      if (exception instanceof FileNotFoundException) recordNotFound(id);
       boolean isMessageSafe =
           exception instanceof IOException || exception instanceof ConfigurationException;
       String message =

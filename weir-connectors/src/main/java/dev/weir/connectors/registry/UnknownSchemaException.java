@@ -1,5 +1,7 @@
 package dev.weir.connectors.registry;
 
+import java.util.List;
+
 /**
  * A record can be neither decoded nor rejected until an operator has said whether its schema id is
  * of the job's type. The reader halts the job.
@@ -15,13 +17,21 @@ public final class UnknownSchemaException extends RuntimeException {
             .formatted(schemaId, optionName));
   }
 
-  UnknownSchemaException(int schemaId, String branchName, String optionName) {
+  UnknownSchemaException(
+      int schemaId, String branchName, String optionName, List<Integer> absentIds) {
     super(
         ("the record is the branch %2$s of the union with schema id %1$d, so it may be of another"
                 + " type; resume the job with the id of a schema that has only the record %2$s in the"
                 + " location's option %3$s if that is the job's type, and otherwise in"
-                + " invalid-schema-ids; register that schema if it has no id")
-            .formatted(schemaId, branchName, optionName));
+                + " invalid-schema-ids; register that schema if it has no id%4$s")
+            .formatted(
+                schemaId,
+                branchName,
+                optionName,
+                absentIds.isEmpty()
+                    ? ""
+                    : "; the registry lacks the ids %s of invalid-schema-ids"
+                        .formatted(absentIds)));
   }
 
   private UnknownSchemaException(String message) {

@@ -148,7 +148,8 @@ final class FramingTest {
       RecordDecoder<Row> decoder =
           Framing.createAvroDecoder(
               InputFormat.forRecord(Row.class),
-              new SchemaRegistry(server.getUrl(), () -> Map.of("basic.auth.user.info", "a:b")),
+              new SchemaRegistry(
+                  server.getUrl(), () -> Map.of("basic.auth.user.info", "a:b"), Duration.ZERO),
               parseIds(knownIds),
               parseIds(invalidIds),
               "schema-ids");
@@ -206,7 +207,7 @@ final class FramingTest {
       assertThatThrownBy(() -> registry.getAvroSchema(9))
           .isInstanceOfSatisfying(
               SchemaPendingException.class, pending -> pending.getLookup().join());
-      assertThat(registry.isNotFound(9)).isTrue();
+      assertThat(registry.isNotFound(9)).as("one response does not show an id's absence").isFalse();
 
       assertThat(Polling.waitUntil(registry::findOutage, Optional::isEmpty, Duration.ofSeconds(30)))
           .isEmpty();

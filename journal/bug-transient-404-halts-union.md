@@ -1,0 +1,13 @@
+# Five seconds of "not found" from the registry halted a job that reads a union
+
+**Found by** the independent test of the input fixes. No release had it.
+
+**How it showed.** The halt asked for an id that `invalid-schema-ids` already had.
+
+**Cause.** The [check of branches](bug-invalid-schema-id-rejects-union-branch.md) took one response with status 404 as the absence of an id.
+
+**Fix.** An id is absent only after a minute of such responses, and the halt names the absent ids.
+
+**Cost.** A halt that depends on an absent id comes a minute later. A registry that answers 404 wrongly for longer still halts the job; an unchanged resume continues it.
+
+**Test.** `FramingTest.reportsNoOutageForSchemaThatNoRecordAwaits` and `decidesOnEachBranchOfUnion`.
