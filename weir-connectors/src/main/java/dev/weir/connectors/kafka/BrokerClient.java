@@ -263,7 +263,8 @@ public final class BrokerClient implements AutoCloseable {
     }
     List<Connection> activeConnections = new ArrayList<>();
     for (Connection connection : connectionsByAddress.values()) {
-      if (!connection.unsentRequests.isEmpty()) {
+      // A throttled connection is not reopened yet, so its state is that of an earlier failure.
+      if (!connection.unsentRequests.isEmpty() && getThrottleMillis(connection.node) == 0) {
         activeConnections.add(connection);
       }
     }

@@ -22,6 +22,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,16 +34,19 @@ class ThrottledRequestTest {
   private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
-  /** The broker reads no request from a connection while it throttles it. */
-  @Test
-  void excludesThrottleTimeFromTimeoutOfRequestInFlight(@TempDir Path directory) throws Exception {
-    try (KafkaCluster cluster = KafkaCluster.start(directory, 1);
-        Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()));
-        BrokerClient client =
-            new BrokerClient(
-                KafkaLocation.parseLocation(
-                    "kafka://" + cluster.getBootstrapServers() + "/" + TOPIC),
-                KafkaClientConfig.EMPTY)) {
+  private KafkaCluster cluster;
+  private BrokerClient client;
+  private Node broker;
+
+  @BeforeEach
+  void startBrokerWithQuota(@TempDir Path directory) throws Exception {
+    cluster = KafkaCluster.start(directory, 1);
+    String servers = cluster.getBootstrapServers();
+    client =
+        new BrokerClient(
+            KafkaLocation.parseLocation("kafka://" + servers + "/" + TOPIC),
+            KafkaClientConfig.EMPTY);
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", servers))) {
       // The broker applies metadata records in order, so it has the quota once it has the topic.
       admin
           .alterClientQuotas(
@@ -52,23 +57,44 @@ class ThrottledRequestTest {
           .all()
           .get();
       admin.createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1))).all().get();
-      Node broker = admin.describeCluster().nodes().get().iterator().next();
-      Polling.waitUntil(
-          () -> client.awaitResponse(sendRecord(client, broker, 1)).errorCounts(),
-          errorCounts -> errorCounts.containsKey(Errors.NONE),
-          SETUP_TIMEOUT);
-
-      PendingResponse<ProduceResponse> first = sendRecord(client, broker, 260_000);
-      PendingResponse<ProduceResponse> second = sendRecord(client, broker, 1);
-
-      assertThat(client.awaitResponse(first).throttleTimeMs())
-          .isGreaterThan((int) REQUEST_TIMEOUT.toMillis());
-      assertThat(client.awaitResponse(second).errorCounts()).containsOnlyKeys(Errors.NONE);
+      broker = admin.describeCluster().nodes().get().iterator().next();
     }
+    Polling.waitUntil(
+        () -> client.awaitResponse(sendRecord(1)).errorCounts(),
+        errorCounts -> errorCounts.containsKey(Errors.NONE),
+        SETUP_TIMEOUT);
   }
 
-  private static PendingResponse<ProduceResponse> sendRecord(
-      BrokerClient client, Node broker, int valueBytes) {
+  @AfterEach
+  void stopBroker() {
+    client.close();
+    cluster.close();
+  }
+
+  /** The broker reads no request from a connection while it throttles it. */
+  @Test
+  void excludesThrottleTimeFromTimeoutOfRequestInFlight() throws Exception {
+    PendingResponse<ProduceResponse> first = sendRecord(260_000);
+    PendingResponse<ProduceResponse> second = sendRecord(1);
+
+    assertThat(client.awaitResponse(first).throttleTimeMs())
+        .isGreaterThan((int) REQUEST_TIMEOUT.toMillis());
+    assertThat(client.awaitResponse(second).errorCounts()).containsOnlyKeys(Errors.NONE);
+  }
+
+  @Test
+  void keepsRequestUntilThrottledConnectionCanBeReopened() throws Exception {
+    assertThat(client.awaitResponse(sendRecord(900_000)).throttleTimeMs()).isGreaterThan(60_000);
+    cluster.getBroker(0).kill();
+    client.waitForMillis(500);
+
+    PendingResponse<ProduceResponse> pending = sendRecord(1);
+    client.waitForMillis(500);
+
+    assertThat(pending.isDone()).isFalse();
+  }
+
+  private PendingResponse<ProduceResponse> sendRecord(int valueBytes) {
     MemoryRecords records =
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[valueBytes]));
     ProduceRequestData request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(60_000);
