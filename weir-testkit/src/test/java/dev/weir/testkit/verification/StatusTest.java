@@ -176,7 +176,8 @@ final class StatusTest {
           run.cluster.restartNode(run.getLeaderName(), DOWNTIME);
           run.sleepFor(Duration.ofSeconds(30));
           assertThat(run.getStatus().lagMillis()).isBetween(58_000L, 62_000L);
-          assertThat(run.getStatus().message()).contains("open transaction", "partition 0");
+          assertThat(run.getStatus().message())
+              .contains("backlog", "open transaction", "partition 0");
 
           endSupplier = () -> new EndOffset(0, 10, 0);
           run.sleepFor(Duration.ofSeconds(2));

@@ -161,7 +161,9 @@ final class KafkaTableReader<T> implements SourceReader<T> {
 
   @Override
   public List<EndOffset> listEndOffsets() {
-    return reader.listEndOffsets();
+    return reader.listEndOffsets().stream()
+        .filter(end -> !(isBounded && getEntry(partitions, end.partition()).isLoaded))
+        .toList();
   }
 
   @Override

@@ -20,7 +20,7 @@ final class TablePartition {
   boolean hasReachedEnd;
 
   /** Whether the reader has reported that. No reread may follow. */
-  boolean isLoaded;
+  volatile boolean isLoaded;
 
   /** The lowest end that was observed since the last reread. A truncation may lower it. */
   long loadEndOffset;

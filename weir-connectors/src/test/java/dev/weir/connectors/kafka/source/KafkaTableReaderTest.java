@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.JobArguments;
 import dev.weir.api.TableChange;
+import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.MessageFormat;
@@ -98,6 +99,21 @@ final class KafkaTableReaderTest {
       assertThatThrownBy(() -> reader.readRecords(0, 1, collector))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("the table is read again");
+    }
+  }
+
+  @Test
+  void listsNoEndOfFinishedPartition() throws Exception {
+    try (SourceReader<String> reader =
+        new KafkaTableReader<>(
+            new ScriptedLog(),
+            List.of(TablePosition.createStart(START, true)),
+            true,
+            notifications::release)) {
+      assertThat(reader.listEndOffsets()).hasSize(1);
+      readUntil(reader, () -> reader.getPosition(0).isFinished());
+
+      assertThat(reader.listEndOffsets()).isEmpty();
     }
   }
 
@@ -280,6 +296,11 @@ final class KafkaTableReaderTest {
     @Override
     public PartitionPosition getPosition(int partition) {
       return new PartitionPosition(partition, offset, false, "log");
+    }
+
+    @Override
+    public List<EndOffset> listEndOffsets() {
+      return List.of(new EndOffset(0, records.lastKey() + 1, 0));
     }
 
     @Override

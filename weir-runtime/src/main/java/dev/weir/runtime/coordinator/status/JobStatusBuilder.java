@@ -173,13 +173,12 @@ public record JobStatusBuilder(
     if (lagMillis
         <= 2 * job.getConfiguration().settings().checkpointIntervalMillis() + SLOW_PHASE_MILLIS)
       return Optional.empty();
-    Optional<String> transaction = findOpenTransaction(current);
-    if (transaction.isPresent()) return transaction;
     return Optional.of(
         (monitor.hasBacklog()
                 ? "Output lags, because the input has a backlog."
                 : "Output lags, because no recent checkpoint is published.")
-            + monitor.findBottleneck().map(" "::concat).orElse(""));
+            + monitor.findBottleneck().map(" "::concat).orElse("")
+            + findOpenTransaction(current).map(" "::concat).orElse(""));
   }
 
   private static Optional<String> findOpenTransaction(AttemptController current) {
@@ -191,7 +190,7 @@ public record JobStatusBuilder(
                     .filter(end -> end.awaitsTransaction() && end.ageMillis() > SLOW_PHASE_MILLIS)
                     .map(
                         end ->
-                            "Output lags, because an open transaction holds partition %d of the source %s back at offset %d. Its producer must commit or abort it."
+                            "An open transaction holds partition %d of the source %s back at offset %d. Its producer must commit or abort it."
                                 .formatted(end.partition(), source.getKey(), end.offset())))
         .findFirst();
   }
