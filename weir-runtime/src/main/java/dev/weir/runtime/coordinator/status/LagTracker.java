@@ -127,12 +127,16 @@ final class LagTracker {
    */
   void recordPublished(CheckpointRef published, List<SourceSnapshot> sources) {
     skewsByFirstCheckpoint.headMap(findSkew(published.checkpoint()).getKey(), false).clear();
+    Map<String, Long> previousOffsets = new HashMap<>(publishedOffsets);
     publishedOffsets.clear();
     for (SourceSnapshot source : sources) {
       for (PartitionPosition position : source.listPositions()) {
         if (position.isFinished()) continue;
         String name = formatName(source.name(), position.partition());
         publishedOffsets.put(name, position.offset());
+        // Only another location of the source has a lower offset, and it may report no ends.
+        if (position.offset() < previousOffsets.getOrDefault(name, Long.MIN_VALUE))
+          timelines.remove(name);
         timelines
             .computeIfAbsent(
                 name,

@@ -21,18 +21,19 @@ final class OffsetTimeline {
   }
 
   /**
-   * Ignores a point that precedes the last one in offset, or has a higher offset at an earlier
-   * time. An earlier time for the last offset replaces the later ones, because a reader that finds
-   * its connection dead withdraws them.
+   * Ignores a point with another offset at an earlier time than the last one. An earlier time for
+   * the last offset replaces the later ones, because a reader that finds its connection dead
+   * withdraws them. A lower offset at a later time limits all points, because the records from it
+   * on do not exist, as after a source has got another location.
    */
   void addPoint(Point point) {
     while (!points.isEmpty()
         && point.offset() == points.getLast().offset()
         && point.millis() < points.getLast().millis()
         && canReplaceLast(point)) points.removeLast();
-    if (!points.isEmpty()
-        && (point.millis() < points.getLast().millis()
-            || point.offset() < points.getLast().offset())) return;
+    if (!points.isEmpty() && point.millis() < getLastMillis()) return;
+    if (!points.isEmpty() && point.offset() < points.getLast().offset())
+      points.replaceAll(old -> new Point(old.millis(), Math.min(old.offset(), point.offset())));
     points.add(point);
     reducePoints(points, MAX_POINT_COUNT);
   }

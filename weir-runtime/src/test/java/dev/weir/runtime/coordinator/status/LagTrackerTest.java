@@ -13,6 +13,7 @@ import dev.weir.runtime.protocol.AttemptMetrics.InputSample;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
@@ -79,6 +80,55 @@ class LagTrackerTest {
               (long) (step - appendStep) * STEP_MILLIS,
               within((long) CHECKPOINT_STEPS * STEP_MILLIS));
     }
+  }
+
+  /** The first location has an unread backlog, and both locations start at offset 0. */
+  @Example
+  void forgetsRecordsBeyondALowerEnd() {
+    LagTracker tracker = new LagTracker(() -> nowMillis, 1);
+    publishOffset(tracker, 0, 0);
+    reportEnd(tracker, 1000, 100);
+    reportEnd(tracker, 60_000, 1);
+
+    assertThat(publishOffset(tracker, 61_000, 0)).as("lag of an unread record").isPositive();
+    reportEnd(tracker, 62_000, 1);
+    assertThat(publishOffset(tracker, 62_000, 1)).isZero();
+    reportEnd(tracker, 63_000, 10);
+    assertThat(publishOffset(tracker, 70_000, 1)).isEqualTo(8000);
+  }
+
+  @Example
+  void keepsTheAgeOfRecordsBelowALowerEnd() {
+    LagTracker tracker = new LagTracker(() -> nowMillis, 1);
+    publishOffset(tracker, 0, 0);
+    reportEnd(tracker, 1000, 100);
+    reportEnd(tracker, 60_000, 90);
+
+    assertThat(publishOffset(tracker, 61_000, 50)).isBetween(60_000L, 61_000L);
+  }
+
+  @Example
+  void forgetsTheOffsetsOfARelocatedSourceThatReportsNoEnds() {
+    LagTracker tracker = new LagTracker(() -> nowMillis, 1);
+    publishOffset(tracker, 0, 100);
+
+    assertThat(publishOffset(tracker, 60_000, 1)).isZero();
+  }
+
+  /** Returns the lag after the publication of a checkpoint with {@code triggerMillis}. */
+  private long publishOffset(LagTracker tracker, long triggerMillis, long offset) {
+    nowMillis = triggerMillis;
+    CheckpointRef published = new CheckpointRef(triggerMillis, null, "", triggerMillis);
+    tracker.recordPublished(published, createSources(offset));
+    return tracker.computeLagMillis(published);
+  }
+
+  private void reportEnd(LagTracker tracker, long millis, long offset) {
+    nowMillis = millis;
+    tracker.recordSamples(
+        List.of(
+            new InputSample(
+                "worker", millis, Map.of("input", List.of(new EndOffset(0, offset, 0))))));
   }
 
   private static long[] generateEndOffsets(Random random) {
