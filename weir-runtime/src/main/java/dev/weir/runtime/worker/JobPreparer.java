@@ -35,8 +35,6 @@ import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -421,10 +419,9 @@ final class JobPreparer {
     // A table's saved rows belong to its saved positions.
     boolean isInputReplaced =
         !node.isTable() && command.origin() != null && command.origin().isInputReplaced();
-    boolean isRelocatable =
-        command.origin() == null
-            && !node.isTable()
-            && !node.name().equals(job.plan().listSources().getFirst().name())
+    boolean isUnread =
+        !node.isTable()
+            && !isInputReplaced
             && savedSource.map(SourceSnapshot::hasReadNothing).orElse(true);
     List<PartitionState> partitions =
         new ArrayList<>(
@@ -432,37 +429,25 @@ final class JobPreparer {
                 .filter(_ -> !isInputReplaced)
                 .map(SourceSnapshot::partitions)
                 .orElse(List.of()));
-    List<PartitionPosition> knownPositions =
-        new ArrayList<>(partitions.stream().map(PartitionState::position).toList());
-    List<PartitionPosition> restorePositions =
-        findSource(restorePoint, node).map(SourceSnapshot::listPositions).orElse(List.of());
-    // A version after the checkpoint may have removed the source, or changed its location.
-    boolean isSuperseded =
-        isRelocatable && Collections.indexOfSubList(restorePositions, knownPositions) != 0;
-    // A start position may depend on the time of its discovery.
-    if (!isInputReplaced && !node.isTable() && !isSuperseded) {
-      startManifests.stream()
-          .flatMap(manifest -> findSource(manifest, node).stream())
-          .max(Comparator.comparingInt(source -> source.partitions().size()))
-          .stream()
-          .flatMap(source -> source.listPositions().stream())
-          .skip(partitions.size())
-          .forEach(knownPositions::add);
-    }
+    List<PartitionPosition> savedPositions =
+        partitions.stream().map(PartitionState::position).toList();
+    List<List<PartitionPosition>> startPositions =
+        isInputReplaced || node.isTable()
+            ? List.of()
+            : startManifests.stream()
+                .flatMap(manifest -> findSource(manifest, node).stream())
+                .map(SourceSnapshot::listPositions)
+                .toList();
     List<PartitionPosition> positions;
     try {
-      positions = TableUpgrade.discoverPartitions(node, knownPositions);
-    } catch (JobHaltedException | ConfigurationException refusal) {
-      // At the same location, the refusal may mean that unread records are lost.
-      // If isSuperseded, any location but the previous version's may be the checkpoint's.
-      boolean isRelocated =
-          isSuperseded
-              ? !restorePositions.isEmpty() && !hasNewLocation(node)
-              : isRelocatable && hasNewLocation(node);
-      if (!isRelocated) throw refusal;
-      partitions.clear();
       positions =
-          TableUpgrade.discoverPartitions(node, isSuperseded ? restorePositions : List.of());
+          TableUpgrade.discoverPartitions(node, extendPositions(savedPositions, startPositions));
+    } catch (JobHaltedException | ConfigurationException refusal) {
+      if (!isUnread) throw refusal;
+      positions =
+          discoverRelocated(node, listAlternatives(node, savedPositions, startPositions))
+              .orElseThrow(() -> refusal);
+      partitions.clear();
     }
     if (positions.isEmpty())
       throw new ConfigurationException(
@@ -482,6 +467,66 @@ final class JobPreparer {
       partitions.add(added);
     }
     return new SourceSnapshot(node.name(), partitions, node.isTable());
+  }
+
+  /**
+   * Adds the partitions that restore points have added to the same input, because a start position
+   * may depend on the time of its discovery. A list that does not begin with {@code positions}
+   * belongs to another location. Empty {@code positions} continue as the latest list.
+   */
+  private static List<PartitionPosition> extendPositions(
+      List<PartitionPosition> positions, List<List<PartitionPosition>> startPositions) {
+    List<PartitionPosition> longest = positions;
+    for (List<PartitionPosition> candidate : startPositions) {
+      if (startsWith(candidate, longest)) longest = candidate;
+    }
+    return longest;
+  }
+
+  private static boolean startsWith(
+      List<PartitionPosition> positions, List<PartitionPosition> prefix) {
+    return positions.size() >= prefix.size() && positions.subList(0, prefix.size()).equals(prefix);
+  }
+
+  /**
+   * Returns the positions to offer an unread source that has refused {@code savedPositions}. At the
+   * checkpoint's location there are none, because the refusal may mean that unread records are
+   * lost.
+   */
+  private List<List<PartitionPosition>> listAlternatives(
+      SourceNode<?> node,
+      List<PartitionPosition> savedPositions,
+      List<List<PartitionPosition>> startPositions)
+      throws IOException {
+    // The store does not say which version ran last, so each accepted location may continue.
+    if (command.origin() != null)
+      return startPositions.stream()
+          .map(positions -> extendPositions(positions, startPositions))
+          .distinct()
+          .filter(positions -> !positions.equals(extendPositions(savedPositions, startPositions)))
+          .toList();
+    if (node.name().equals(job.plan().listSources().getFirst().name())) return List.of();
+    List<PartitionPosition> restorePositions =
+        startPositions.stream().findFirst().orElse(List.of());
+    if (startsWith(restorePositions, savedPositions))
+      return hasNewLocation(node) ? List.of(List.of()) : List.of();
+    // A version after the checkpoint has removed or relocated the source, so any location but that
+    // version's may be the checkpoint's.
+    return hasNewLocation(node) ? List.of() : startPositions;
+  }
+
+  /** Returns the partitions for the first of {@code alternatives} that the source accepts. */
+  private Optional<List<PartitionPosition>> discoverRelocated(
+      SourceNode<?> node, List<List<PartitionPosition>> alternatives) throws IOException {
+    for (List<PartitionPosition> positions : alternatives) {
+      try {
+        return Optional.of(node.source().discoverPartitions(positions));
+      } catch (JobHaltedException | ConfigurationException refusal) {
+        // A continuation reports the refusal of the checkpoint's positions.
+        if (command.origin() == null) throw refusal;
+      }
+    }
+    return Optional.empty();
   }
 
   private boolean hasNewLocation(SourceNode<?> node) throws IOException {

@@ -523,6 +523,35 @@ final class JobVersionTest {
         });
   }
 
+  /** The restore point has two partitions at "other", and the checkpoint has one at "right". */
+  @ParameterizedTest
+  @ValueSource(strings = {"right", "other"})
+  void continuesAStoredCheckpointAtEitherLocationOfAnUnreadSource(String location) {
+    runScript(
+        () -> {
+          otherSource.addPartition(List.of(), 1, 1);
+          invalidSource.addPartition(List.of(), 1, 1);
+          invalidSource.addPartition(List.of(), 1, 1);
+          submitJob(addSourceVersion("right", "right", otherSource));
+          long savepoint = stopJob();
+          addPartition(source);
+          submitJob(addHaltingVersion("other", invalidSource));
+          assertHalted("Wrong version");
+          String jobId = client.findJobStatus(JOB_NAME).orElseThrow().id();
+          SavepointOrigin origin = new SavepointOrigin(jobId, savepoint, false, true);
+          sink = otherSink;
+
+          int recreated = addSourceVersion(location, "recreated", otherSource);
+          assertThatThrownBy(() -> submitJob("successor", recreated, Map.of(), origin))
+              .hasMessageContaining("The input is not recreated");
+          SimulatedSource<Long> input = location.equals("right") ? otherSource : invalidSource;
+          submitJob("successor", addSourceVersion(location, location, input), Map.of(), origin);
+          addPartition(input);
+          assertTotals("totals", 2);
+          assertTotals("added", 1);
+        });
+  }
+
   @Test
   void refusesAnotherKindOfStreamWhileOutputIsUnpublished() {
     int appends = addSumVersion("total", Codecs.LONG);
