@@ -8,6 +8,6 @@
 
 **Fix.** Lower offsets override a timeline. A later, lower end limits all of its points, which also corrects a stored timeline, and a lower published offset discards it. A comparison of start offsets would not do: both locations may start at 0.
 
-**Cost.** Until the job has published the records that the new location had at the change, they may count from the time of the old location's records.
+**Cost.** Until the job has published the records that the new location had at the change, they may count from the time of the old location's records. A source that reports no ends, in place of a Kafka topic with unread records, reads too high a lag until it ends or passes that topic's end.
 
 **Tests.** `LagTrackerTest.forgetsRecordsBeyondALowerEnd` and `forgetsTheOffsetsOfARelocatedSourceThatReportsNoEnds`.
