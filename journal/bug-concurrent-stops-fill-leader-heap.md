@@ -13,8 +13,10 @@
 
 Roots and listings are outside the budget. They take memory for each table, as in the collector, and not for its content.
 
+**The same mistake**, found by reading: each `GET` of a jar, which a command sends when it keeps the job's jar, held up to a fifth of the heap. A coordinator now sends or receives one jar at a time, so a slow transfer delays the others.
+
 **Considered.** With a plain semaphore, one check whose reads hang can hold all bytes.
 
 **Cost.** Simultaneous checks share the bytes, so each takes longer on a slow store, and so can the pause of a stop or upgrade. In a heap below 256 MiB, a single check reads less than 32 MiB ahead.
 
-**Tests.** `ReadBudgetTest`. The finder's script passes, with a peak of 34 MB in flight at its proxy.
+**Tests.** `ReadBudgetTest` and `JarDownloadTest`. The finder's script passes, with a peak of 34 MB in flight at its proxy.

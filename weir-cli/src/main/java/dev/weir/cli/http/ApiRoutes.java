@@ -267,10 +267,11 @@ public final class ApiRoutes {
             .formatted(Math.ceilDiv(byteCount, 1 << 20), maxByteCount >> 20));
   }
 
-  private void sendJar(Context context) throws IOException {
+  /** Writes the response before it releases the lock of {@link #storeJar}, to bound the heap. */
+  private synchronized void sendJar(Context context) throws IOException {
     try {
       byte[] content = ContentObjects.readContent(objects, getJarObjectName(context));
-      context.contentType("application/java-archive").result(content);
+      context.contentType("application/java-archive").outputStream().write(content);
     } catch (ObjectNotFoundException exception) {
       throw new CommandException(ExitCode.NOT_FOUND, String.valueOf(exception.getMessage()));
     }
