@@ -1,6 +1,7 @@
 package dev.weir.cli.client;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.cli.console.CommandException;
 import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.job.JobJar;
 import dev.weir.cli.job.JobOptions;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Parameters;
 /** The commands that start a job on a cluster. */
 public final class SubmitCommands {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final int MAX_CONFLICT_COUNT = 5;
 
   private SubmitCommands() {}
 
@@ -47,6 +49,9 @@ public final class SubmitCommands {
     String job = "";
 
     @Mixin final JobOptions options = new JobOptions();
+
+    /** How often another request has changed the job after this command had read it. */
+    int conflictCount;
 
     @Option(names = "--wait", description = "Wait until the job ends; exit with 0 if it finished.")
     private boolean shouldWait;
@@ -63,7 +68,7 @@ public final class SubmitCommands {
       JobSubmission submission = createSubmission(client, jar);
       options.checkFlagsUnambiguous();
       jar.ifPresent(client::uploadJar);
-      String verb = sendSubmission(client, submission);
+      String verb = sendUntilNoConflict(client, submission, jar);
       String name = submission.name();
       if (!shouldWait) {
 
@@ -72,6 +77,19 @@ public final class SubmitCommands {
       JobStatus status =
           JobWatcher.waitUntilEnded(() -> client.getJob(name), POLL_INTERVAL, System.err);
       return new Result(status, JobWatcher.checkFinished(status, "since the leader started"));
+    }
+
+    /** After a conflict, applies the command's flags to the job's new submission. */
+    private String sendUntilNoConflict(
+        ApiClient client, JobSubmission submission, Optional<JobJar> jar) throws IOException {
+      try {
+        return sendSubmission(client, submission);
+      } catch (CommandException exception) {
+        if (!JobSubmission.CONFLICT_MESSAGE.equals(exception.getMessage())) throw exception;
+        conflictCount++;
+        if (conflictCount == MAX_CONFLICT_COUNT) throw exception;
+        return sendUntilNoConflict(client, createSubmission(client, jar), jar);
+      }
     }
   }
 
@@ -192,7 +210,8 @@ public final class SubmitCommands {
       if (isUpgrade) {
         Map<String, String> flags = new TreeMap<>(definition.flags());
         for (String flag : removedFlags) {
-          if (flags.remove(flag) == null) {
+          // Before a conflict, an attempt without a reply may have removed the flag.
+          if (flags.remove(flag) == null && conflictCount == 0) {
             throw new ConfigurationException(
                 "Invalid --unset=%s: the job's flags are %s".formatted(flag, flags.keySet()));
           }
@@ -208,8 +227,15 @@ public final class SubmitCommands {
                 flags,
                 Path.of(definition.workingDirectory()));
       }
+      JobSubmission.Stored stored = previous.stored();
       return new JobSubmission(
-          job, definition, options.overrideSettings(previous.settings()), isUpgrade, null);
+          job,
+          definition,
+          options.overrideSettings(previous.settings()),
+          isUpgrade,
+          null,
+          stored == null ? null : stored.digest(),
+          null);
     }
 
     /** The job resolves all paths against one directory, which the kept flags fix. */

@@ -12,6 +12,7 @@ import dev.weir.cli.job.JobJar;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.security.ClusterCredentials;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations of the HTTP API. Each blocks until it is complete, across failovers, and throws
@@ -71,29 +73,55 @@ public final class ApiClient implements AutoCloseable {
   }
 
   public void submitJob(JobSubmission submission) {
-    // A stored submission has no origin, so it shows the effect only if the job is new.
-    boolean isNewFork = submission.origin() != null && findSubmission(submission.name()).isEmpty();
-    postSubmission("/jobs", submission, () -> isNewFork && isRecorded(submission));
+    // The stored submission shows the effect only if the job is new.
+    boolean isNewJob = findResource(() -> getJob(submission.name())).isEmpty();
+    postSubmission(
+        "/jobs",
+        submission,
+        () ->
+            isNewJob
+                && findRecorded(submission)
+                    .filter(recorded -> hasOrigin(recorded, submission.origin()))
+                    .isPresent());
+  }
+
+  private boolean hasOrigin(JobSubmission recorded, @Nullable SavepointOrigin requested) {
+    JobSubmission.Stored stored = recorded.stored();
+    SavepointOrigin origin = stored == null ? null : stored.origin();
+    if (origin == null || requested == null) return origin == null && requested == null;
+    String parentId =
+        findResource(() -> getJob(requested.jobName()))
+            .map(JobStatus::id)
+            .orElse(requested.jobName());
+    return origin.jobName().equals(parentId)
+        && origin.checkpoint() == requested.checkpoint()
+        && origin.isInputReplaced() == requested.isInputReplaced();
   }
 
   public void upgradeJob(JobSubmission submission) {
     postSubmission(
-        getJobPath(submission.name()) + "/upgrade", submission, () -> isRecorded(submission));
+        getJobPath(submission.name()) + "/upgrade",
+        submission,
+        () -> findRecorded(submission).isPresent());
   }
 
-  private boolean isRecorded(JobSubmission submission) {
+  /** Returns the job's submission, if it has the definition and settings of {@code submission}. */
+  private Optional<JobSubmission> findRecorded(JobSubmission submission) {
     return findSubmission(submission.name())
         .filter(recorded -> recorded.settings().equals(submission.settings()))
         .filter(
             recorded ->
                 Arrays.equals(
-                    encodeJson(recorded.definition()), encodeJson(submission.definition())))
-        .isPresent();
+                    encodeJson(recorded.definition()), encodeJson(submission.definition())));
   }
 
   private Optional<JobSubmission> findSubmission(String jobName) {
+    return findResource(() -> getSubmission(jobName));
+  }
+
+  private static <T> Optional<T> findResource(Supplier<T> request) {
     try {
-      return Optional.of(getSubmission(jobName));
+      return Optional.of(request.get());
     } catch (CommandException exception) {
       if (exception.getExitCode() != ExitCode.NOT_FOUND) throw exception;
       return Optional.empty();

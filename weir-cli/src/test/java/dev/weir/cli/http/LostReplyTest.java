@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.security.ClusterCredentials;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -31,27 +33,30 @@ final class LostReplyTest {
   private static final JobSubmission PREVIOUS = createSubmission(1, null);
   private static final JobSubmission REQUESTED = createSubmission(2, null);
 
+  private static final SavepointOrigin ORIGIN = new SavepointOrigin("parent", 7, false, false);
+
   @TempDir private Path directory;
 
   private final AtomicBoolean losesReply = new AtomicBoolean(true);
   private volatile JobSubmission recorded;
 
   @ParameterizedTest
-  @ValueSource(strings = {"fork", "upgrade", "rescale"})
+  @ValueSource(strings = {"submit", "fork", "upgrade", "rescale"})
   void succeedsIfTheFirstAttemptTookEffect(String operation) {
-    recorded = operation.equals("fork") ? null : PREVIOUS;
-    assertThatCode(() -> sendRequest(operation, REQUESTED)).doesNotThrowAnyException();
+    recorded = List.of("submit", "fork").contains(operation) ? null : PREVIOUS;
+    JobSubmission result = operation.equals("fork") ? createStoredFork(ORIGIN) : REQUESTED;
+    assertThatCode(() -> sendRequest(operation, result)).doesNotThrowAnyException();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"fork", "upgrade", "rescale"})
+  @ValueSource(strings = {"submit", "fork", "upgrade", "rescale"})
   void reportsRefusalIfTheFirstAttemptHadNoEffect(String operation) {
-    recorded = operation.equals("fork") ? null : PREVIOUS;
+    recorded = List.of("submit", "fork").contains(operation) ? null : PREVIOUS;
     assertThatThrownBy(() -> sendRequest(operation, recorded)).hasMessage("Refused");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"fork", "upgrade", "rescale"})
+  @ValueSource(strings = {"submit", "fork", "upgrade", "rescale"})
   void reportsRefusalOfTheFirstAttempt(String operation) {
     recorded = REQUESTED;
     losesReply.set(false);
@@ -60,8 +65,37 @@ final class LostReplyTest {
 
   @Test
   void reportsRefusalOfAForkWhoseNameWasInUse() {
-    recorded = REQUESTED;
-    assertThatThrownBy(() -> sendRequest("fork", REQUESTED)).hasMessage("Refused");
+    recorded = createStoredFork(ORIGIN);
+    assertThatThrownBy(() -> sendRequest("fork", recorded)).hasMessage("Refused");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fork, , 7, false",
+    "fork, other, 7, false",
+    "fork, parent, 8, false",
+    "fork, parent, 7, true",
+    "submit, parent, 7, false"
+  })
+  void reportsRefusalIfTheJobHasAnotherOrigin(
+      String operation, String parentId, long checkpoint, boolean isInputReplaced) {
+    JobSubmission result =
+        createStoredFork(
+            parentId == null
+                ? null
+                : new SavepointOrigin(parentId, checkpoint, isInputReplaced, false));
+    assertThatThrownBy(() -> sendRequest(operation, result)).hasMessage("Refused");
+  }
+
+  private static JobSubmission createStoredFork(SavepointOrigin origin) {
+    return new JobSubmission(
+        "job",
+        REQUESTED.definition(),
+        REQUESTED.settings(),
+        false,
+        null,
+        null,
+        new JobSubmission.Stored("digest", origin));
   }
 
   private static JobSubmission createSubmission(int version, SavepointOrigin origin) {
@@ -86,8 +120,8 @@ final class LostReplyTest {
     try (ApiClient client =
         new ApiClient(() -> urls, directory.resolve("credentials"), Duration.ofMinutes(1))) {
       switch (operation) {
-        case "fork" ->
-            client.submitJob(createSubmission(2, new SavepointOrigin("parent", 7, false, false)));
+        case "submit" -> client.submitJob(REQUESTED);
+        case "fork" -> client.submitJob(createSubmission(2, ORIGIN));
         case "upgrade" -> client.upgradeJob(REQUESTED);
         default -> client.rescaleJob("job", 2);
       }
@@ -99,11 +133,14 @@ final class LostReplyTest {
   private void handleRequest(HttpExchange exchange, JobSubmission result) throws IOException {
     try (exchange) {
       exchange.getRequestBody().readAllBytes();
-      if (exchange.getRequestURI().getPath().endsWith("/leader")) {
+      String path = exchange.getRequestURI().getPath();
+      if (path.endsWith("/leader")) {
         sendReply(exchange, 200, new ApiMessages.Leadership(true, false, 1, ""));
       } else if (exchange.getRequestMethod().equals("GET")) {
-        if (recorded == null) sendReply(exchange, 404, new ApiMessages.Failure("No job"));
-        else sendReply(exchange, 200, recorded);
+        if (recorded == null || path.endsWith("/parent"))
+          sendReply(exchange, 404, new ApiMessages.Failure("No job"));
+        else if (path.endsWith("/submission")) sendReply(exchange, 200, recorded);
+        else sendReply(exchange, 200, JobStatus.createUnloaded("job", ""));
       } else if (losesReply.getAndSet(false)) {
         recorded = result;
       } else {

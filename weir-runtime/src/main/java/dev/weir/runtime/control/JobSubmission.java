@@ -1,5 +1,6 @@
 package dev.weir.runtime.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weir.api.ConfigurationException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +11,41 @@ import org.jspecify.annotations.Nullable;
  * @param isUpgrade whether parameters may differ from the saved ones; they may only if the job was
  *     stopped with a savepoint
  * @param origin the savepoint whose state a new job starts with, or null
+ * @param baseDigest the {@link Stored#digest} of the submission from which this one is derived, or
+ *     null if this one replaces any submission
+ * @param stored set only in the leader's response; ignored in a request
  */
 public record JobSubmission(
     String name,
     JobDefinition definition,
     JobSettings settings,
     boolean isUpgrade,
-    @Nullable SavepointOrigin origin) {
+    @Nullable SavepointOrigin origin,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String baseDigest,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Stored stored) {
+  /** The refusal of a submission whose {@code baseDigest} is outdated. */
+  public static final String CONFLICT_MESSAGE =
+      "Another request has changed the job since its submission was read; repeat the change";
+
   private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}");
+
+  /**
+   * What the job's record adds to its submission.
+   *
+   * @param digest identifies the definition and the settings
+   * @param origin the checkpoint from which the job has started, with a job id as its {@code
+   *     jobName}
+   */
+  public record Stored(String digest, @Nullable SavepointOrigin origin) {}
+
+  public JobSubmission(
+      String name,
+      JobDefinition definition,
+      JobSettings settings,
+      boolean isUpgrade,
+      @Nullable SavepointOrigin origin) {
+    this(name, definition, settings, isUpgrade, origin, null, null);
+  }
 
   public JobSubmission {
     if (!NAME_PATTERN.matcher(name).matches()) {

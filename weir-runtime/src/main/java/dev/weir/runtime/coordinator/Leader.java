@@ -419,17 +419,18 @@ final class Leader {
 
   private CompletableFuture<Void> startSubmission(PendingSubmission submission) {
     SavepointOrigin requested = submission.getSubmission().origin();
-    if (requested == null) return submitJob(submission, null);
+    String name = submission.getSubmission().name();
+    if (requested == null || hasStartedFrom(name, requested)) return submitJob(submission, null);
     if (jobsByName.containsKey(requested.jobName())) {
       JobOperations job = findJob(requested.jobName());
       Command.Origin origin =
           new Command.Origin(
               job.controller().getContext().getRecord().id(),
-              List.of(job.findSavepoint(requested.checkpoint())),
+              List.of(job.findSavepointForFork(requested.checkpoint(), name)),
               requested.isInputReplaced(),
               /* continuesOutput= */ false,
               /* isShared= */ true);
-      return claimJob(submission.getSubmission().name())
+      return claimJob(name)
           .thenCompose(fork -> shares.submitFork(job.controller(), fork, submission, origin));
     }
     CompletableFuture<Command.Origin> storedOrigin = new CompletableFuture<>();
@@ -443,6 +444,16 @@ final class Leader {
             storedOrigin::complete,
             storedOrigin::completeExceptionally);
     return storedOrigin.thenCompose(origin -> submitJob(submission, checkOutputEnded(origin)));
+  }
+
+  /** Reads only the job's record, because the savepoint may have been deleted since. */
+  private boolean hasStartedFrom(String jobName, SavepointOrigin requested) {
+    JobController job = jobsByName.get(jobName);
+    JobController parent = jobsByName.get(requested.jobName());
+    String parentId = parent == null ? requested.jobName() : parent.getContext().getRecord().id();
+    return job != null
+        && new JobRecord.Origin(parentId, requested.checkpoint(), requested.isInputReplaced())
+            .equals(job.getContext().getRecord().origin());
   }
 
   /** The check of an old output settles its transactions, which would fence a running job. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.protocol.MessageCodec;
@@ -17,7 +18,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cancel or a stop that overtakes a pending request leaves the job as both answers say. */
+/**
+ * A cancel, stop or rescale that overtakes a pending request leaves the job as both answers say.
+ */
 final class PendingRequestTest {
   private static final String JOB_NAME = CopyingCluster.JOB_NAME;
   private static final JobSubmission SUBMISSION = CopyingCluster.createSubmission(3, Map.of());
@@ -109,6 +112,45 @@ final class PendingRequestTest {
 
           assertThat(run.getStatus().state()).isEqualTo(JobState.STOPPED);
           assertThat(submission.exceptionNow()).hasMessageContaining("Stopped");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesChangeThatWouldRevertRescale(boolean isResume) {
+    run.runScript(
+        () -> {
+          startJob();
+          ClusterControl leader = run.getLeader();
+          JobSubmission previous =
+              run.client
+                  .sendRequest(control -> control.getSubmission(JOB_NAME), OUTAGE)
+                  .orElseThrow();
+          JobSubmission change =
+              new JobSubmission(
+                  JOB_NAME,
+                  previous.definition(),
+                  new JobSettings(2, 500, 1, Map.of()),
+                  false,
+                  null,
+                  previous.stored().digest(),
+                  null);
+          CompletableFuture<Void> request;
+          if (isResume) {
+            run.sendRequest(control -> control.rescaleJob(JOB_NAME, 3));
+            run.sendRequest(control -> control.stopJob(JOB_NAME));
+            request = leader.submitJob(change);
+          } else {
+            // The write of the rescale is pending when the upgrade's own write is complete.
+            run.cluster.getService("metadata").freezeServer(OUTAGE.toNanos());
+            request = leader.upgradeJob(change);
+            run.sleepFor(Duration.ofSeconds(5));
+            var _ = leader.rescaleJob(JOB_NAME, 3);
+          }
+          run.sleepFor(OUTAGE.multipliedBy(2));
+
+          assertThat(run.getStatus().settings().parallelism()).isEqualTo(3);
+          assertThat(request.exceptionNow()).hasMessage(JobSubmission.CONFLICT_MESSAGE);
         });
   }
 

@@ -99,6 +99,7 @@ public final class JobController implements AttemptListener {
   /** Whether the record is being written for a preparation that a worker has accepted. */
   private boolean isAcceptancePending;
 
+  private int pendingRescaleCount;
   private boolean isSubmissionUnsaved;
   private Duration restoreTimeout = RESTORE_TIMEOUT;
 
@@ -156,6 +157,17 @@ public final class JobController implements AttemptListener {
   /** Returns whether a preparation has begun, and is neither refused nor durable. */
   boolean isStarting() {
     return phase instanceof Preparing || isAcceptancePending;
+  }
+
+  /** Returns whether the configuration of a rescale is being written. */
+  boolean hasPendingRescale() {
+    return pendingRescaleCount > 0;
+  }
+
+  /** Counts a rescale as pending until {@code write} is complete. */
+  CompletableFuture<Void> trackRescale(CompletableFuture<Void> write) {
+    pendingRescaleCount++;
+    return write.thenRun(() -> pendingRescaleCount--);
   }
 
   Optional<Upgrade> getUpgrade() {

@@ -1,5 +1,7 @@
 package dev.weir.runtime.coordinator.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.collection.ObjectAudit;
@@ -9,10 +11,12 @@ import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.job.CheckpointRequests.Kind;
 import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
@@ -23,6 +27,7 @@ import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +43,7 @@ public record JobOperations(JobController controller) {
   /** Allows one checkpoint to store lost roots again, one to store tables, and false reports. */
   private static final int MAX_SAVEPOINT_ATTEMPT_COUNT = 5;
 
+  /** {@code origin} is null if the submission has none, or if the job has started from it. */
   public CompletableFuture<Void> submitJob(
       PendingSubmission pending, Command.@Nullable Origin origin) {
     JobSubmission submission = pending.getSubmission();
@@ -47,11 +53,7 @@ public record JobOperations(JobController controller) {
             () ->
                 checkStoreNotAhead()
                     .thenCompose(_ -> storeConfiguration(submission))
-                    .thenCompose(
-                        configuration -> {
-                          pending.checkNotWithdrawn();
-                          return prepareJob(configuration, submission.isUpgrade(), origin);
-                        }));
+                    .thenCompose(configuration -> prepareJob(configuration, pending, origin)));
   }
 
   /**
@@ -73,7 +75,10 @@ public record JobOperations(JobController controller) {
   public CompletableFuture<Void> upgradeJob(JobSubmission submission) {
     return controller
         .getDefinitions()
-        .runSubmission(() -> storeConfiguration(submission).thenCompose(this::startUpgrade));
+        .runSubmission(
+            () ->
+                storeConfiguration(submission)
+                    .thenCompose(configuration -> startUpgrade(configuration, submission)));
   }
 
   /** A definition is named by its content, so a repeated request is recognized. */
@@ -90,16 +95,40 @@ public record JobOperations(JobController controller) {
         .thenApply(_ -> configuration);
   }
 
-  private CompletableFuture<Void> startUpgrade(JobRecord.Configuration configuration) {
+  private CompletableFuture<Void> startUpgrade(
+      JobRecord.Configuration configuration, JobSubmission submission) {
+    if (controller.hasPendingRescale())
+      return retryAfterTick(() -> startUpgrade(configuration, submission));
     Optional<Upgrade> current = controller.getUpgrade();
     if (current.filter(upgrade -> upgrade.getConfiguration().equals(configuration)).isPresent())
       return current.get().getResult();
     checkNoUpgrade();
     if (!controller.isActive() || !getRecord().goal().state().isActive())
       throw refuseRequest("The job is not running; pass the changes to weir resume");
+    checkBaseDigest(configuration, submission);
     return configuration.equals(getRecord().configuration())
         ? CompletableFuture.completedFuture(null)
         : controller.startUpgrade(configuration);
+  }
+
+  /** The unchanged parts of a submission must not revert a change that its client has not read. */
+  private void checkBaseDigest(JobRecord.Configuration configuration, JobSubmission submission) {
+    JobRecord.Configuration current = getRecord().configuration();
+    String baseDigest = submission.baseDigest();
+    if (baseDigest == null || current == null || current.equals(configuration)) return;
+    if (!baseDigest.equals(computeDigest(current)))
+      throw refuseRequest(JobSubmission.CONFLICT_MESSAGE);
+  }
+
+  private static String computeDigest(JobRecord.Configuration configuration) {
+    return ContentObjects.computeDigest(configuration.toString().getBytes(UTF_8));
+  }
+
+  /** Does not wait by means of a write, for which two waiting requests would wait in turn. */
+  private CompletableFuture<Void> retryAfterTick(Supplier<CompletableFuture<Void>> operation) {
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    getJob().leader().loop().scheduleEvent(Timeouts.TICK, () -> delay.complete(null));
+    return delay.thenCompose(_ -> operation.get());
   }
 
   private void checkNoUpgrade() {
@@ -108,7 +137,11 @@ public record JobOperations(JobController controller) {
   }
 
   private CompletableFuture<Void> prepareJob(
-      JobRecord.Configuration configuration, boolean isUpgrade, Command.@Nullable Origin origin) {
+      JobRecord.Configuration configuration,
+      PendingSubmission pending,
+      Command.@Nullable Origin origin) {
+    pending.checkNotWithdrawn();
+    JobSubmission submission = pending.getSubmission();
     JobRecord record = getRecord();
     Optional<Preparation> preparation = controller.getPreparation();
     JobRecord.Origin requested = Preparation.describeOrigin(origin);
@@ -120,16 +153,23 @@ public record JobOperations(JobController controller) {
         .isPresent()) return preparation.get().getResult();
     if (controller.isActive()
         && configuration.equals(record.configuration())
-        && record.goal().state().isActive()) return CompletableFuture.completedFuture(null);
-    if (controller.isActive() || preparation.isPresent() || getJob().store().hasPendingChanges()) {
+        && (record.goal().state().isActive() || record.goal().state() == JobState.FINISHED))
+      return CompletableFuture.completedFuture(null);
+    if (controller.isActive() || preparation.isPresent()) {
       throw refuseRequest(
           "The job %s is already running. Stop it first, or choose another --name."
               .formatted(record.name()));
     }
-    if (hasState && origin != null) throw refuseOrigin();
+    // A pending change may be the acceptance of an earlier attempt of this request.
+    if (getJob().store().hasPendingChanges())
+      return retryAfterTick(() -> prepareJob(configuration, pending, origin));
+    if (hasState && submission.origin() != null) throw refuseOrigin();
+    checkBaseDigest(configuration, submission);
     boolean allowsNewParameters =
         origin != null
-            || (isUpgrade && record.goal().state() == JobState.STOPPED && !record.needsAttempt());
+            || (submission.isUpgrade()
+                && record.goal().state() == JobState.STOPPED
+                && !record.needsAttempt());
     return controller.startPreparation(
         Preparation.createForSubmission(configuration, allowsNewParameters, origin));
   }
@@ -143,6 +183,14 @@ public record JobOperations(JobController controller) {
   public CompletableFuture<JobSubmission> getSubmission() {
     JobRecord.Configuration configuration = getJob().getConfiguration();
     String name = getRecord().name();
+    JobRecord.Origin origin = getRecord().origin();
+    JobSubmission.Stored stored =
+        new JobSubmission.Stored(
+            computeDigest(configuration),
+            origin == null
+                ? null
+                : new SavepointOrigin(
+                    origin.jobId(), origin.checkpoint(), origin.isInputReplaced(), false));
     return runBlocking(
         () ->
             new JobSubmission(
@@ -150,7 +198,9 @@ public record JobOperations(JobController controller) {
                 JobRecord.readDefinition(getObjects(), configuration.definitionObject()),
                 configuration.settings(),
                 false,
-                null));
+                null,
+                null,
+                stored));
   }
 
   /** Creates a savepoint. A job that is not running keeps its latest saved checkpoint as one. */
@@ -266,7 +316,17 @@ public record JobOperations(JobController controller) {
         record -> record.withCheckpoints(record.checkpoints().withoutSavepoint(checkpoint)));
   }
 
-  public CheckpointRef findSavepoint(long checkpoint) {
+  /** Also finds a deleted savepoint that an earlier attempt to submit {@code forkName} retains. */
+  public CheckpointRef findSavepointForFork(long checkpoint, String forkName) {
+    return getRecord().shares().stream()
+        .filter(share -> share.jobName().equals(forkName))
+        .map(JobRecord.Share::savepoint)
+        .filter(savepoint -> savepoint.checkpoint() == checkpoint)
+        .findFirst()
+        .orElseGet(() -> findSavepoint(checkpoint));
+  }
+
+  private CheckpointRef findSavepoint(long checkpoint) {
     return getRecord()
         .checkpoints()
         .findSavepoint(checkpoint)
@@ -291,11 +351,13 @@ public record JobOperations(JobController controller) {
     if (!controller.isActive())
       throw refuseRequest("The job is not running; pass --parallelism when you resume it");
     checkNoUpgrade();
-    return updateRecord(
-            record ->
-                record.withConfiguration(
-                    new JobRecord.Configuration(
-                        getJob().getConfiguration().definitionObject(), settings)))
+    return controller
+        .trackRescale(
+            updateRecord(
+                record ->
+                    record.withConfiguration(
+                        new JobRecord.Configuration(
+                            getJob().getConfiguration().definitionObject(), settings))))
         .thenCompose(
             _ ->
                 controller.isActive()
