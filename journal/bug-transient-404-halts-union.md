@@ -6,8 +6,8 @@
 
 **Cause.** The [check of branches](bug-invalid-schema-id-rejects-union-branch.md) took one response with status 404 as the absence of an id.
 
-**Fix.** An id is absent only after a minute of such responses, and the halt names the absent ids.
+**Fix.** An id is absent only after 15 s of such responses, and the halt names the absent ids. A minute was tried first; it delayed the halt at a missing id beyond the 30 s that the earlier case allows.
 
-**Cost.** A halt that depends on an absent id comes a minute later. A registry that answers 404 wrongly for longer still halts the job; an unchanged resume continues it.
+**Cost.** A halt that depends on an absent id comes 15 s later. A registry that answers 404 wrongly for longer still halts the job; an unchanged resume continues it.
 
 **Test.** `FramingTest.reportsNoOutageForSchemaThatNoRecordAwaits` and `decidesOnEachBranchOfUnion`.

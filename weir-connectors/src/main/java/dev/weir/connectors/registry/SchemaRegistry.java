@@ -44,7 +44,7 @@ public final class SchemaRegistry {
   private final Set<Integer> notFoundIds = ConcurrentHashMap.newKeySet();
 
   public SchemaRegistry(URI url, PropertyLoader propertyLoader) {
-    this(url, propertyLoader, Duration.ofMinutes(1));
+    this(url, propertyLoader, Duration.ofSeconds(15));
   }
 
   /** An id counts as absent once the registry has answered "not found" for {@code absenceTime}. */
