@@ -6,6 +6,7 @@ import dev.weir.state.StateHandle;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param checkpointId a random identifier, since copies of one state give their checkpoints the
  *     same numbers; null before version 3, and before a job's first checkpoint
+ * @param replacedSources what versions have removed or relocated since the last checkpoint; only in
+ *     a restore point, from version 5
  */
 public record CheckpointManifest(
     String jobId,
@@ -23,9 +26,25 @@ public record CheckpointManifest(
     JobShape shape,
     List<SourceSnapshot> sources,
     List<OperatorSnapshot> operators,
-    List<StagedPart> output) {
+    List<StagedPart> output,
+    List<ReplacedSource> replacedSources) {
   public static final DocumentFormat<CheckpointManifest> FORMAT =
       new DocumentFormat<>("manifest", 5, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
+
+  public CheckpointManifest {
+    replacedSources = Objects.requireNonNullElse(replacedSources, List.of());
+  }
+
+  public CheckpointManifest(
+      String jobId,
+      long checkpoint,
+      @Nullable String checkpointId,
+      JobShape shape,
+      List<SourceSnapshot> sources,
+      List<OperatorSnapshot> operators,
+      List<StagedPart> output) {
+    this(jobId, checkpoint, checkpointId, shape, sources, operators, output, List.of());
+  }
 
   public long computeWatermark() {
     return sources.stream().mapToLong(SourceSnapshot::computeWatermark).min().orElseThrow();

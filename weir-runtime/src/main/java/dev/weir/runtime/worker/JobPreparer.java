@@ -1,7 +1,6 @@
 package dev.weir.runtime.worker;
 
 import dev.weir.api.ConfigurationException;
-import dev.weir.api.JobHaltedException;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
@@ -78,8 +77,7 @@ final class JobPreparer {
   /** The checkpoint whose state continues, or null if the job has read nothing. */
   private final @Nullable CheckpointManifest saved;
 
-  /** The manifests that may have the start positions of added partitions, the latest first. */
-  private final List<CheckpointManifest> startManifests = new ArrayList<>();
+  private final StartPositions startPositions;
 
   private final JobCatalog.LoadedJob job;
 
@@ -103,10 +101,15 @@ final class JobPreparer {
             ? command.trialManifest()
             : CheckpointManifest.FORMAT.readDocument(savedObjects, savedRef.manifestObject());
     saved = readLastCheckpoint();
+    List<CheckpointManifest> startManifests = new ArrayList<>();
     if (restorePoint != null) startManifests.add(restorePoint);
     for (CheckpointRef ref : originRefs.stream().skip(1).toList())
       startManifests.addFirst(
           CheckpointManifest.FORMAT.readDocument(savedObjects, ref.manifestObject()));
+    if (saved != null) startManifests.add(saved);
+    startPositions =
+        new StartPositions(
+            isInputReplaced() ? List.of() : startManifests, this::findPreviousLocation);
     JobCatalog.LoadedJob loadedJob = loadJob(command.configuration());
     // Unchanged code may declare its sources in another order in this process.
     job =
@@ -188,7 +191,7 @@ final class JobPreparer {
             saved,
             restorePoint,
             new ClockJumpDecisions(
-                origin != null && origin.isInputReplaced()
+                isInputReplaced()
                     ? Map.of()
                     : command.configuration().settings().clockJumpDecisions()),
             new ClockJumpDecisions(
@@ -258,7 +261,8 @@ final class JobPreparer {
                 new TreeMap<>(command.configuration().settings().clockJumpDecisions())),
             upgrade.listSources(),
             operators,
-            List.of());
+            List.of(),
+            startPositions.listReplacedSources());
     MessageCodec.checkPart("The job", manifest.shape());
     String name =
         objects.uploadObject(
@@ -267,6 +271,10 @@ final class JobPreparer {
     return manifest.createRef(
         name,
         savedRef == null ? platform.scheduler().getEpochMillis() : savedRef.triggerEpochMillis());
+  }
+
+  private boolean isInputReplaced() {
+    return command.origin() != null && command.origin().isInputReplaced();
   }
 
   private boolean isTrial() {
@@ -415,39 +423,22 @@ final class JobPreparer {
   /** Returns the saved partitions and the new ones, whose watermark starts at the job watermark. */
   private SourceSnapshot discoverPartitions(SourceNode<?> node, SavedClocks clocks)
       throws IOException {
-    Optional<SourceSnapshot> savedSource = clocks.findSource(node);
     // A table's saved rows belong to its saved positions.
-    boolean isInputReplaced =
-        !node.isTable() && command.origin() != null && command.origin().isInputReplaced();
-    boolean isUnread =
-        !node.isTable()
-            && !isInputReplaced
-            && savedSource.map(SourceSnapshot::hasReadNothing).orElse(true);
+    SourceSnapshot savedSource =
+        clocks.findSource(node).filter(_ -> node.isTable() || !isInputReplaced()).orElse(null);
     List<PartitionState> partitions =
-        new ArrayList<>(
-            savedSource
-                .filter(_ -> !isInputReplaced)
-                .map(SourceSnapshot::partitions)
-                .orElse(List.of()));
-    List<PartitionPosition> savedPositions =
-        partitions.stream().map(PartitionState::position).toList();
-    List<List<PartitionPosition>> startPositions =
-        isInputReplaced || node.isTable()
-            ? List.of()
-            : startManifests.stream()
-                .flatMap(manifest -> findSource(manifest, node).stream())
-                .map(SourceSnapshot::listPositions)
-                .toList();
+        new ArrayList<>(savedSource == null ? List.of() : savedSource.partitions());
     List<PartitionPosition> positions;
-    try {
+    if (node.isTable()) {
       positions =
-          TableUpgrade.discoverPartitions(node, extendPositions(savedPositions, startPositions));
-    } catch (JobHaltedException | ConfigurationException refusal) {
-      if (!isUnread) throw refusal;
-      positions =
-          discoverRelocated(node, listAlternatives(node, savedPositions, startPositions))
-              .orElseThrow(() -> refusal);
-      partitions.clear();
+          TableUpgrade.discoverPartitions(
+              node, partitions.stream().map(PartitionState::position).toList());
+    } else {
+      boolean isFirst = node.name().equals(job.plan().listSources().getFirst().name());
+      StartPositions.Discovery discovery =
+          startPositions.discoverPartitions(node, savedSource, isFirst);
+      positions = discovery.positions();
+      if (!discovery.continuesSaved()) partitions.clear();
     }
     if (positions.isEmpty())
       throw new ConfigurationException(
@@ -469,80 +460,12 @@ final class JobPreparer {
     return new SourceSnapshot(node.name(), partitions, node.isTable());
   }
 
-  /**
-   * Adds the partitions that restore points have added to the same input, because a start position
-   * may depend on the time of its discovery. A list that does not begin with {@code positions}
-   * belongs to another location. Empty {@code positions} continue as the latest list.
-   */
-  private static List<PartitionPosition> extendPositions(
-      List<PartitionPosition> positions, List<List<PartitionPosition>> startPositions) {
-    List<PartitionPosition> longest = positions;
-    for (List<PartitionPosition> candidate : startPositions) {
-      if (startsWith(candidate, longest)) longest = candidate;
-    }
-    return longest;
-  }
-
-  private static boolean startsWith(
-      List<PartitionPosition> positions, List<PartitionPosition> prefix) {
-    return positions.size() >= prefix.size() && positions.subList(0, prefix.size()).equals(prefix);
-  }
-
-  /**
-   * Returns the positions to offer an unread source that has refused {@code savedPositions}. At the
-   * checkpoint's location there are none, because the refusal may mean that unread records are
-   * lost.
-   */
-  private List<List<PartitionPosition>> listAlternatives(
-      SourceNode<?> node,
-      List<PartitionPosition> savedPositions,
-      List<List<PartitionPosition>> startPositions)
-      throws IOException {
-    // The store does not say which version ran last, so each accepted location may continue.
-    if (command.origin() != null)
-      return startPositions.stream()
-          .map(positions -> extendPositions(positions, startPositions))
-          .distinct()
-          .filter(positions -> !positions.equals(extendPositions(savedPositions, startPositions)))
-          .toList();
-    if (node.name().equals(job.plan().listSources().getFirst().name())) return List.of();
-    List<PartitionPosition> restorePositions =
-        startPositions.stream().findFirst().orElse(List.of());
-    if (startsWith(restorePositions, savedPositions))
-      return hasNewLocation(node) ? List.of(List.of()) : List.of();
-    // A version after the checkpoint has removed or relocated the source, so any location but that
-    // version's may be the checkpoint's.
-    return hasNewLocation(node) ? List.of() : startPositions;
-  }
-
-  /** Returns the partitions for the first of {@code alternatives} that the source accepts. */
-  private Optional<List<PartitionPosition>> discoverRelocated(
-      SourceNode<?> node, List<List<PartitionPosition>> alternatives) throws IOException {
-    for (List<PartitionPosition> positions : alternatives) {
-      try {
-        return Optional.of(node.source().discoverPartitions(positions));
-      } catch (JobHaltedException | ConfigurationException refusal) {
-        // A continuation reports the refusal of the checkpoint's positions.
-        if (command.origin() == null) throw refusal;
-      }
-    }
-    return Optional.empty();
-  }
-
-  private boolean hasNewLocation(SourceNode<?> node) throws IOException {
-    if (command.job().configuration() == null) return false;
-    String location = node.source().describeLocation();
+  private Optional<String> findPreviousLocation(String sourceName) throws IOException {
+    if (command.job().configuration() == null || command.origin() != null) return Optional.empty();
     return loadPreviousJob().stream()
         .flatMap(previous -> previous.plan().listSources().stream())
-        .filter(previous -> previous.name().equals(node.name()))
-        .anyMatch(previous -> !previous.source().describeLocation().equals(location));
-  }
-
-  private static Optional<SourceSnapshot> findSource(
-      @Nullable CheckpointManifest manifest, SourceNode<?> node) {
-    if (manifest == null) return Optional.empty();
-    return manifest.sources().stream()
-        .filter(source -> source.name().equals(node.name()) && source.isTable() == node.isTable())
+        .filter(previous -> previous.name().equals(sourceName))
+        .map(previous -> previous.source().describeLocation())
         .findFirst();
   }
 

@@ -306,6 +306,7 @@ final class JobPreparerTest {
         (proxy, method, arguments) -> {
           if (method.isDefault()) return InvocationHandler.invokeDefault(proxy, method, arguments);
           if (method.getName().equals("isBounded")) return false;
+          if (method.getName().equals("describeLocation")) return "input";
           if (nowNanos < outageEndNanos) throw new IOException("The broker is down");
           return IntStream.range(0, partitionCount)
               .mapToObj(partition -> new PartitionPosition(partition, 0, false, ""))

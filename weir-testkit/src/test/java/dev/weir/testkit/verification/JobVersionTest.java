@@ -58,6 +58,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that all workers run one version of a job, and which version may follow another. */
@@ -449,6 +450,35 @@ final class JobVersionTest {
           assertThatThrownBy(() -> submitJob(addSourceVersion("right", "recreated", otherSource)))
               .hasMessageContaining("The input is not recreated");
           submitJob(first);
+          addPartition(otherSource);
+          assertTotals("added", 1);
+        });
+  }
+
+  /** Only restore points have the positions at "right", and two later versions replace them. */
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void keepsTheStartPositionsOfEachLocationUntilACheckpoint(
+      boolean hasCheckpoint, boolean isRelocated) {
+    runScript(
+        () -> {
+          otherSource.addPartition(List.of(), 1, 1);
+          invalidSource.addPartition(List.of(), 1, 1);
+          if (hasCheckpoint) {
+            submitJob(addSumVersion("total", Codecs.LONG));
+            stopJob();
+            addPartition(source);
+          }
+          submitJob(addHaltingVersion("right", otherSource));
+          assertHalted("Wrong version");
+          submitJob(addHaltingVersion(isRelocated ? "other" : null, invalidSource));
+          assertHalted("Wrong version");
+          submitJob(addHaltingVersion("third", invalidSource));
+          assertHalted("Wrong version");
+
+          assertThatThrownBy(() -> submitJob(addSourceVersion("right", "recreated", otherSource)))
+              .hasMessageContaining("The input is not recreated");
+          submitJob(addSourceVersion("right", "right", otherSource));
           addPartition(otherSource);
           assertTotals("added", 1);
         });

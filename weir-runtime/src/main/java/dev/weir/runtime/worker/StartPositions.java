@@ -1,0 +1,141 @@
+package dev.weir.runtime.worker;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.graph.SourceNode;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.ReplacedSource;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The positions of each stream source at each location that was accepted since the last checkpoint.
+ * A start position may depend on the time of its discovery, so it is discovered only once.
+ *
+ * <p>Invariant: the new version either continues a list of positions, or its restore point keeps
+ * the list as a {@link ReplacedSource}.
+ */
+final class StartPositions {
+  /** Returns a source's location in the job's previous configuration. May load that job's code. */
+  @FunctionalInterface
+  interface LocationLookup {
+    Optional<String> findLocation(String sourceName) throws IOException;
+  }
+
+  /** {@code continuesSaved} is whether {@code positions} extend those of the last checkpoint. */
+  record Discovery(List<PartitionPosition> positions, boolean continuesSaved) {}
+
+  /** The latest first. No list of positions begins with another of the same source. */
+  private final List<ReplacedSource> candidates = new ArrayList<>();
+
+  /** The sources of the previous configuration. */
+  private final List<SourceSnapshot> previousSources;
+
+  private final LocationLookup previousLocations;
+
+  /** {@code manifests} are the last checkpoint and its restore points, the latest first. */
+  StartPositions(List<CheckpointManifest> manifests, LocationLookup previousLocations) {
+    this.previousLocations = previousLocations;
+    previousSources = manifests.isEmpty() ? List.of() : manifests.getFirst().sources();
+    for (CheckpointManifest manifest : manifests) {
+      for (SourceSnapshot source : manifest.sources()) {
+        if (!source.isTable())
+          addCandidate(new ReplacedSource(source.name(), null, source.listPositions()));
+      }
+      manifest.replacedSources().forEach(this::addCandidate);
+    }
+  }
+
+  private void addCandidate(ReplacedSource added) {
+    for (int index = 0; index < candidates.size(); index++) {
+      ReplacedSource later = candidates.get(index);
+      if (!later.name().equals(added.name())) continue;
+      boolean isLonger = startsWith(added.positions(), later.positions());
+      if (!isLonger && !startsWith(later.positions(), added.positions())) continue;
+      candidates.set(
+          index,
+          new ReplacedSource(
+              later.name(),
+              later.location() == null ? added.location() : later.location(),
+              isLonger ? added.positions() : later.positions()));
+      return;
+    }
+    candidates.add(added);
+  }
+
+  /**
+   * Continues the first list of positions that the source accepts. It starts anew only at a
+   * location that differs from that of each list, because a refusal at the same location may mean
+   * that unread records are lost. Blocks, and may be repeated after an {@link IOException}.
+   *
+   * @param saved the source in the last checkpoint; if it has read a record, it must continue
+   * @param isFirst whether it is the job's first source, whose location cannot change
+   */
+  Discovery discoverPartitions(SourceNode<?> node, @Nullable SourceSnapshot saved, boolean isFirst)
+      throws IOException {
+    String location = node.source().describeLocation();
+    List<PartitionPosition> savedPositions = saved == null ? List.of() : saved.listPositions();
+    boolean isUnread = saved == null || saved.hasReadNothing();
+    boolean mayStartAnew =
+        isUnread
+            && !(isFirst
+                && previousSources.stream().anyMatch(source -> source.name().equals(node.name())));
+    List<ReplacedSource> offers =
+        candidates.stream()
+            .filter(candidate -> candidate.name().equals(node.name()))
+            .filter(candidate -> isUnread || startsWith(candidate.positions(), savedPositions))
+            .sorted(
+                Comparator.comparing((ReplacedSource offer) -> !location.equals(offer.location()))
+                    .thenComparing(offer -> !startsWith(offer.positions(), savedPositions)))
+            .toList();
+    if (offers.isEmpty())
+      return new Discovery(TableUpgrade.discoverPartitions(node, savedPositions), true);
+    RuntimeException bindingRefusal = null;
+    for (ReplacedSource offer : offers) {
+      try {
+        List<PartitionPosition> positions =
+            TableUpgrade.discoverPartitions(node, offer.positions());
+        candidates.remove(offer);
+        return new Discovery(positions, startsWith(offer.positions(), savedPositions));
+      } catch (JobHaltedException | ConfigurationException refusal) {
+        if (!isUnread) throw refusal;
+        String offerLocation = findLocation(offer);
+        if (location.equals(offerLocation)) throw refusal;
+        if (!mayStartAnew || offerLocation == null)
+          bindingRefusal = Objects.requireNonNullElse(bindingRefusal, refusal);
+      }
+    }
+    if (bindingRefusal != null) throw bindingRefusal;
+    return new Discovery(TableUpgrade.discoverPartitions(node, List.of()), false);
+  }
+
+  /** Returns the lists of positions that no call of {@link #discoverPartitions} has continued. */
+  List<ReplacedSource> listReplacedSources() throws IOException {
+    List<ReplacedSource> replaced = new ArrayList<>();
+    for (ReplacedSource candidate : candidates)
+      replaced.add(
+          new ReplacedSource(candidate.name(), findLocation(candidate), candidate.positions()));
+    return replaced;
+  }
+
+  private @Nullable String findLocation(ReplacedSource candidate) throws IOException {
+    if (candidate.location() != null) return candidate.location();
+    boolean isPrevious =
+        previousSources.stream()
+            .filter(source -> source.name().equals(candidate.name()))
+            .anyMatch(source -> startsWith(candidate.positions(), source.listPositions()));
+    return isPrevious ? previousLocations.findLocation(candidate.name()).orElse(null) : null;
+  }
+
+  private static boolean startsWith(
+      List<PartitionPosition> positions, List<PartitionPosition> prefix) {
+    return positions.size() >= prefix.size() && positions.subList(0, prefix.size()).equals(prefix);
+  }
+}
