@@ -33,15 +33,25 @@ final class OffsetReporter {
     void checkEpoch() throws IOException;
   }
 
-  private record Target(int sourceIndex, String sourceName, OffsetListener listener) {}
+  private record Target(int sourceIndex, String sourceName, OffsetListener listener) {
+    String formatName(int partition) {
+      return PartitionState.formatName(sourceIndex, sourceName, partition);
+    }
+  }
 
   private final List<Target> targets = new ArrayList<>();
+  private final long firstCheckpoint;
   private final EventLoop loop;
   private final EpochCheck epochCheck;
   private final AtomicReference<@Nullable CommitRecord> unreported = new AtomicReference<>();
   private volatile @Nullable String failure;
 
-  OffsetReporter(List<SourceNode<?>> sources, Scheduler scheduler, EpochCheck epochCheck) {
+  OffsetReporter(
+      List<SourceNode<?>> sources,
+      long firstCheckpoint,
+      Scheduler scheduler,
+      EpochCheck epochCheck) {
+    this.firstCheckpoint = firstCheckpoint;
     this.epochCheck = epochCheck;
     for (int index = 0; index < sources.size(); index++) {
       SourceNode<?> node = sources.get(index);
@@ -90,10 +100,12 @@ final class OffsetReporter {
     if (commit == null) return;
     String newFailure = null;
     for (Target target : targets) {
+      Map<Integer, Long> offsets = selectOffsets(commit, target);
+      if (mayBeRelocated(commit, target, offsets)) continue;
       try {
         epochCheck
             .checkEpoch(); // A listener cannot refuse the older offsets of a replaced attempt.
-        target.listener().acceptPublishedOffsets(selectOffsets(commit, target));
+        target.listener().acceptPublishedOffsets(offsets);
       } catch (FencedException _) {
         break;
       } catch (IOException | RuntimeException exception) {
@@ -107,12 +119,22 @@ final class OffsetReporter {
     failure = newFailure;
   }
 
+  /** An earlier attempt's offsets of an unread source may belong to another location. */
+  private boolean mayBeRelocated(CommitRecord commit, Target target, Map<Integer, Long> offsets) {
+    if (commit.checkpoint() >= firstCheckpoint || target.sourceIndex() == 0) return false;
+    return offsets.entrySet().stream()
+        .allMatch(
+            entry ->
+                entry
+                    .getValue()
+                    .equals(
+                        commit.startOffsets().getOrDefault(target.formatName(entry.getKey()), 0L)));
+  }
+
   private static Map<Integer, Long> selectOffsets(CommitRecord commit, Target target) {
     Map<Integer, Long> offsets = new TreeMap<>();
     while (true) {
-      String name =
-          PartitionState.formatName(target.sourceIndex(), target.sourceName(), offsets.size());
-      Long offset = commit.offsets().get(name);
+      Long offset = commit.offsets().get(target.formatName(offsets.size()));
       if (offset == null) return offsets;
       offsets.put(offsets.size(), offset);
     }

@@ -92,6 +92,7 @@ public final class SinkPublisher implements SessionContext {
     offsetReporter =
         new OffsetReporter(
             deployment.workerIndex() == 0 ? sources : List.of(),
+            deployment.firstCheckpoint(),
             platform.scheduler(),
             this::checkEpoch);
     lastUncertainCheckpoint = deployment.firstCheckpoint() - 1;

@@ -51,17 +51,13 @@ final class OffsetReporterTest {
   @Test
   void reportsNothingAfterItsEpochWasReplaced() {
     List<Map<Integer, Long>> reports = new CopyOnWriteArrayList<>();
-    SourceNode<Long> node =
-        new SourceNode<>(
-            "input",
-            new ListenedSource(reports::add),
-            EventTime.fromClock(Long::longValue, Duration.ZERO),
-            /* isTable= */ false);
+    SourceNode<Long> node = createNode("input", reports::add);
     AtomicBoolean isReplaced = new AtomicBoolean();
     try (ThreadScheduler scheduler = new ThreadScheduler(1)) {
       OffsetReporter reporter =
           new OffsetReporter(
               List.of(node),
+              /* firstCheckpoint= */ 1,
               scheduler,
               () -> {
                 if (isReplaced.get()) throw new FencedException("Epoch 1 was replaced");
@@ -73,5 +69,43 @@ final class OffsetReporterTest {
       assertThat(reports).containsExactly(Map.of(0, 100L));
       assertThat(reporter.findFailure()).isEmpty();
     }
+  }
+
+  @Test
+  void omitsTheOffsetsOfAnUnreadSourceInTheCheckpointOfAnEarlierAttempt() {
+    List<Map<Integer, Long>> reports = new CopyOnWriteArrayList<>();
+    try (ThreadScheduler scheduler = new ThreadScheduler(1)) {
+      OffsetReporter reporter =
+          new OffsetReporter(
+              List.of(createNode("input", _ -> {}), createNode("added", reports::add)),
+              /* firstCheckpoint= */ 3,
+              scheduler,
+              () -> {});
+      reporter.recordPublication(createCommit(1, 500, 500));
+      reporter.recordPublication(createCommit(2, 500, 501));
+      reporter.recordPublication(createCommit(3, 7, 7));
+
+      assertThat(reports).containsExactly(Map.of(0, 501L), Map.of(0, 7L));
+    }
+  }
+
+  /** The first source is finished, and the offsets are those of the source "added". */
+  private static CommitRecord createCommit(long checkpoint, long startOffset, long offset) {
+    return new CommitRecord(
+        checkpoint,
+        Map.of("0", 1L, "added/0", offset),
+        Map.of("added/0", startOffset),
+        List.of(0),
+        "job",
+        null,
+        1);
+  }
+
+  private static SourceNode<Long> createNode(String name, OffsetListener listener) {
+    return new SourceNode<>(
+        name,
+        new ListenedSource(listener),
+        EventTime.fromClock(Long::longValue, Duration.ZERO),
+        /* isTable= */ false);
   }
 }
