@@ -8,6 +8,6 @@
 
 **Fix.** The source is offered the last checkpoint's positions first. If it refuses them after such a version, it gets the restore point's, and only at that version's location. Otherwise the refusal stands, because unread records may be lost.
 
-**Cost.** A second change of the location is refused until the job has saved a checkpoint, with or without the source.
+**Cost.** A second change of the location needed a checkpoint in between, until a [later fix](bug-rollback-loses-unsaved-start-offsets.md).
 
 **Tests.** `JobVersionTest.restoresThePositionsOfAnUnreadSourceThatAFailedVersionRemoved` and `restoresThePositionsOfAnUnreadSourceThatAFailedVersionRelocated`.

@@ -203,6 +203,7 @@ final class JobPreparer {
       sources.add(callServer(() -> discoverPartitions(node, clocks)));
     checkInputSize(sources);
     checkNewRejections(sources, clocks);
+    checkRetainedRejections(sources);
     EventTimeUpgrade upgrade = new EventTimeUpgrade(job.plan(), clocks, sources);
     List<OperatorSnapshot> operators = new ArrayList<>();
     Map<String, JobShape.OperatorShape> shapes = new TreeMap<>();
@@ -523,6 +524,30 @@ final class JobPreparer {
           throw new ConfigurationException(
               "Invalid --on-clock-jump %s:%d=reject: the job has read this partition up to offset=%d, and its rows stand. To reject the record, start a new job with this decision, or one from an earlier savepoint. Omit the decision if the job had it when it read the record."
                   .formatted(partition, offset, position.offset()));
+        }
+      }
+    }
+  }
+
+  /** A rejection names an offset, which at another location is that of another record. */
+  private void checkRetainedRejections(List<SourceSnapshot> sources) {
+    JobRecord.Configuration previous = command.job().configuration();
+    if (previous == null || command.origin() != null) return;
+    Map<String, Boolean> retained =
+        new TreeMap<>(command.configuration().settings().clockJumpDecisions());
+    retained.entrySet().retainAll(previous.settings().clockJumpDecisions().entrySet());
+    ClockJumpDecisions decisions = new ClockJumpDecisions(retained);
+    for (int index = 0; index < sources.size(); index++) {
+      SourceSnapshot source = sources.get(index);
+      if (!startPositions.isRelocated(source)) continue;
+      for (PartitionPosition position : source.listPositions()) {
+        String partition = PartitionState.formatName(index, source.name(), position.partition());
+        for (Map.Entry<Long, Boolean> decision :
+            decisions.getRecordDecisions(partition).tailMap(position.offset()).entrySet()) {
+          if (decision.getValue()) continue;
+          throw new ConfigurationException(
+              "The source %1$s has another location, where the saved decision %2$s:%3$d=reject would reject another record. Add --on-clock-jump %2$s:%3$d=accept, or give the source another name."
+                  .formatted(source.name(), partition, decision.getKey()));
         }
       }
     }

@@ -125,13 +125,23 @@ final class StartPositions {
     return replaced;
   }
 
+  /** Returns whether {@code source}, as discovered, has left the location that it last had. */
+  boolean isRelocated(SourceSnapshot source) {
+    return candidates.stream().anyMatch(candidate -> candidate.name().equals(source.name()))
+        && !isPrevious(source.name(), source.listPositions());
+  }
+
+  private boolean isPrevious(String sourceName, List<PartitionPosition> positions) {
+    return previousSources.stream()
+        .filter(source -> source.name().equals(sourceName))
+        .anyMatch(source -> startsWith(positions, source.listPositions()));
+  }
+
   private @Nullable String findLocation(ReplacedSource candidate) throws IOException {
     if (candidate.location() != null) return candidate.location();
-    boolean isPrevious =
-        previousSources.stream()
-            .filter(source -> source.name().equals(candidate.name()))
-            .anyMatch(source -> startsWith(candidate.positions(), source.listPositions()));
-    return isPrevious ? previousLocations.findLocation(candidate.name()).orElse(null) : null;
+    return isPrevious(candidate.name(), candidate.positions())
+        ? previousLocations.findLocation(candidate.name()).orElse(null)
+        : null;
   }
 
   private static boolean startsWith(

@@ -142,6 +142,7 @@ final class JobVersionTest {
   private SimulatedSink sink;
   private SimulatedSink otherSink;
   private int buildCount;
+  private Map<String, Boolean> clockJumpDecisions = Map.of();
 
   @Test
   void runsOneGraphWhateverTheOrderOfItsDeclarations() {
@@ -480,6 +481,28 @@ final class JobVersionTest {
               .hasMessageContaining("The input is not recreated");
           submitJob(addSourceVersion("right", "right", otherSource));
           addPartition(otherSource);
+          assertTotals("added", 1);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToRetainTheRejectionOfARecordAtAnotherLocation(boolean isRemovedFirst) {
+    runScript(
+        () -> {
+          otherSource.addPartition(List.of(), 1, 1);
+          addPartition(invalidSource);
+          clockJumpDecisions = Map.of("added/0:1", false);
+          submitJob(addHaltingVersion("right", otherSource));
+          assertHalted("Wrong version");
+          submitJob(addHaltingVersion(isRemovedFirst ? null : "right", otherSource));
+          assertHalted("Wrong version");
+
+          int relocated = addSourceVersion("other", "other", invalidSource);
+          assertThatThrownBy(() -> submitJob(relocated))
+              .hasMessageContaining("Add --on-clock-jump added/0:1=accept");
+          clockJumpDecisions = Map.of("added/0:1", true);
+          submitJob(relocated);
           assertTotals("added", 1);
         });
   }
@@ -846,14 +869,14 @@ final class JobVersionTest {
         .isPresent();
   }
 
-  private static JobSubmission createSubmission(
+  private JobSubmission createSubmission(
       String name, int version, Map<String, String> flags, SavepointOrigin origin) {
     Map<String, String> allFlags = new TreeMap<>(flags);
     allFlags.put("version", Integer.toString(version));
     return new JobSubmission(
         name,
         new JobDefinition(JOB_NAME, null, allFlags, "/", Map.of()),
-        new JobSettings(WORKER_COUNT, 1000, WORKER_COUNT, Map.of()),
+        new JobSettings(WORKER_COUNT, 1000, WORKER_COUNT, clockJumpDecisions),
         true,
         origin);
   }
