@@ -60,6 +60,24 @@ class WriteLimitTest extends TransactionLogFixture {
     assertRows(output, rows);
   }
 
+  @Test
+  void returnsToLargeBatchesOfCompressibleRowsAfterTimeout() throws Exception {
+    TestOutput output = createProxiedOutput(createOutput("compressible", "direct"));
+    output.keepSink();
+    List<Row> rows =
+        IntStream.range(0, 24_000).mapToObj(id -> new Row(id, "a".repeat(1_000))).toList();
+    var _ = proxy.injectFault(ApiKeys.PRODUCE, Fault.HOLD_REQUEST);
+    try (SinkSession session = output.openSession(1)) {
+      var _ = output.writeRows(session, 1, rows);
+    }
+    Future<byte[]> request = proxy.injectFault(ApiKeys.PRODUCE, Fault.DROP_REQUEST);
+    try (SinkSession session = output.openSession(1)) {
+      output.writeRows(session, 1, rows).commitTransaction();
+    }
+    assertThat(request.get().length).isGreaterThan(5_000);
+    assertRows(output, rows);
+  }
+
   /** The quota stretches the checkpoint to about 40 s. */
   @Test
   void producerPublishesCheckpointThatTakesLongerThanItsTimeout(@TempDir Path directory)

@@ -55,7 +55,7 @@ public final class BatchBuilder implements AutoCloseable {
     this.targetUncompressedBytes = targetUncompressedBytes;
     this.compression = compression;
     this.targetBytes = targetBytes;
-    fullBlockBytes = targetBytes;
+    fullBlockBytes = Math.min(targetBytes, targetUncompressedBytes);
     batch.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
     compressor = compression.wrapForOutput(batch, RecordBatch.MAGIC_VALUE_V2);
   }

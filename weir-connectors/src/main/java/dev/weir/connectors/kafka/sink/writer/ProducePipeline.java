@@ -52,6 +52,8 @@ final class ProducePipeline {
   private final BatchSizeLimit sizeLimit;
   private final ArrayDeque<SentRequest> requests = new ArrayDeque<>();
 
+  private record Batch(ByteBuffer bytes, int uncompressedByteCount) {}
+
   private record SentRequest(
       PendingResponse<ProduceResponse> pending, int largestBatchBytes, long startNanos) {}
 
@@ -61,7 +63,7 @@ final class ProducePipeline {
     final BatchIterator batches;
 
     /** Sealed batches, oldest first. The first {@link #sentCount} are in flight. */
-    final List<ByteBuffer> unacknowledgedBatches = new ArrayList<>();
+    final List<Batch> unacknowledgedBatches = new ArrayList<>();
 
     int sentCount;
     int sequence;
@@ -83,7 +85,7 @@ final class ProducePipeline {
         BatchFormat.sealBatch(batch, transaction.producer(), sequence, System.currentTimeMillis());
         sequence =
             DefaultRecordBatch.incrementSequence(sequence, BatchFormat.getRecordCount(batch));
-        unacknowledgedBatches.add(batch);
+        unacknowledgedBatches.add(new Batch(batch, batches.getUncompressedByteCount()));
       }
     }
 
@@ -185,14 +187,14 @@ final class ProducePipeline {
     int largestBatchBytes = 0;
     for (TopicPartition partition : partitions) {
       PartitionQueue queue = getQueue(partition);
-      ByteBuffer batch = queue.unacknowledgedBatches.get(queue.sentCount++);
-      largestBatchBytes = Math.max(largestBatchBytes, batch.limit());
+      Batch batch = queue.unacknowledgedBatches.get(queue.sentCount++);
+      largestBatchBytes = Math.max(largestBatchBytes, batch.uncompressedByteCount());
       batchesByTopic
           .computeIfAbsent(partition.topic(), _ -> new ArrayList<>())
           .add(
               new PartitionProduceData()
                   .setIndex(partition.partition())
-                  .setRecords(BatchFormat.viewRecords(batch)));
+                  .setRecords(BatchFormat.viewRecords(batch.bytes())));
     }
     ProduceRequestData request =
         new ProduceRequestData()
