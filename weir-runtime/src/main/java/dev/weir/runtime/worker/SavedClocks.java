@@ -114,11 +114,11 @@ final class SavedClocks {
           PartitionState.formatName(sourceIndex, source.name(), partition.position().partition());
       boolean wasRejected =
           !previousDecisions
-                  .getRecordDecisions(name)
-                  .getOrDefault(partition.position().startOffset(), true)
-              && !wasClockDiscarded(source, partition);
+              .getRecordDecisions(name)
+              .getOrDefault(partition.position().startOffset(), true);
       partitions.add(
-          isAfterFirstOffset(partition) && !isTrusted && !wasRejected
+          isAfterFirstOffset(partition)
+                  && (wasClockDiscarded(source, partition) || !(isTrusted || wasRejected))
               ? partition.withFirstOffset(partition.position().startOffset())
               : partition);
     }

@@ -63,6 +63,7 @@ final class JobPreparerTest {
   private ObjectNode manifestJson;
   private Map<String, Boolean> decisions = Map.of();
   private int partitionCount = 1;
+  private Duration maxClockJump = Duration.ofHours(1);
   private long nowNanos;
   private long outageEndNanos;
 
@@ -194,6 +195,20 @@ final class JobPreparerTest {
         .containsExactly(clock, clock, clock);
   }
 
+  @Test
+  void keepsOldStrayClockDiscardedUnderHigherJumpLimit() throws IOException {
+    saveOldPartitions(10, 9, 9, Duration.ofDays(10).toMillis(), 2);
+    decisions = Map.of("1:0", false);
+    CheckpointRef restorePoint = prepareJob(Map.of(), null);
+    record =
+        record
+            .withConfiguration(storeConfiguration(Map.of()))
+            .withCheckpoints(record.checkpoints().withRestorePoint(restorePoint));
+    maxClockJump = Duration.ofDays(20);
+
+    assertThat(listPreparedPartitions().getLast().clock()).isEqualTo(9);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {5, 1_000})
   void trustsOldClockNearThatOfOtherPartitions(long addedClock) throws IOException {
@@ -281,7 +296,7 @@ final class JobPreparerTest {
                 "input",
                 createSource(),
                 EventTime.<Long>fromClock(time -> time, Duration.ZERO)
-                    .withClockLimits(Duration.ofHours(1), Duration.ofHours(1)))
+                    .withClockLimits(maxClockJump, Duration.ofHours(1)))
             .partitionByKey(key -> key, Long.class, Long.class)
             .applyFunction(
                 "history",
