@@ -117,6 +117,7 @@ public final class SchemaRegistry {
       failuresById.remove(id);
     } catch (IOException | RuntimeException exception) {
       if (exception instanceof FileNotFoundException) recordNotFound(id);
+      else firstNotFoundNanosById.remove(id);
       boolean isMessageSafe =
           exception instanceof IOException || exception instanceof ConfigurationException;
       String message =

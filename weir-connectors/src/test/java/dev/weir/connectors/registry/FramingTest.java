@@ -214,6 +214,26 @@ final class FramingTest {
     }
   }
 
+  /** Each look-up pauses for longer than the absence time. */
+  @Test
+  void countsAbsenceFromTheLastOtherFailure() throws Exception {
+    try (MockRegistry server = new MockRegistry("a:b")) {
+      Map<String, Object> properties = new HashMap<>();
+      SchemaRegistry registry =
+          new SchemaRegistry(server.getUrl(), () -> properties, Duration.ofMillis(400));
+      List<Boolean> results = new ArrayList<>();
+      for (String userInfo : List.of("a:b", "a:wrong", "a:b", "a:b")) {
+        properties.put("basic.auth.user.info", userInfo);
+        assertThatThrownBy(() -> registry.getAvroSchema(9))
+            .isInstanceOfSatisfying(
+                SchemaPendingException.class, pending -> pending.getLookup().join());
+        results.add(registry.isNotFound(9));
+      }
+
+      assertThat(results).containsExactly(false, false, false, true);
+    }
+  }
+
   @Test
   void trustsOnlyTheConfiguredCertificate(@TempDir Path directory) throws Exception {
     Path keyFile = directory.resolve("keys.p12");
