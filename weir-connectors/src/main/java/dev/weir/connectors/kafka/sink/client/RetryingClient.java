@@ -109,6 +109,9 @@ public final class RetryingClient implements AutoCloseable {
       } catch (KafkaException exception) {
         throw KafkaErrors.translateFailure(action, exception);
       }
+      // A first attempt that outlasts its timeout was throttled, or made progress.
+      if (attemptCount == 1)
+        startNanos += Math.max(0, System.nanoTime() - startNanos - REQUEST_TIMEOUT.toNanos());
       long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
       if (elapsedMillis >= RETRY_TIMEOUT.toMillis()) {
         throw new IOException(
