@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `StatusTest.countsLagBehindOpenTransactionThroughRecovery` and `KafkaTableReaderTest.listsNoEndOfFinishedPartition`.
+**Test.** `StatusTest.namesBacklogBesideOpenTransaction` and `KafkaTableReaderTest.listsNoEndOfFinishedPartition`.

@@ -177,11 +177,29 @@ final class StatusTest {
           run.sleepFor(Duration.ofSeconds(30));
           assertThat(run.getStatus().lagMillis()).isBetween(58_000L, 62_000L);
           assertThat(run.getStatus().message())
-              .contains("backlog", "open transaction", "partition 0");
+              .contains("open transaction", "partition 0")
+              .doesNotContain("backlog");
 
           endSupplier = () -> new EndOffset(0, 10, 0);
           run.sleepFor(Duration.ofSeconds(2));
           assertThat(run.getStatus().lagMillis()).isLessThan(2000);
+        });
+  }
+
+  @Test
+  void namesBacklogBesideOpenTransaction() {
+    reportEndOffsets();
+    run.runScript(
+        () -> {
+          run.addNumbers(10, Duration.ofMillis(1));
+          run.submitJob(2);
+          run.sleepFor(Duration.ofSeconds(30));
+          endSupplier = () -> new EndOffset(0, 20, 10_000, true);
+          run.sleepFor(Duration.ofSeconds(1));
+          endSupplier = () -> new EndOffset(0, 30, 6_000, true);
+          run.sleepFor(Duration.ofSeconds(30));
+
+          assertThat(run.getStatus().message()).contains("backlog", "open transaction");
         });
   }
 

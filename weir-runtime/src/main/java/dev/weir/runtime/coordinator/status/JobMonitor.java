@@ -107,6 +107,13 @@ public final class JobMonitor {
     return findLagOrigin().map(lag::computeBacklogMillis).orElse(0L) >= MIN_BACKLOG_MILLIS;
   }
 
+  boolean hasReadableBacklog() {
+    return findLagOrigin()
+            .map(origin -> lag.computeBacklogMillis(origin, /* includesUnobserved= */ false))
+            .orElse(0L)
+        >= MIN_BACKLOG_MILLIS;
+  }
+
   /** Returns the task or channel that has limited the rate for some seconds. */
   public Optional<String> findBottleneck() {
     return bottleneck.findMessage();

@@ -173,12 +173,15 @@ public record JobStatusBuilder(
     if (lagMillis
         <= 2 * job.getConfiguration().settings().checkpointIntervalMillis() + SLOW_PHASE_MILLIS)
       return Optional.empty();
+    Optional<String> transaction = findOpenTransaction(current);
+    String cause;
+    if (transaction.isPresent() && !monitor.hasReadableBacklog()) cause = "Output lags.";
+    else if (monitor.hasBacklog()) cause = "Output lags, because the input has a backlog.";
+    else cause = "Output lags, because no recent checkpoint is published.";
     return Optional.of(
-        (monitor.hasBacklog()
-                ? "Output lags, because the input has a backlog."
-                : "Output lags, because no recent checkpoint is published.")
+        cause
             + monitor.findBottleneck().map(" "::concat).orElse("")
-            + findOpenTransaction(current).map(" "::concat).orElse(""));
+            + transaction.map(" "::concat).orElse(""));
   }
 
   private static Optional<String> findOpenTransaction(AttemptController current) {

@@ -171,12 +171,17 @@ final class LagTracker {
 
   /** Returns the age, at its trigger, of the oldest input that {@code published} did not cover. */
   long computeBacklogMillis(CheckpointRef published) {
+    return computeBacklogMillis(published, /* includesUnobserved= */ true);
+  }
+
+  /** Input is unobserved behind an open transaction, or while a reader does not learn its end. */
+  long computeBacklogMillis(CheckpointRef published, boolean includesUnobserved) {
     long triggerMillis = getTriggerMillis(published);
     long oldestMillis = triggerMillis;
     for (Map.Entry<String, Long> entry : publishedOffsets.entrySet()) {
       OffsetTimeline timeline = Objects.requireNonNull(timelines.get(entry.getKey()));
       oldestMillis = Math.min(oldestMillis, timeline.findAppendMillis(entry.getValue()));
-      if (unobservedNames.contains(entry.getKey()))
+      if (includesUnobserved && unobservedNames.contains(entry.getKey()))
         oldestMillis = Math.min(oldestMillis, timeline.getLastMillis());
     }
     return triggerMillis - oldestMillis;
