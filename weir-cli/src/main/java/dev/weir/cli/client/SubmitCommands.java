@@ -6,7 +6,6 @@ import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.job.JobJar;
 import dev.weir.cli.job.JobOptions;
 import dev.weir.cli.job.JobWatcher;
-import dev.weir.cli.job.SubmittedFiles;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.ClusterStatus.WorkerStatus;
 import dev.weir.runtime.control.JobDefinition;
@@ -206,7 +205,7 @@ public final class SubmitCommands {
           jar.isPresent()
               || !newFlags.isEmpty()
               || !removedFlags.isEmpty()
-              || SubmittedFiles.hasChangedFile(definition, System.err);
+              || options.getFiles().hasChangedFile(definition, System.err);
       if (isUpgrade) {
         Map<String, String> flags = new TreeMap<>(definition.flags());
         for (String flag : removedFlags) {

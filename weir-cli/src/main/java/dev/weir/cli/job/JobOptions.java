@@ -74,6 +74,7 @@ public final class JobOptions {
   private List<String> clockJumpDecisions = new ArrayList<>();
 
   private final List<String> jobArguments = new ArrayList<>();
+  private final SubmittedFiles files = new SubmittedFiles();
 
   /** The flags that the job read in {@link #captureDefinition}, without dashes. */
   private Set<String> readNames = Set.of();
@@ -102,6 +103,10 @@ public final class JobOptions {
 
   public Optional<JobJar> readJar() {
     return Optional.ofNullable(jarFile).map(JobJar::readJar);
+  }
+
+  public SubmittedFiles getFiles() {
+    return files;
   }
 
   public Map<String, String> parseJobFlags() {
@@ -155,7 +160,7 @@ public final class JobOptions {
               jarObject,
               job ->
                   JobDefinition.captureDefinition(
-                      recordReadNames(job), jarObject, flags, workingDirectory));
+                      recordReadNames(job), jarObject, flags, workingDirectory, files::loadFile));
     }
   }
 

@@ -28,16 +28,27 @@ public record JobDefinition(
   /** Builds the graph once, to check {@code flags} and to capture the files that they name. */
   public static JobDefinition captureDefinition(
       Job job, @Nullable String jarObject, Map<String, String> flags, Path workingDirectory) {
+    return captureDefinition(job, jarObject, flags, workingDirectory, JobArguments::readLocalFile);
+  }
+
+  /** {@code fileLoader} gets each path as it appears in {@link #files}. */
+  public static JobDefinition captureDefinition(
+      Job job,
+      @Nullable String jarObject,
+      Map<String, String> flags,
+      Path workingDirectory,
+      JobArguments.FileLoader fileLoader) {
     Map<String, byte[]> files = new TreeMap<>();
     JobArguments arguments =
         new JobArguments(
             flags,
             workingDirectory,
             path -> {
-              byte[] content = JobArguments.readLocalFile(path);
               Path normalPath = path.normalize();
               boolean isSameFile = Files.exists(normalPath) && Files.isSameFile(path, normalPath);
-              files.put((isSameFile ? normalPath : path).toString(), content);
+              Path storedPath = isSameFile ? normalPath : path;
+              byte[] content = fileLoader.loadFile(storedPath);
+              files.put(storedPath.toString(), content);
               return content;
             });
     job.buildPipeline(arguments).buildGraph();
