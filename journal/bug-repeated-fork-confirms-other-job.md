@@ -10,4 +10,6 @@
 
 **Cost.** One more field in a response.
 
-**Test.** `LostReplyTest.reportsRefusalIfTheJobHasAnotherOrigin`, with a mock of the leader.
+**Later.** [Request ids](bug-repeated-request-reverts-later-command.md) have replaced the client's comparison.
+
+**Test.** `LostReplyTest.reportsRefusalIfTheFirstAttemptHadNoEffect`, with a mock of the leader.

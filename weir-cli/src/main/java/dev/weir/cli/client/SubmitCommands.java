@@ -209,7 +209,7 @@ public final class SubmitCommands {
       if (isUpgrade) {
         Map<String, String> flags = new TreeMap<>(definition.flags());
         for (String flag : removedFlags) {
-          // Before a conflict, an attempt without a reply may have removed the flag.
+          // The conflicting request may have removed the flag.
           if (flags.remove(flag) == null && conflictCount == 0) {
             throw new ConfigurationException(
                 "Invalid --unset=%s: the job's flags are %s".formatted(flag, flags.keySet()));

@@ -12,18 +12,14 @@ import dev.weir.cli.job.JobJar;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
-import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.security.ClusterCredentials;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.UUID;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The operations of the HTTP API. Each blocks until it is complete, across failovers, and throws
@@ -73,67 +69,24 @@ public final class ApiClient implements AutoCloseable {
   }
 
   public void submitJob(JobSubmission submission) {
-    // The stored submission shows the effect only if the job is new.
-    boolean isNewJob = findResource(() -> getJob(submission.name())).isEmpty();
-    postSubmission(
-        "/jobs",
-        submission,
-        () ->
-            isNewJob
-                && findRecorded(submission)
-                    .filter(recorded -> hasOrigin(recorded, submission.origin()))
-                    .isPresent());
-  }
-
-  private boolean hasOrigin(JobSubmission recorded, @Nullable SavepointOrigin requested) {
-    JobSubmission.Stored stored = recorded.stored();
-    SavepointOrigin origin = stored == null ? null : stored.origin();
-    if (origin == null || requested == null) return origin == null && requested == null;
-    String parentId =
-        findResource(() -> getJob(requested.jobName()))
-            .map(JobStatus::id)
-            .orElse(requested.jobName());
-    return origin.jobName().equals(parentId)
-        && origin.checkpoint() == requested.checkpoint()
-        && origin.isInputReplaced() == requested.isInputReplaced();
+    postSubmission("/jobs", submission);
   }
 
   public void upgradeJob(JobSubmission submission) {
-    postSubmission(
-        getJobPath(submission.name()) + "/upgrade",
-        submission,
-        () -> findRecorded(submission).isPresent());
+    postSubmission(getJobPath(submission.name()) + "/upgrade", submission);
   }
 
-  /** Returns the job's submission, if it has the definition and settings of {@code submission}. */
-  private Optional<JobSubmission> findRecorded(JobSubmission submission) {
-    return findSubmission(submission.name())
-        .filter(recorded -> recorded.settings().equals(submission.settings()))
-        .filter(
-            recorded ->
-                Arrays.equals(
-                    encodeJson(recorded.definition()), encodeJson(submission.definition())));
-  }
-
-  private Optional<JobSubmission> findSubmission(String jobName) {
-    return findResource(() -> getSubmission(jobName));
-  }
-
-  private static <T> Optional<T> findResource(Supplier<T> request) {
-    try {
-      return Optional.of(request.get());
-    } catch (CommandException exception) {
-      if (exception.getExitCode() != ExitCode.NOT_FOUND) throw exception;
-      return Optional.empty();
-    }
-  }
-
-  private void postSubmission(String path, JobSubmission submission, BooleanSupplier effectCheck) {
+  private void postSubmission(String path, JobSubmission submission) {
     byte[] body = encodeJson(submission);
     if (body.length > ApiRoutes.MAX_JSON_BYTES) {
       throw new ConfigurationException("The job's flags and files exceed the limit of 32 MiB");
     }
-    leader.postChange(path, body, effectCheck);
+    postChange(path, body);
+  }
+
+  /** All attempts have the same id, by which the leader recognizes one that has taken effect. */
+  private void postChange(String path, byte[] body) {
+    leader.sendRequest("POST", path + "?request_id=" + UUID.randomUUID(), body);
   }
 
   /** After a failover the job may have two new savepoints; the later one is returned. */
@@ -160,13 +113,7 @@ public final class ApiClient implements AutoCloseable {
   }
 
   public void rescaleJob(String jobName, int parallelism) {
-    leader.postChange(
-        getJobPath(jobName) + "/rescale",
-        encodeJson(new Rescale(parallelism)),
-        () ->
-            findSubmission(jobName)
-                .filter(recorded -> recorded.settings().parallelism() == parallelism)
-                .isPresent());
+    postChange(getJobPath(jobName) + "/rescale", encodeJson(new Rescale(parallelism)));
   }
 
   public void drainWorker(String workerName) {

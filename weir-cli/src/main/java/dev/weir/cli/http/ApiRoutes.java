@@ -87,7 +87,9 @@ public final class ApiRoutes {
         respondWith(c -> readLeaderStatus(status -> JobWatcher.getJob(status, getJobName(c)))),
         VIEWER);
 
-    routes.post(PREFIX + "/jobs", respondWith(c -> getControl().submitJob(readSubmission(c))));
+    routes.post(
+        PREFIX + "/jobs",
+        respondWith(c -> getControl().submitJob(readSubmission(c), readRequestId(c))));
     addReadRoute(
         routes, job + "/submission", respondWith(c -> getControl().getSubmission(getJobName(c))));
     addReadRoute(routes, job + "/latest-checkpoint", respondWith(this::locateLatestCheckpoint));
@@ -190,7 +192,8 @@ public final class ApiRoutes {
   private CompletableFuture<Void> rescaleJob(Context context) throws IOException {
     Rescale request = ApiJson.parseStrictly(readJson(context), Rescale.class);
     Ranges.checkRange("parallelism", request.parallelism(), 1, KeyGroups.COUNT);
-    return getControl().rescaleJob(getJobName(context), request.parallelism());
+    return getControl()
+        .rescaleJob(getJobName(context), request.parallelism(), readRequestId(context));
   }
 
   private CompletableFuture<Void> upgradeJob(Context context) throws IOException {
@@ -199,7 +202,15 @@ public final class ApiRoutes {
       throw new ConfigurationException(
           "Invalid request body: name must be that of the path, and origin must be null or absent");
     }
-    return getControl().upgradeJob(submission);
+    return getControl().upgradeJob(submission, readRequestId(context));
+  }
+
+  private static @Nullable String readRequestId(Context context) {
+    String requestId = context.queryParam("request_id");
+    if (requestId != null && !requestId.matches("[A-Za-z0-9-]{1,36}"))
+      throw new ConfigurationException(
+          "Invalid request_id: expected 1 to 36 letters, digits or '-'");
+    return requestId;
   }
 
   private static JobSubmission readSubmission(Context context) throws IOException {

@@ -30,7 +30,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -59,7 +58,6 @@ final class LeaderClient implements AutoCloseable {
   private final AtomicLong highestTerm = new AtomicLong();
   private @Nullable String leaderUrl;
   private long searchEndNanos;
-  private boolean hasUnansweredAttempt;
   private volatile String hintedUrl = "";
   private volatile String lastFailure = "no coordinator is running";
 
@@ -95,7 +93,6 @@ final class LeaderClient implements AutoCloseable {
 
   /** Returns the body of the leader's successful response, or throws {@link CommandException}. */
   byte[] sendRequest(String method, String path, byte[] body) {
-    hasUnansweredAttempt = false;
     long deadlineNanos = System.nanoTime() + leaderTimeout.toNanos();
     try {
       while (true) {
@@ -107,7 +104,6 @@ final class LeaderClient implements AutoCloseable {
           long startNanos = System.nanoTime();
           Optional<byte[]> response = sendAttempt(leaderUrl, method, path, body);
           if (response.isPresent()) return response.get();
-          hasUnansweredAttempt = true;
           deadlineNanos += System.nanoTime() - startNanos;
           leaderUrl = null;
         }
@@ -122,20 +118,6 @@ final class LeaderClient implements AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new CommandException(ExitCode.FAILURE, "Interrupted while waiting for the leader");
-    }
-  }
-
-  /**
-   * Posts a request whose repetition is refused once the job has ended. After an attempt without an
-   * answer, a refusal therefore counts only if {@code effectCheck} finds no effect of the request.
-   */
-  void postChange(String path, byte[] body, BooleanSupplier effectCheck) {
-    try {
-      sendRequest("POST", path, body);
-    } catch (CommandException exception) {
-      if (!hasUnansweredAttempt
-          || exception.getExitCode() != ExitCode.REFUSED
-          || !effectCheck.getAsBoolean()) throw exception;
     }
   }
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param configuration null until the first submission is accepted
  * @param shares absent in records of version 1
  * @param origin null unless the job has started from a savepoint; absent before version 3
+ * @param requestIds the ids of the latest accepted requests, oldest first; absent before version 3
  */
 public record JobRecord(
     String name,
@@ -33,7 +34,8 @@ public record JobRecord(
     Goal goal,
     CheckpointLog checkpoints,
     List<Share> shares,
-    @Nullable Origin origin) {
+    @Nullable Origin origin,
+    List<String> requestIds) {
   public static final DocumentFormat<JobRecord> FORMAT =
       new DocumentFormat<>("job", 3, JobRecord.class);
   public static final DocumentFormat<JobDefinition> DEFINITION_FORMAT =
@@ -42,6 +44,8 @@ public record JobRecord(
 
   /** The prefix of a job's definitions, below the job's own. */
   public static final String DEFINITION_PREFIX = "definitions/";
+
+  private static final int MAX_REQUEST_ID_COUNT = 64;
 
   /**
    * What the job runs. {@code definitionObject} names a {@link JobDefinition} below the job's
@@ -69,6 +73,7 @@ public record JobRecord(
 
   public JobRecord {
     shares = Objects.requireNonNullElse(shares, List.of());
+    requestIds = Objects.requireNonNullElse(requestIds, List.of());
   }
 
   public static JobRecord createEmpty(String name, String id, long term) {
@@ -82,7 +87,8 @@ public record JobRecord(
         new Goal(JobState.CANCELLED, "No submission was accepted.", false),
         CheckpointLog.EMPTY,
         List.of(),
-        null);
+        null,
+        List.of());
   }
 
   public static String getKey(String jobName) {
@@ -132,17 +138,73 @@ public record JobRecord(
 
   private JobRecord withShares(List<Share> newShares) {
     return new JobRecord(
-        name, id, term, epoch, workerCount, configuration, goal, checkpoints, newShares, origin);
+        name,
+        id,
+        term,
+        epoch,
+        workerCount,
+        configuration,
+        goal,
+        checkpoints,
+        newShares,
+        origin,
+        requestIds);
   }
 
   public JobRecord withOrigin(@Nullable Origin newOrigin) {
     return new JobRecord(
-        name, id, term, epoch, workerCount, configuration, goal, checkpoints, shares, newOrigin);
+        name,
+        id,
+        term,
+        epoch,
+        workerCount,
+        configuration,
+        goal,
+        checkpoints,
+        shares,
+        newOrigin,
+        requestIds);
+  }
+
+  /** Returns whether the request has taken effect. One without an id is always new. */
+  public boolean hasRequestId(@Nullable String requestId) {
+    return requestId != null && requestIds.contains(requestId);
+  }
+
+  /** Adds {@code requestId}, if any, and evicts the oldest id above the limit. */
+  public JobRecord withRequestId(@Nullable String requestId) {
+    if (requestId == null || hasRequestId(requestId)) return this;
+    List<String> newIds =
+        Stream.concat(requestIds.stream(), Stream.of(requestId))
+            .skip(Math.max(0, requestIds.size() + 1 - MAX_REQUEST_ID_COUNT))
+            .toList();
+    return new JobRecord(
+        name,
+        id,
+        term,
+        epoch,
+        workerCount,
+        configuration,
+        goal,
+        checkpoints,
+        shares,
+        origin,
+        newIds);
   }
 
   public JobRecord withTerm(long newTerm) {
     return new JobRecord(
-        name, id, newTerm, epoch, workerCount, configuration, goal, checkpoints, shares, origin);
+        name,
+        id,
+        newTerm,
+        epoch,
+        workerCount,
+        configuration,
+        goal,
+        checkpoints,
+        shares,
+        origin,
+        requestIds);
   }
 
   /** Starts a new attempt, which shares no checkpoint number with an earlier one. */
@@ -157,7 +219,8 @@ public record JobRecord(
         goal,
         epoch == 0 ? checkpoints : checkpoints.withUsedNumbersSkipped(),
         shares,
-        origin);
+        origin,
+        requestIds);
   }
 
   public JobRecord withEpochsSkipped(int count) {
@@ -171,26 +234,67 @@ public record JobRecord(
         goal,
         checkpoints,
         shares,
-        origin);
+        origin,
+        requestIds);
   }
 
   public JobRecord withWorkerCount(int newWorkerCount) {
     return new JobRecord(
-        name, id, term, epoch, newWorkerCount, configuration, goal, checkpoints, shares, origin);
+        name,
+        id,
+        term,
+        epoch,
+        newWorkerCount,
+        configuration,
+        goal,
+        checkpoints,
+        shares,
+        origin,
+        requestIds);
   }
 
   public JobRecord withConfiguration(Configuration newConfiguration) {
     return new JobRecord(
-        name, id, term, epoch, workerCount, newConfiguration, goal, checkpoints, shares, origin);
+        name,
+        id,
+        term,
+        epoch,
+        workerCount,
+        newConfiguration,
+        goal,
+        checkpoints,
+        shares,
+        origin,
+        requestIds);
   }
 
   public JobRecord withGoal(Goal newGoal) {
     return new JobRecord(
-        name, id, term, epoch, workerCount, configuration, newGoal, checkpoints, shares, origin);
+        name,
+        id,
+        term,
+        epoch,
+        workerCount,
+        configuration,
+        newGoal,
+        checkpoints,
+        shares,
+        origin,
+        requestIds);
   }
 
   public JobRecord withCheckpoints(CheckpointLog newCheckpoints) {
     return new JobRecord(
-        name, id, term, epoch, workerCount, configuration, goal, newCheckpoints, shares, origin);
+        name,
+        id,
+        term,
+        epoch,
+        workerCount,
+        configuration,
+        goal,
+        newCheckpoints,
+        shares,
+        origin,
+        requestIds);
   }
 }

@@ -1,8 +1,13 @@
 package dev.weir.runtime.control;
 
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** The operations of a coordinator. Thread-safe. A future fails with {@link RequestException}. */
+/**
+ * The operations of a coordinator. Thread-safe. A future fails with {@link RequestException}.
+ *
+ * <p>A request whose {@code requestId} the job has already accepted succeeds, and changes nothing.
+ */
 public interface ClusterControl {
   /** Returns the cluster's status on the leader; on a standby, only the coordinators. */
   CompletableFuture<ClusterStatus> getStatus();
@@ -11,13 +16,21 @@ public interface ClusterControl {
    * Completes when a worker has checked the job against its state, input and output, and the job is
    * durably recorded. A refusal changes nothing.
    */
-  CompletableFuture<Void> submitJob(JobSubmission submission);
+  CompletableFuture<Void> submitJob(JobSubmission submission, @Nullable String requestId);
+
+  default CompletableFuture<Void> submitJob(JobSubmission submission) {
+    return submitJob(submission, null);
+  }
 
   /**
    * Continues a running job from a new savepoint with another definition or other settings, after
    * the checks of a resume. After a refusal, the job continues unchanged.
    */
-  CompletableFuture<Void> upgradeJob(JobSubmission submission);
+  CompletableFuture<Void> upgradeJob(JobSubmission submission, @Nullable String requestId);
+
+  default CompletableFuture<Void> upgradeJob(JobSubmission submission) {
+    return upgradeJob(submission, null);
+  }
 
   /** Returns the job's current definition and settings, from which a resume request is made. */
   CompletableFuture<JobSubmission> getSubmission(String jobName);
@@ -34,7 +47,11 @@ public interface ClusterControl {
   CompletableFuture<Void> cancelJob(String jobName);
 
   /** Takes a checkpoint and restarts from it with another parallelism. */
-  CompletableFuture<Void> rescaleJob(String jobName, int parallelism);
+  CompletableFuture<Void> rescaleJob(String jobName, int parallelism, @Nullable String requestId);
+
+  default CompletableFuture<Void> rescaleJob(String jobName, int parallelism) {
+    return rescaleJob(jobName, parallelism, null);
+  }
 
   /** Moves all tasks off a worker at the next checkpoint, and completes when it has none. */
   CompletableFuture<Void> drainWorker(String workerName);

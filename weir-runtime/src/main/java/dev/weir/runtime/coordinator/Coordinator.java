@@ -235,13 +235,14 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> submitJob(JobSubmission submission) {
-    return runOnLeader(current -> current.submitJob(submission));
+  public CompletableFuture<Void> submitJob(JobSubmission submission, @Nullable String requestId) {
+    return runOnLeader(current -> current.submitJob(submission, requestId));
   }
 
   @Override
-  public CompletableFuture<Void> upgradeJob(JobSubmission submission) {
-    return runOnLeader(current -> current.findJob(submission.name()).upgradeJob(submission));
+  public CompletableFuture<Void> upgradeJob(JobSubmission submission, @Nullable String requestId) {
+    return runOnLeader(
+        current -> current.findJob(submission.name()).upgradeJob(submission, requestId));
   }
 
   @Override
@@ -270,8 +271,9 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> rescaleJob(String jobName, int parallelism) {
-    return runOnLeader(current -> current.findJob(jobName).rescaleJob(parallelism));
+  public CompletableFuture<Void> rescaleJob(
+      String jobName, int parallelism, @Nullable String requestId) {
+    return runOnLeader(current -> current.findJob(jobName).rescaleJob(parallelism, requestId));
   }
 
   @Override

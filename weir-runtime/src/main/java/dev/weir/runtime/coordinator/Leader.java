@@ -403,8 +403,11 @@ final class Leader {
     context.workers().removeConnection(connection, cause);
   }
 
-  CompletableFuture<Void> submitJob(JobSubmission submission) {
-    PendingSubmission pending = new PendingSubmission(submission);
+  CompletableFuture<Void> submitJob(JobSubmission submission, @Nullable String requestId) {
+    JobController job = jobsByName.get(submission.name());
+    if (job != null && job.getContext().getRecord().hasRequestId(requestId))
+      return CompletableFuture.completedFuture(null);
+    PendingSubmission pending = new PendingSubmission(submission, requestId);
     pendingSubmissions.add(pending);
     return CompletableFuture.completedFuture(pending)
         .thenCompose(this::startSubmission)

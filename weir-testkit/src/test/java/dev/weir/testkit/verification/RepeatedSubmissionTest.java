@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.runtime.control.ClusterControl;
+import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.testkit.simulation.SimulatedSink;
@@ -93,6 +94,46 @@ final class RepeatedSubmissionTest {
 
           assertThat(firstAttempt).isCompleted();
           assertThat(repetition).isCompleted();
+        });
+  }
+
+  @Test
+  void ignoresRepetitionsAfterLaterRequests() {
+    run.runScript(
+        () -> {
+          JobSubmission upgrade = CopyingCluster.createSubmission(3, Map.of());
+          run.addNumbers(10, Duration.ofMillis(1));
+          run.sendRequest(control -> control.submitJob(SUBMISSION, "submit"));
+          run.waitForRows(10);
+          run.sendRequest(control -> control.submitJob(SUBMISSION, "unchanged"));
+          run.sendRequest(control -> control.upgradeJob(upgrade, "upgrade"));
+          run.sendRequest(control -> control.rescaleJob(JOB_NAME, 4, "rescale"));
+          run.sendRequest(control -> control.rescaleJob(JOB_NAME, 1));
+
+          for (JobState state : new JobState[] {JobState.RUNNING, JobState.STOPPED}) {
+            if (state == JobState.STOPPED) run.sendRequest(control -> control.stopJob(JOB_NAME));
+            run.sendRequest(control -> control.upgradeJob(upgrade, "upgrade"));
+            run.sendRequest(control -> control.rescaleJob(JOB_NAME, 4, "rescale"));
+            run.sendRequest(control -> control.submitJob(SUBMISSION, "submit"));
+            run.sendRequest(control -> control.submitJob(SUBMISSION, "unchanged"));
+            run.sleepFor(OUTAGE);
+            assertThat(run.getStatus().state()).isEqualTo(state);
+            assertThat(run.getStatus().settings().parallelism()).isEqualTo(1);
+          }
+        });
+  }
+
+  @Test
+  void acceptsRepeatedForkOnlyWithItsRequestId() {
+    run.runScript(
+        () -> {
+          JobSubmission fork = createFork(FORK_NAME, startParent());
+          run.sendRequest(control -> control.submitJob(fork, "fork"));
+          run.sendRequest(control -> control.cancelJob(FORK_NAME));
+
+          run.sendRequest(control -> control.submitJob(fork, "fork"));
+          assertThatThrownBy(() -> run.sendRequest(control -> control.submitJob(fork, "other")))
+              .hasMessageContaining("has its own state");
         });
   }
 

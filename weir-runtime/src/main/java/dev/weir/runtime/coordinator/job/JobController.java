@@ -309,8 +309,9 @@ public final class JobController implements AttemptListener {
     return next.getResult();
   }
 
-  CompletableFuture<Void> startUpgrade(JobRecord.Configuration configuration) {
-    latestUpgrade = new Upgrade(this, configuration);
+  CompletableFuture<Void> startUpgrade(
+      JobRecord.Configuration configuration, @Nullable String requestId) {
+    latestUpgrade = new Upgrade(this, configuration, requestId);
     return latestUpgrade.getResult();
   }
 

@@ -53,7 +53,18 @@ public record JobOperations(JobController controller) {
             () ->
                 checkStoreNotAhead()
                     .thenCompose(_ -> storeConfiguration(submission))
-                    .thenCompose(configuration -> prepareJob(configuration, pending, origin)));
+                    .thenCompose(configuration -> prepareJob(configuration, pending, origin)))
+        .thenCompose(_ -> recordRequestId(pending.getRequestId()));
+  }
+
+  /**
+   * A change is written together with its request's id. A request that succeeded without a change
+   * of its own must not take effect in a repetition either.
+   */
+  private CompletableFuture<Void> recordRequestId(@Nullable String requestId) {
+    return requestId == null || getRecord().hasRequestId(requestId)
+        ? CompletableFuture.completedFuture(null)
+        : updateRecord(record -> record.withRequestId(requestId));
   }
 
   /**
@@ -72,13 +83,16 @@ public record JobOperations(JobController controller) {
             });
   }
 
-  public CompletableFuture<Void> upgradeJob(JobSubmission submission) {
+  public CompletableFuture<Void> upgradeJob(JobSubmission submission, @Nullable String requestId) {
+    if (getRecord().hasRequestId(requestId)) return CompletableFuture.completedFuture(null);
     return controller
         .getDefinitions()
         .runSubmission(
             () ->
                 storeConfiguration(submission)
-                    .thenCompose(configuration -> startUpgrade(configuration, submission)));
+                    .thenCompose(
+                        configuration -> startUpgrade(configuration, submission, requestId)))
+        .thenCompose(_ -> recordRequestId(requestId));
   }
 
   /** A definition is named by its content, so a repeated request is recognized. */
@@ -96,9 +110,10 @@ public record JobOperations(JobController controller) {
   }
 
   private CompletableFuture<Void> startUpgrade(
-      JobRecord.Configuration configuration, JobSubmission submission) {
+      JobRecord.Configuration configuration, JobSubmission submission, @Nullable String requestId) {
+    if (getRecord().hasRequestId(requestId)) return CompletableFuture.completedFuture(null);
     if (controller.hasPendingRescale())
-      return retryAfterTick(() -> startUpgrade(configuration, submission));
+      return retryAfterTick(() -> startUpgrade(configuration, submission, requestId));
     Optional<Upgrade> current = controller.getUpgrade();
     if (current.filter(upgrade -> upgrade.getConfiguration().equals(configuration)).isPresent())
       return current.get().getResult();
@@ -108,7 +123,7 @@ public record JobOperations(JobController controller) {
     checkBaseDigest(configuration, submission);
     return configuration.equals(getRecord().configuration())
         ? CompletableFuture.completedFuture(null)
-        : controller.startUpgrade(configuration);
+        : controller.startUpgrade(configuration, requestId);
   }
 
   /** The unchanged parts of a submission must not revert a change that its client has not read. */
@@ -140,6 +155,8 @@ public record JobOperations(JobController controller) {
       JobRecord.Configuration configuration,
       PendingSubmission pending,
       Command.@Nullable Origin origin) {
+    if (getRecord().hasRequestId(pending.getRequestId()))
+      return CompletableFuture.completedFuture(null);
     pending.checkNotWithdrawn();
     JobSubmission submission = pending.getSubmission();
     JobRecord record = getRecord();
@@ -171,7 +188,8 @@ public record JobOperations(JobController controller) {
                 && record.goal().state() == JobState.STOPPED
                 && !record.needsAttempt());
     return controller.startPreparation(
-        Preparation.createForSubmission(configuration, allowsNewParameters, origin));
+        Preparation.createForSubmission(
+            configuration, allowsNewParameters, origin, pending.getRequestId()));
   }
 
   private RequestException refuseOrigin() {
@@ -346,7 +364,17 @@ public record JobOperations(JobController controller) {
   }
 
   /** A job that ends before its restart keeps the new parallelism, so that is no refusal. */
-  public CompletableFuture<Void> rescaleJob(int parallelism) {
+  public CompletableFuture<Void> rescaleJob(int parallelism, @Nullable String requestId) {
+    // The pending write may be that of an earlier attempt of this request.
+    if (requestId != null && controller.hasPendingRescale())
+      return retryAfterTick(() -> rescaleJob(parallelism, requestId));
+    if (getRecord().hasRequestId(requestId)) {
+      // The earlier attempt may not have restarted the job yet.
+      return getJob().getConfiguration().settings().parallelism() == parallelism
+              && controller.getUpgrade().isEmpty()
+          ? restartWithParallelism(parallelism)
+          : CompletableFuture.completedFuture(null);
+    }
     JobSettings settings = getJob().getConfiguration().settings().withParallelism(parallelism);
     if (!controller.isActive())
       throw refuseRequest("The job is not running; pass --parallelism when you resume it");
@@ -355,17 +383,20 @@ public record JobOperations(JobController controller) {
         .trackRescale(
             updateRecord(
                 record ->
-                    record.withConfiguration(
-                        new JobRecord.Configuration(
-                            getJob().getConfiguration().definitionObject(), settings))))
-        .thenCompose(
-            _ ->
-                controller.isActive()
-                    ? controller
-                        .requestCheckpoint(
-                            Kind.RESTART, "The parallelism changes to " + parallelism)
-                        .handle((_, _) -> null)
-                    : CompletableFuture.completedFuture(null));
+                    record
+                        .withRequestId(requestId)
+                        .withConfiguration(
+                            new JobRecord.Configuration(
+                                getJob().getConfiguration().definitionObject(), settings))))
+        .thenCompose(_ -> restartWithParallelism(parallelism));
+  }
+
+  private CompletableFuture<Void> restartWithParallelism(int parallelism) {
+    return controller.isActive()
+        ? controller
+            .requestCheckpoint(Kind.RESTART, "The parallelism changes to " + parallelism)
+            .handle((_, _) -> null)
+        : CompletableFuture.completedFuture(null);
   }
 
   public CheckpointLocation locateLatestCheckpoint() {

@@ -10,10 +10,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PendingSubmission {
   private final JobSubmission submission;
+  private final @Nullable String requestId;
   private @Nullable String withdrawalMessage;
 
-  public PendingSubmission(JobSubmission submission) {
+  public PendingSubmission(JobSubmission submission, @Nullable String requestId) {
     this.submission = submission;
+    this.requestId = requestId;
+  }
+
+  @Nullable String getRequestId() {
+    return requestId;
   }
 
   public JobSubmission getSubmission() {

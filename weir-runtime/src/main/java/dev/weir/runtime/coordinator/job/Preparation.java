@@ -38,6 +38,7 @@ public final class Preparation {
   private final Kind kind;
   private final boolean allowsNewParameters;
   private final Command.@Nullable Origin origin;
+  private final @Nullable String operatorRequestId;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
 
   /** The unanswered requests, oldest first. The first acceptance of any of them counts. */
@@ -51,7 +52,9 @@ public final class Preparation {
       JobRecord.Configuration configuration,
       Kind kind,
       boolean allowsNewParameters,
-      Command.@Nullable Origin origin) {
+      Command.@Nullable Origin origin,
+      @Nullable String operatorRequestId) {
+    this.operatorRequestId = operatorRequestId;
     this.configuration = configuration;
     this.kind = kind;
     this.allowsNewParameters = allowsNewParameters;
@@ -61,16 +64,19 @@ public final class Preparation {
   static Preparation createForSubmission(
       JobRecord.Configuration configuration,
       boolean allowsNewParameters,
-      Command.@Nullable Origin origin) {
-    return new Preparation(configuration, Kind.SUBMISSION, allowsNewParameters, origin);
+      Command.@Nullable Origin origin,
+      @Nullable String operatorRequestId) {
+    return new Preparation(
+        configuration, Kind.SUBMISSION, allowsNewParameters, origin, operatorRequestId);
   }
 
   static Preparation createForNewPartition(JobRecord.Configuration configuration) {
-    return new Preparation(configuration, Kind.NEW_PARTITION, false, null);
+    return new Preparation(configuration, Kind.NEW_PARTITION, false, null, null);
   }
 
-  static Preparation createForUpgrade(JobRecord.Configuration configuration) {
-    return new Preparation(configuration, Kind.UPGRADE, true, null);
+  static Preparation createForUpgrade(
+      JobRecord.Configuration configuration, @Nullable String operatorRequestId) {
+    return new Preparation(configuration, Kind.UPGRADE, true, null, operatorRequestId);
   }
 
   /**
@@ -84,6 +90,7 @@ public final class Preparation {
     boolean isFinished = record.goal().state() == JobState.FINISHED;
     return (origin == null ? prepared : prepared.withOrigin(describeOrigin(origin)))
         .withConfiguration(configuration)
+        .withRequestId(operatorRequestId)
         .withGoal(isFinished ? record.goal() : JobRecord.Goal.RUN);
   }
 

@@ -9,6 +9,7 @@ import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the configuration of a running job, which stands still only in the last {@link Step}.
@@ -32,15 +33,18 @@ final class Upgrade {
   private final JobController controller;
   private final JobContext job;
   private final JobRecord.Configuration configuration;
+  private final @Nullable String requestId;
   private final Preparation trial;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private Step step = Step.CHECKING;
 
-  Upgrade(JobController controller, JobRecord.Configuration configuration) {
+  Upgrade(
+      JobController controller, JobRecord.Configuration configuration, @Nullable String requestId) {
+    this.requestId = requestId;
     this.controller = controller;
     this.configuration = configuration;
     job = controller.getContext();
-    trial = Preparation.createForUpgrade(configuration);
+    trial = Preparation.createForUpgrade(configuration, null);
   }
 
   JobRecord.Configuration getConfiguration() {
@@ -92,7 +96,7 @@ final class Upgrade {
     if (result.isDone()) return result;
     step = Step.SWITCHING;
     job.history().recordRestart("The job is upgraded", true);
-    return controller.startPreparation(Preparation.createForUpgrade(configuration));
+    return controller.startPreparation(Preparation.createForUpgrade(configuration, requestId));
   }
 
   void handlePrepared(Report.Prepared report) {
