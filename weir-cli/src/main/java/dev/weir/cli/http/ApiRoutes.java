@@ -2,6 +2,7 @@ package dev.weir.cli.http;
 
 import static dev.weir.cli.http.ApiServer.Access.PUBLIC;
 import static dev.weir.cli.http.ApiServer.Access.VIEWER;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.internal.ParameterLimit;
@@ -12,6 +13,8 @@ import dev.weir.cli.http.ApiMessages.LatestCheckpoint;
 import dev.weir.cli.http.ApiMessages.Leadership;
 import dev.weir.cli.http.ApiMessages.Rescale;
 import dev.weir.cli.http.ApiMessages.Savepoint;
+import dev.weir.cli.http.ByteBudget.Reservation;
+import dev.weir.cli.http.HttpBodies.RequestBody;
 import dev.weir.cli.job.JobJar;
 import dev.weir.cli.job.JobWatcher;
 import dev.weir.runtime.control.ClockJumpDecisions;
@@ -27,13 +30,13 @@ import dev.weir.state.storage.ObjectStore;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
-import io.javalin.http.HttpResponseException;
-import io.javalin.http.HttpStatus;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,13 +45,35 @@ import org.jspecify.annotations.Nullable;
 public final class ApiRoutes {
   static final String PREFIX = "/api/v1";
   private static final int HEAP_BYTES_PER_JAR_BYTE = 5;
+  private static final int HEAP_BYTES_PER_JSON_BYTE = 10;
   static final int MAX_JSON_BYTES = 32 << 20;
+  private static final String JSON_CONTENT_TYPE = "application/json; charset=utf-8";
+  private static final Duration ADMISSION_TIMEOUT = Duration.ofMinutes(5);
 
   /** Starts an operation, whose result is the response. */
   @FunctionalInterface
   private interface Operation {
     CompletableFuture<?> startOperation(Context context) throws IOException;
   }
+
+  /** Starts an operation with the decoded body of its request. */
+  @FunctionalInterface
+  private interface BodyOperation<T> {
+    CompletableFuture<?> startOperation(Context context, T request);
+  }
+
+  // A request reserves from these budgets in the order of their declaration.
+
+  /** The JSON bodies whose operations are in progress, and hold the decoded content. */
+  private final ByteBudget operationBudget =
+      new ByteBudget(ParameterLimit.DEFINITION_BYTES.getLimit(), ADMISSION_TIMEOUT);
+
+  /** Admits one jar at a time, so that queued jars do not fill the queue of the next budget. */
+  private final ByteBudget jarBudget = new ByteBudget(1, ADMISSION_TIMEOUT);
+
+  /** The heap for all copies of the bodies that are being transferred, decoded or encoded. */
+  private final ByteBudget transferBudget =
+      new ByteBudget(Runtime.getRuntime().maxMemory() / 2, ADMISSION_TIMEOUT);
 
   private final ObjectStore objects;
   private final String snapshotLocation;
@@ -89,9 +114,8 @@ public final class ApiRoutes {
 
     routes.post(
         PREFIX + "/jobs",
-        respondWith(c -> getControl().submitJob(readSubmission(c), readRequestId(c))));
-    addReadRoute(
-        routes, job + "/submission", respondWith(c -> getControl().getSubmission(getJobName(c))));
+        respondToJson(JobSubmission.class, (c, s) -> getControl().submitJob(checkSubmission(s), readRequestId(c))));
+    addReadRoute(routes, job + "/submission", runOnOwnThread(this::sendSubmission));
     addReadRoute(routes, job + "/latest-checkpoint", respondWith(this::locateLatestCheckpoint));
     routes.post(
         job + "/savepoints",
@@ -101,13 +125,13 @@ public final class ApiRoutes {
         job + "/stop",
         respondWith(c -> getControl().stopJob(getJobName(c)).thenApply(Savepoint::new)));
     routes.post(job + "/cancel", respondWith(c -> getControl().cancelJob(getJobName(c))));
-    routes.post(job + "/rescale", respondWith(this::rescaleJob));
-    routes.post(job + "/upgrade", respondWith(this::upgradeJob));
+    routes.post(job + "/rescale", respondToJson(Rescale.class, this::rescaleJob));
+    routes.post(job + "/upgrade", respondToJson(JobSubmission.class, this::upgradeJob));
     routes.post(
         PREFIX + "/workers/{worker}/drain",
         respondWith(c -> getControl().drainWorker(c.pathParam("worker"))));
-    routes.put(PREFIX + "/jars/{file}", this::storeJar);
-    addReadRoute(routes, PREFIX + "/jars/{file}", this::sendJar);
+    routes.put(PREFIX + "/jars/{file}", runOnOwnThread(this::storeJar));
+    addReadRoute(routes, PREFIX + "/jars/{file}", runOnOwnThread(this::sendJar));
   }
 
   /** Javalin would answer HEAD with 200, without calling the handler of GET. */
@@ -119,7 +143,7 @@ public final class ApiRoutes {
 
   static void sendJson(Context context, @Nullable Object value) {
     context
-        .contentType("application/json; charset=utf-8")
+        .contentType(JSON_CONTENT_TYPE)
         .result(ApiJson.formatJson(value == null ? Map.of() : value));
   }
 
@@ -127,10 +151,108 @@ public final class ApiRoutes {
   private static Handler respondWith(Operation operation) {
     return context -> {
       CompletableFuture<?> result = operation.startOperation(context);
-      // The result arrives on the coordinator's control thread, which must not write to a socket.
-      context.future(
-          () -> result.whenCompleteAsync((_, _) -> {}).thenAccept(v -> sendJson(context, v)));
+      context.future(() -> sendResult(context, result));
     };
+  }
+
+  private static CompletableFuture<Void> sendResult(Context context, CompletableFuture<?> result) {
+    // The result arrives on the coordinator's control thread, which must not write to a socket.
+    return result.whenCompleteAsync((_, _) -> {}).thenAccept(value -> sendJson(context, value));
+  }
+
+  private <T> Handler respondToJson(Class<T> type, BodyOperation<T> operation) {
+    return context ->
+        context.future(
+            () ->
+                sendResult(
+                    context,
+                    callOnOwnThread(() -> startWithJson(context, type, operation))
+                        .thenCompose(result -> result)));
+  }
+
+  private static Handler runOnOwnThread(Handler handler) {
+    return context ->
+        context.future(
+            () ->
+                callOnOwnThread(
+                    () -> {
+                      handler.handle(context);
+                      return context;
+                    }));
+  }
+
+  /**
+   * A request that waits for a budget or a client must not hold a thread of the server's pool. The
+   * connection limit bounds the number of these threads.
+   */
+  private static <T> CompletableFuture<T> callOnOwnThread(Callable<T> action) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return action.call();
+          } catch (Exception exception) {
+            throw new CompletionException(exception);
+          }
+        },
+        task -> Thread.ofPlatform().name("weir-http-transfer").daemon().start(task));
+  }
+
+  private <T> CompletableFuture<?> startWithJson(
+      Context context, Class<T> type, BodyOperation<T> operation) throws Exception {
+    RequestBody body = openJson(context);
+    Callable<T> decoder = () -> ApiJson.parseStrictly(body.readContent(), type);
+    if (body.isSmall()) return operation.startOperation(context, decoder.call());
+    long byteCount = body.getExpectedByteCount();
+    Reservation reservation = reserveBytes(context, operationBudget, byteCount);
+    CompletableFuture<?> result;
+    try {
+      T request =
+          callWithin(context, transferBudget, byteCount * HEAP_BYTES_PER_JSON_BYTE, decoder);
+      result = operation.startOperation(context, request);
+    } catch (Exception exception) {
+      result = CompletableFuture.failedFuture(exception);
+    }
+    return result.whenComplete((_, _) -> reservation.releaseBytes());
+  }
+
+  private static Reservation reserveBytes(Context context, ByteBudget budget, long byteCount)
+      throws IOException, InterruptedException {
+    try {
+      return budget.reserveBytes(byteCount);
+    } catch (CommandException refusal) {
+      HttpBodies.discardBody(context);
+      throw refusal;
+    }
+  }
+
+  private static <T> T callWithin(
+      Context context, ByteBudget budget, long byteCount, Callable<T> action) throws Exception {
+    Reservation reservation = reserveBytes(context, budget, byteCount);
+    try {
+      return action.call();
+    } finally {
+      reservation.releaseBytes();
+    }
+  }
+
+  private void runTransfer(Context context, long heapByteCount, Handler transfer) throws Exception {
+    callWithin(
+        context,
+        transferBudget,
+        heapByteCount,
+        () -> {
+          transfer.handle(context);
+          return context;
+        });
+  }
+
+  private void runJarTransfer(Context context, long byteCount, Handler transfer) throws Exception {
+    Reservation reservation = reserveBytes(context, jarBudget, byteCount);
+    try {
+      runTransfer(context, byteCount * HEAP_BYTES_PER_JAR_BYTE, transfer);
+    } finally {
+      reservation.releaseBytes();
+    }
   }
 
   private ClusterControl getControl() {
@@ -189,15 +311,14 @@ public final class ApiRoutes {
     return getControl().deleteSavepoint(getJobName(context), Long.parseLong(savepoint));
   }
 
-  private CompletableFuture<Void> rescaleJob(Context context) throws IOException {
-    Rescale request = ApiJson.parseStrictly(readJson(context), Rescale.class);
+  private CompletableFuture<Void> rescaleJob(Context context, Rescale request) {
     Ranges.checkRange("parallelism", request.parallelism(), 1, KeyGroups.COUNT);
     return getControl()
         .rescaleJob(getJobName(context), request.parallelism(), readRequestId(context));
   }
 
-  private CompletableFuture<Void> upgradeJob(Context context) throws IOException {
-    JobSubmission submission = readSubmission(context);
+  private CompletableFuture<Void> upgradeJob(Context context, JobSubmission submission) {
+    checkSubmission(submission);
     if (!submission.name().equals(getJobName(context)) || submission.origin() != null) {
       throw new ConfigurationException(
           "Invalid request body: name must be that of the path, and origin must be null or absent");
@@ -213,8 +334,7 @@ public final class ApiRoutes {
     return requestId;
   }
 
-  private static JobSubmission readSubmission(Context context) throws IOException {
-    JobSubmission submission = ApiJson.parseStrictly(readJson(context), JobSubmission.class);
+  private static JobSubmission checkSubmission(JobSubmission submission) {
     JobDefinition definition = submission.definition();
     boolean isComplete =
         Stream.of(definition, submission.settings()).allMatch(Objects::nonNull)
@@ -237,52 +357,79 @@ public final class ApiRoutes {
     return submission;
   }
 
-  /** One jar at a time is on the heap, in up to three copies. */
-  private synchronized void storeJar(Context context) throws IOException {
+  /** The size is unknown before the definition is read, so this reserves the limit. */
+  private void sendSubmission(Context context) throws Exception {
+    runTransfer(
+        context,
+        (long) getMaxJsonBytes() * HEAP_BYTES_PER_JSON_BYTE,
+        _ -> {
+          byte[] json =
+              ApiJson.formatJson(getControl().getSubmission(getJobName(context)).join())
+                  .getBytes(UTF_8);
+          HttpBodies.writeBody(context, JSON_CONTENT_TYPE, json);
+        });
+  }
+
+  private void storeJar(Context context) throws Exception {
     String objectName = getJarObjectName(context);
-    JobJar jar = new JobJar(readJar(context));
+    RequestBody body = openJar(context);
+    Handler transfer = _ -> storeJar(new JobJar(body.readContent()), objectName);
+    if (body.isSmall()) transfer.handle(context);
+    else runJarTransfer(context, body.getExpectedByteCount(), transfer);
+    sendJson(context, null);
+  }
+
+  private void storeJar(JobJar jar, String objectName) throws IOException {
     if (!jar.getObjectName().equals(objectName)) {
       throw new ConfigurationException(
           "The body's SHA-256 gives the name %s, not %s"
               .formatted(jar.getObjectName(), objectName));
     }
     jar.storeJar(objects);
-    sendJson(context, null);
   }
 
-  private static byte[] readJson(Context context) throws IOException {
+  private static int getMaxJsonBytes() {
+    return (int) Math.min(MAX_JSON_BYTES, ParameterLimit.DEFINITION_BYTES.getLimit());
+  }
+
+  private static int getMaxJarBytes() {
+    return (int)
+        Math.min(JobJar.MAX_BYTES, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_JAR_BYTE);
+  }
+
+  private static RequestBody openJson(Context context) throws IOException {
     long byteCount = context.req().getContentLengthLong();
-    int maxByteCount = (int) Math.min(MAX_JSON_BYTES, ParameterLimit.DEFINITION_BYTES.getLimit());
+    int maxByteCount = getMaxJsonBytes();
     if (byteCount > maxByteCount && byteCount <= MAX_JSON_BYTES) {
-      discardBody(context);
+      HttpBodies.discardBody(context);
       JobDefinition.checkEncodedBytes(byteCount);
     }
-    return readBody(context, byteCount > MAX_JSON_BYTES ? MAX_JSON_BYTES : maxByteCount);
+    return HttpBodies.openBody(context, byteCount > MAX_JSON_BYTES ? MAX_JSON_BYTES : maxByteCount);
   }
 
-  /** A client reads the response only after it has sent the body. */
-  private static void discardBody(Context context) throws IOException {
-    context.bodyInputStream().transferTo(OutputStream.nullOutputStream());
-  }
-
-  private static byte[] readJar(Context context) throws IOException {
+  private static RequestBody openJar(Context context) throws IOException {
     long byteCount = context.req().getContentLengthLong();
-    int maxByteCount =
-        (int)
-            Math.min(JobJar.MAX_BYTES, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_JAR_BYTE);
+    int maxByteCount = getMaxJarBytes();
     if (byteCount <= maxByteCount || byteCount > JobJar.MAX_BYTES)
-      return readBody(context, maxByteCount);
-    discardBody(context);
+      return HttpBodies.openBody(context, maxByteCount);
+    HttpBodies.discardBody(context);
     throw new ConfigurationException(
         "The jar has %d MiB, and the coordinator's heap suffices for %d MiB. Start the coordinators with WEIR_JAVA_OPTIONS=-Xmx2g."
             .formatted(Math.ceilDiv(byteCount, 1 << 20), maxByteCount >> 20));
   }
 
-  /** Writes the response before it releases the lock of {@link #storeJar}, to bound the heap. */
-  private synchronized void sendJar(Context context) throws IOException {
+  /** The size is unknown before the jar is read, so this reserves the limit. */
+  private void sendJar(Context context) throws Exception {
+    String objectName = getJarObjectName(context);
     try {
-      byte[] content = ContentObjects.readContent(objects, getJarObjectName(context));
-      context.contentType("application/java-archive").outputStream().write(content);
+      runJarTransfer(
+          context,
+          getMaxJarBytes(),
+          _ ->
+              HttpBodies.writeBody(
+                  context,
+                  "application/java-archive",
+                  ContentObjects.readContent(objects, objectName)));
     } catch (ObjectNotFoundException exception) {
       throw new CommandException(ExitCode.NOT_FOUND, String.valueOf(exception.getMessage()));
     }
@@ -295,16 +442,6 @@ public final class ApiRoutes {
             status
                 .thenApplyAsync(ClusterMetrics::formatMetrics)
                 .thenAccept(text -> context.contentType(ClusterMetrics.CONTENT_TYPE).result(text)));
-  }
-
-  private static byte[] readBody(Context context, int maxByteCount) throws IOException {
-    if (context.req().getContentLengthLong() <= maxByteCount) {
-      byte[] body = context.bodyInputStream().readNBytes(maxByteCount + 1);
-      if (body.length <= maxByteCount) return body;
-    }
-    throw new HttpResponseException(
-        HttpStatus.CONTENT_TOO_LARGE.getCode(),
-        "The request body exceeds the limit of %d MiB".formatted(maxByteCount >> 20));
   }
 
   private static String getJobName(Context context) {

@@ -9,11 +9,14 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The real HTTP server and routes, in front of a coordinator whose answers a test sets. */
 final class StubCoordinator implements AutoCloseable {
   private final ApiServer server;
   private volatile ClusterStatus status = createStatus(false, false, 0);
+  private volatile Supplier<CompletableFuture<?>> submitHandler =
+      () -> CompletableFuture.completedFuture(status);
 
   StubCoordinator(ClusterCredentials credentials, ObjectStore objects) throws IOException {
     ApiRoutes routes = new ApiRoutes(objects, "snapshots");
@@ -22,7 +25,10 @@ final class StubCoordinator implements AutoCloseable {
             Proxy.newProxyInstance(
                 ClusterControl.class.getClassLoader(),
                 new Class<?>[] {ClusterControl.class},
-                (_, _, _) -> CompletableFuture.completedFuture(status)));
+                (_, method, _) ->
+                    method.getName().equals("submitJob")
+                        ? submitHandler.get()
+                        : CompletableFuture.completedFuture(status)));
     server =
         new ApiServer(
             new ApiServer.Binding("127.0.0.1", "127.0.0.1", 0, null),
@@ -32,6 +38,10 @@ final class StubCoordinator implements AutoCloseable {
 
   void setLeader(long term, boolean isUnconfirmed) {
     status = createStatus(true, isUnconfirmed, term);
+  }
+
+  void setSubmitHandler(Supplier<CompletableFuture<?>> handler) {
+    submitHandler = handler;
   }
 
   void setStandby(long term) {
