@@ -114,7 +114,9 @@ public final class ApiRoutes {
 
     routes.post(
         PREFIX + "/jobs",
-        respondToJson(JobSubmission.class, (c, s) -> getControl().submitJob(checkSubmission(s), readRequestId(c))));
+        respondToJson(
+            JobSubmission.class,
+            (c, s) -> getControl().submitJob(checkSubmission(s), readRequestId(c))));
     addReadRoute(routes, job + "/submission", runOnOwnThread(this::sendSubmission));
     addReadRoute(routes, job + "/latest-checkpoint", respondWith(this::locateLatestCheckpoint));
     routes.post(
@@ -162,39 +164,38 @@ public final class ApiRoutes {
 
   private <T> Handler respondToJson(Class<T> type, BodyOperation<T> operation) {
     return context ->
-        context.future(
-            () ->
-                sendResult(
-                    context,
-                    callOnOwnThread(() -> startWithJson(context, type, operation))
-                        .thenCompose(result -> result)));
+        startOnOwnThread(
+            context, () -> sendResult(context, startWithJson(context, type, operation)));
   }
 
   private static Handler runOnOwnThread(Handler handler) {
     return context ->
-        context.future(
-            () ->
-                callOnOwnThread(
-                    () -> {
-                      handler.handle(context);
-                      return context;
-                    }));
+        startOnOwnThread(
+            context,
+            () -> {
+              handler.handle(context);
+              return CompletableFuture.allOf();
+            });
   }
 
   /**
    * A request that waits for a budget or a client must not hold a thread of the server's pool. The
    * connection limit bounds the number of these threads.
    */
-  private static <T> CompletableFuture<T> callOnOwnThread(Callable<T> action) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            return action.call();
-          } catch (Exception exception) {
-            throw new CompletionException(exception);
-          }
-        },
-        task -> Thread.ofPlatform().name("weir-http-transfer").daemon().start(task));
+  private static void startOnOwnThread(
+      Context context, Callable<CompletableFuture<Void>> response) {
+    context.future(
+        () ->
+            CompletableFuture.completedFuture(context)
+                .thenComposeAsync(
+                    _ -> {
+                      try {
+                        return response.call();
+                      } catch (Exception exception) {
+                        throw new CompletionException(exception);
+                      }
+                    },
+                    task -> Thread.ofPlatform().name("weir-http-transfer").daemon().start(task)));
   }
 
   private <T> CompletableFuture<?> startWithJson(
