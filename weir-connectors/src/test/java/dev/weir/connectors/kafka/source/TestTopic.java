@@ -3,6 +3,7 @@ package dev.weir.connectors.kafka.source;
 import dev.weir.api.JobArguments;
 import dev.weir.api.source.Source;
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
+import dev.weir.servers.Polling;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A uniquely named topic, written and administered through the stock clients. */
@@ -100,8 +102,19 @@ final class TestTopic {
   TestTopic createTopic(NewTopic topic) throws Exception {
     admin.createTopics(List.of(topic)).all().get();
     waitForDescription(_ -> true);
-    admin.listOffsets(Map.of(new TopicPartition(name, 0), OffsetSpec.latest())).all().get();
+    Polling.waitUntil(this::hasEndOffset, Boolean::booleanValue, ReaderDriver.TIMEOUT);
     return this;
+  }
+
+  /** The broker that is asked for the leader may not know the topic yet. */
+  private boolean hasEndOffset() throws ExecutionException, InterruptedException {
+    try {
+      admin.listOffsets(Map.of(new TopicPartition(name, 0), OffsetSpec.latest())).all().get();
+      return true;
+    } catch (ExecutionException exception) {
+      if (exception.getCause() instanceof UnknownTopicOrPartitionException) return false;
+      throw exception;
+    }
   }
 
   void deleteTopic() throws Exception {
