@@ -26,7 +26,11 @@ public final class SchemaRegistry {
   /** A reader that awaits a schema starts the next try well within this time. */
   private static final Duration FAILURE_EXPIRY = Duration.ofSeconds(5);
 
-  private record Failure(String message, long timeNanos) {}
+  private record Failure(String message, long timeNanos) {
+    boolean isExpired() {
+      return System.nanoTime() - timeNanos >= FAILURE_EXPIRY.toNanos();
+    }
+  }
 
   /** Loads the client properties anew for each try, so that credentials can be replaced. */
   @FunctionalInterface
@@ -64,8 +68,7 @@ public final class SchemaRegistry {
 
   private boolean isAwaited(int id, Failure failure) {
     CompletableFuture<Void> lookup = lookupsById.get(id);
-    return (lookup != null && !lookup.isDone())
-        || System.nanoTime() - failure.timeNanos() < FAILURE_EXPIRY.toNanos();
+    return (lookup != null && !lookup.isDone()) || !failure.isExpired();
   }
 
   /** Throws unless the registry answers this process and accepts its credentials. It blocks. */
@@ -96,6 +99,8 @@ public final class SchemaRegistry {
   }
 
   private void recordNotFound(int id) {
+    Failure previous = failuresById.get(id);
+    if (previous != null && previous.isExpired()) firstNotFoundNanosById.remove(id);
     long firstNanos = firstNotFoundNanosById.computeIfAbsent(id, _ -> System.nanoTime());
     if (System.nanoTime() - firstNanos >= absenceTime.toNanos()) notFoundIds.add(id);
   }

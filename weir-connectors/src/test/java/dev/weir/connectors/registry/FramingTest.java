@@ -203,7 +203,8 @@ final class FramingTest {
   void reportsNoOutageForSchemaThatNoRecordAwaits() throws Exception {
     try (MockRegistry server = new MockRegistry("a:b")) {
       SchemaRegistry registry =
-          new SchemaRegistry(server.getUrl(), () -> Map.of("basic.auth.user.info", "a:b"));
+          new SchemaRegistry(
+              server.getUrl(), () -> Map.of("basic.auth.user.info", "a:b"), Duration.ofSeconds(2));
       assertThatThrownBy(() -> registry.getAvroSchema(9))
           .isInstanceOfSatisfying(
               SchemaPendingException.class, pending -> pending.getLookup().join());
@@ -211,6 +212,11 @@ final class FramingTest {
 
       assertThat(Polling.waitUntil(registry::findOutage, Optional::isEmpty, Duration.ofSeconds(30)))
           .isEmpty();
+
+      assertThatThrownBy(() -> registry.getAvroSchema(9))
+          .isInstanceOfSatisfying(
+              SchemaPendingException.class, pending -> pending.getLookup().join());
+      assertThat(registry.isNotFound(9)).as("the time without look-ups does not count").isFalse();
     }
   }
 
