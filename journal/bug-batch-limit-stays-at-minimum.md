@@ -6,10 +6,12 @@
 
 **Cause.** The [batch size limit](bug-kafka-direct-writer-slow-link-livelock.md) rose only if the compressed batch had a quarter of it, but a small batch is filled by its uncompressed size.
 
-**Fix.** The limit and the sizes that adapt it are uncompressed.
+**Fix.** Under a lowered limit, the builder flushes its compressor, and goes on until the compressed batch is half full.
+
+**Failed attempt.** A limit in uncompressed bytes [brought the livelock back](bug-compressible-rows-restore-slow-link-livelock.md).
 
 **Rejected.** Raising it after every fast request: the concurrent small requests of a slow link would raise it to the maximum at once.
 
 **Cost.** After a timeout, the limit does not rise while every request takes more than 1 s.
 
-**Tests.** `WriteLimitTest.returnsToLargeBatchesOfCompressibleRowsAfterTimeout` and `BatchSizeLimitTest`.
+**Tests.** `WriteLimitTest.returnsToLargeBatchesOfCompressibleRowsAfterTimeout` and `ChunkFormatTest.fillsSizeLimitInCompressedBytes`.

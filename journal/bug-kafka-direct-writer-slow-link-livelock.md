@@ -6,7 +6,7 @@
 
 **Cause.** Eight connections sent batches of up to 768 KiB, and each request had 10 s including its transmission. All expired partly sent, and were repeated unchanged.
 
-**Fix.** `BatchSizeLimit` lowers the batch size to 16 KiB after a timeout, and to a quarter after a response that took more than 5 s. After one that took less than 1 s, it raises it to at most twice that batch. The sizes are uncompressed. The limit outlives the session, because a batch that was sent cannot be split.
+**Fix.** `BatchSizeLimit` lowers the batch size to 16 KiB after a timeout, and to a quarter after a response that took more than 5 s. It doubles it after one that took less than 1 s and had a quarter of it. The limit outlives the session, because a batch that was sent cannot be split.
 The first attempt lowered it only to a quarter after a timeout, so up to three attempts could be lost; the case then missed its 150 s in one of ten runs, and the cause of that run was not established. Rows above the limit also kept it from rising.
 A timeout from the last byte sent was not built: the socket's buffer hides the link's progress from the client.
 

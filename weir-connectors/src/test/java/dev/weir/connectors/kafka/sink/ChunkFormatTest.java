@@ -229,6 +229,40 @@ class ChunkFormatTest {
     return records;
   }
 
+  /** The writer adapts the limit by the sizes that it sends. */
+  @Property(seed = "1", tries = 16)
+  void fillsSizeLimitInCompressedBytes(
+      @ForAll @IntRange(min = 16 << 10, max = 256 << 10) int limitBytes, @ForAll boolean isZstd)
+      throws IOException {
+    Random random = new Random(limitBytes);
+    ChunkEncoder<Row> encoder = createEncoder(List.of());
+    for (int id = 0; id < 6_000; id++) {
+      int randomLength = id < 4_000 ? 100 : 1_000;
+      encoder.appendRow(
+          new Row(
+              id,
+              TestOutput.generateText(random, randomLength) + "a".repeat(1_000 - randomLength)));
+    }
+    byte[] chunk = encoder.finishChunk();
+    BatchIterator batches =
+        new BatchIterator(
+            new ArrayDeque<>(List.of(chunk))::poll,
+            new OutputTopic("topic", 1, 1 << 20, false),
+            (isZstd ? Compression.zstd() : Compression.lz4()).build(),
+            () -> limitBytes);
+    List<Integer> sizes = new ArrayList<>();
+    List<String> records = new ArrayList<>();
+    for (ByteBuffer batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
+      sizes.add(batch.limit());
+      records.addAll(sealAndDescribeRecords(batch));
+    }
+
+    assertThat(sizes.subList(0, sizes.size() - 1))
+        .isNotEmpty()
+        .allSatisfy(size -> assertThat(size).isBetween(limitBytes / 4, limitBytes));
+    assertThat(records).isEqualTo(describeBatches(List.of(chunk), 1 << 20, Compression.NONE));
+  }
+
   /** A worker ignores a failure of the warm-up. */
   @Example
   void warmsUpWithBothCompressions() throws IOException {

@@ -46,6 +46,7 @@ public final class BatchBuilder implements AutoCloseable {
   private final OutputStream compressor;
   private int recordCount;
   private int completedByteCount;
+  private int flushedByteCount;
   private int recordOffset;
   private int fullBlockBytes;
   private boolean isClosed;
@@ -55,7 +56,7 @@ public final class BatchBuilder implements AutoCloseable {
     this.targetUncompressedBytes = targetUncompressedBytes;
     this.compression = compression;
     this.targetBytes = targetBytes;
-    fullBlockBytes = Math.min(targetBytes, targetUncompressedBytes);
+    fullBlockBytes = targetBytes;
     batch.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
     compressor = compression.wrapForOutput(batch, RecordBatch.MAGIC_VALUE_V2);
   }
@@ -156,6 +157,19 @@ public final class BatchBuilder implements AutoCloseable {
     return block.getLength() >= fullBlockBytes;
   }
 
+  /** Compresses all records, and returns whether the batch is then less than half full. */
+  boolean flushAndCheckRoom() {
+    compressBlock();
+    try {
+      compressor.flush();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    flushedByteCount = completedByteCount;
+    addCompletedBytes(0);
+    return batch.position() < targetBytes / 2 && !isFull();
+  }
+
   int getRecordCount() {
     return recordCount;
   }
@@ -186,7 +200,10 @@ public final class BatchBuilder implements AutoCloseable {
 
   private void addCompletedBytes(int byteCount) {
     completedByteCount += byteCount;
-    int maxBatchBytes = Math.min(completedByteCount, batch.position() + PENDING_BYTES);
+    int maxBatchBytes =
+        Math.min(
+            completedByteCount,
+            batch.position() + Math.min(PENDING_BYTES, completedByteCount - flushedByteCount));
     fullBlockBytes =
         Math.min(targetBytes - maxBatchBytes, targetUncompressedBytes - completedByteCount);
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class BatchIterator {
   public static final int MAX_BATCH_BYTES = 1 << 20;
 
-  public static final int MAX_UNCOMPRESSED_BYTES = 4 << 20;
+  private static final int MAX_UNCOMPRESSED_BYTES = 4 << 20;
 
   /** A bound on the headers of a batch and of its compressed stream. */
   private static final int MAX_HEADER_BYTES = 150;
@@ -31,16 +31,12 @@ public final class BatchIterator {
   private byte @Nullable [] nextChunk;
   private @Nullable StagedRowReader rows;
   private boolean isInputFinished;
-  private int uncompressedByteCount;
 
   public BatchIterator(ChunkIterator chunks, OutputTopic topic, Compression compression) {
-    this(chunks, topic, compression, () -> MAX_UNCOMPRESSED_BYTES);
+    this(chunks, topic, compression, () -> MAX_BATCH_BYTES);
   }
 
-  /**
-   * {@code maxBatchBytes} is read for each batch, and bounds its uncompressed size before its last
-   * row.
-   */
+  /** {@code maxBatchBytes} is read for each batch. One row may exceed it. */
   public BatchIterator(
       ChunkIterator chunks, OutputTopic topic, Compression compression, IntSupplier maxBatchBytes) {
     this.maxBatchBytes = maxBatchBytes;
@@ -53,17 +49,15 @@ public final class BatchIterator {
   public @Nullable ByteBuffer readBatch() throws IOException {
     if (readyBatches.isEmpty() && hasInput()) {
       try (BatchBuilder builder = createBuilder()) {
-        while (!builder.isFull() && hasInput()) appendInput(builder);
-        uncompressedByteCount = builder.getUncompressedByteCount();
+        // A lowered limit rises only after batches near it, so it needs their exact size.
+        boolean isLimited = maxBatchBytes.getAsInt() < MAX_BATCH_BYTES;
+        do {
+          while (!builder.isFull() && hasInput()) appendInput(builder);
+        } while (isLimited && builder.isFull() && builder.flushAndCheckRoom());
         enqueueWithinLimit(builder);
       }
     }
     return readyBatches.poll();
-  }
-
-  /** Returns the uncompressed size of the last batch, or of the one from which it was split. */
-  public int getUncompressedByteCount() {
-    return uncompressedByteCount;
   }
 
   private boolean hasInput() throws IOException {
@@ -88,13 +82,10 @@ public final class BatchIterator {
 
   /** The margin holds the row that fills the builder, so that few batches need a split. */
   private BatchBuilder createBuilder() {
-    int targetBytes = Math.max(1, Math.min(topic.maxMessageBytes(), MAX_BATCH_BYTES) / 4 * 3);
+    int targetBytes =
+        Math.max(1, Math.min(topic.maxMessageBytes(), maxBatchBytes.getAsInt()) / 4 * 3);
     return new BatchBuilder(
-        compression,
-        targetBytes,
-        Math.min(
-            maxBatchBytes.getAsInt(),
-            topic.isRecompressed() ? targetBytes : MAX_UNCOMPRESSED_BYTES));
+        compression, targetBytes, topic.isRecompressed() ? targetBytes : MAX_UNCOMPRESSED_BYTES);
   }
 
   private void enqueueWithinLimit(BatchBuilder builder) {

@@ -35,9 +35,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Adds routing and bounded retries to a {@link BrokerClient}. One thread uses it at a time.
  *
- * <p>Invariant: {@link #executeWithRetries} starts no attempt after {@link #RETRY_TIMEOUT}, so a
- * stuck broker causes an {@link IOException} in about 30 seconds. Requests go to the leaders in
- * confirmed metadata, because a deposed leader answers reads from its old log.
+ * <p>Invariant: {@link #executeWithRetries} starts no attempt after {@link #RETRY_TIMEOUT}, of
+ * which the first attempt uses at most {@link #REQUEST_TIMEOUT}, so a stuck broker causes an {@link
+ * IOException} in about 30 seconds. Requests go to the leaders in confirmed metadata, because a
+ * deposed leader answers reads from its old log.
  */
 public final class RetryingClient implements AutoCloseable {
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);

@@ -5,35 +5,33 @@ import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import java.time.Duration;
 
 /**
- * Adapts the uncompressed size of batches to the link, because a request's timeout includes its
- * transmission. A batch that was sent cannot be split, so the limit outlives transactions and
- * sessions. Thread-safe.
+ * Adapts the size of batches to the link, because a request's timeout includes its transmission. A
+ * batch that was sent cannot be split, so the limit outlives transactions and sessions.
+ * Thread-safe.
  */
 public final class BatchSizeLimit {
   private static final int MIN_BYTES = 16 << 10;
   private static final Duration SLOW_REQUEST_TIME = RetryingClient.REQUEST_TIMEOUT.dividedBy(2);
   private static final Duration FAST_REQUEST_TIME = RetryingClient.REQUEST_TIMEOUT.dividedBy(10);
 
-  private int limitBytes = BatchIterator.MAX_UNCOMPRESSED_BYTES;
+  private int limitBytes = BatchIterator.MAX_BATCH_BYTES;
 
   synchronized int getLimitBytes() {
     return limitBytes;
   }
 
   /**
-   * Lowers the limit after a slow request, and raises it to at most twice the size of a fast one. A
-   * timeout does not show how slow the link is, so the limit then starts at its minimum.
+   * Lowers the limit after a slow request, and raises it after a fast one that was not far below
+   * it. A timeout does not show how slow the link is, so the limit then starts at its minimum.
    */
   synchronized void recordRequest(int largestBatchBytes, Duration duration, boolean hasResponse) {
     if (duration.compareTo(SLOW_REQUEST_TIME) > 0 && largestBatchBytes > MIN_BYTES) {
       limitBytes =
           hasResponse ? Math.clamp(largestBatchBytes / 4, MIN_BYTES, limitBytes) : MIN_BYTES;
-    } else if (hasResponse && duration.compareTo(FAST_REQUEST_TIME) < 0) {
-      limitBytes =
-          Math.clamp(
-              2L * Math.min(limitBytes, largestBatchBytes),
-              limitBytes,
-              BatchIterator.MAX_UNCOMPRESSED_BYTES);
+    } else if (hasResponse
+        && duration.compareTo(FAST_REQUEST_TIME) < 0
+        && largestBatchBytes >= limitBytes / 4) {
+      limitBytes = Math.min(2 * limitBytes, BatchIterator.MAX_BATCH_BYTES);
     }
   }
 }

@@ -52,8 +52,6 @@ final class ProducePipeline {
   private final BatchSizeLimit sizeLimit;
   private final ArrayDeque<SentRequest> requests = new ArrayDeque<>();
 
-  private record Batch(ByteBuffer bytes, int uncompressedByteCount) {}
-
   private record SentRequest(
       PendingResponse<ProduceResponse> pending, int largestBatchBytes, long startNanos) {}
 
@@ -63,7 +61,7 @@ final class ProducePipeline {
     final BatchIterator batches;
 
     /** Sealed batches, oldest first. The first {@link #sentCount} are in flight. */
-    final List<Batch> unacknowledgedBatches = new ArrayList<>();
+    final List<ByteBuffer> unacknowledgedBatches = new ArrayList<>();
 
     int sentCount;
     int sequence;
@@ -85,7 +83,7 @@ final class ProducePipeline {
         BatchFormat.sealBatch(batch, transaction.producer(), sequence, System.currentTimeMillis());
         sequence =
             DefaultRecordBatch.incrementSequence(sequence, BatchFormat.getRecordCount(batch));
-        unacknowledgedBatches.add(new Batch(batch, batches.getUncompressedByteCount()));
+        unacknowledgedBatches.add(batch);
       }
     }
 
@@ -187,14 +185,14 @@ final class ProducePipeline {
     int largestBatchBytes = 0;
     for (TopicPartition partition : partitions) {
       PartitionQueue queue = getQueue(partition);
-      Batch batch = queue.unacknowledgedBatches.get(queue.sentCount++);
-      largestBatchBytes = Math.max(largestBatchBytes, batch.uncompressedByteCount());
+      ByteBuffer batch = queue.unacknowledgedBatches.get(queue.sentCount++);
+      largestBatchBytes = Math.max(largestBatchBytes, batch.limit());
       batchesByTopic
           .computeIfAbsent(partition.topic(), _ -> new ArrayList<>())
           .add(
               new PartitionProduceData()
                   .setIndex(partition.partition())
-                  .setRecords(BatchFormat.viewRecords(batch.bytes())));
+                  .setRecords(BatchFormat.viewRecords(batch)));
     }
     ProduceRequestData request =
         new ProduceRequestData()

@@ -1,6 +1,6 @@
 package dev.weir.connectors.kafka.sink.writer;
 
-import static dev.weir.connectors.kafka.sink.chunk.BatchIterator.MAX_UNCOMPRESSED_BYTES;
+import static dev.weir.connectors.kafka.sink.chunk.BatchIterator.MAX_BATCH_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
@@ -12,7 +12,7 @@ final class BatchSizeLimitTest {
 
   @Test
   void fallsToMinimumAfterOneTimeout() {
-    limit.recordRequest(MAX_UNCOMPRESSED_BYTES, RetryingClient.REQUEST_TIMEOUT, false);
+    limit.recordRequest(MAX_BATCH_BYTES, RetryingClient.REQUEST_TIMEOUT, false);
 
     assertThat(limit.getLimitBytes()).isEqualTo(16 << 10);
   }
@@ -22,17 +22,9 @@ final class BatchSizeLimitTest {
     int rowBytes = 100_000;
     for (int count = 0; count < 3; count++)
       limit.recordRequest(limit.getLimitBytes(), RetryingClient.REQUEST_TIMEOUT, false);
-    for (int count = 0; count < 8; count++)
+    for (int count = 0; count < 6; count++)
       limit.recordRequest(Math.max(rowBytes, limit.getLimitBytes()), Duration.ZERO, true);
 
-    assertThat(limit.getLimitBytes()).isEqualTo(MAX_UNCOMPRESSED_BYTES);
-  }
-
-  @Test
-  void doublesOnceForConcurrentRequestsOfOneSize() {
-    limit.recordRequest(MAX_UNCOMPRESSED_BYTES, RetryingClient.REQUEST_TIMEOUT, false);
-    for (int count = 0; count < 8; count++) limit.recordRequest(16 << 10, Duration.ZERO, true);
-
-    assertThat(limit.getLimitBytes()).isEqualTo(32 << 10);
+    assertThat(limit.getLimitBytes()).isEqualTo(MAX_BATCH_BYTES);
   }
 }
