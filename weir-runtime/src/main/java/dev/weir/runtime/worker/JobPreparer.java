@@ -29,7 +29,9 @@ import dev.weir.runtime.publish.OutputCheck;
 import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.SnapshotCopier;
 import dev.weir.state.snapshot.StateDescriptor;
+import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectNames;
+import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
@@ -463,11 +465,15 @@ final class JobPreparer {
 
   private Optional<String> findPreviousLocation(String sourceName) throws IOException {
     if (command.job().configuration() == null || command.origin() != null) return Optional.empty();
-    return loadPreviousJob().stream()
-        .flatMap(previous -> previous.plan().listSources().stream())
-        .filter(previous -> previous.name().equals(sourceName))
-        .map(previous -> previous.source().describeLocation())
-        .findFirst();
+    try {
+      return loadPreviousJob().stream()
+          .flatMap(previous -> previous.plan().listSources().stream())
+          .filter(previous -> previous.name().equals(sourceName))
+          .map(previous -> previous.source().describeLocation())
+          .findFirst();
+    } catch (ObjectNotFoundException | CorruptObjectException _) {
+      return Optional.empty(); // The new version may replace a lost one.
+    }
   }
 
   /**
@@ -540,11 +546,19 @@ final class JobPreparer {
     for (int index = 0; index < sources.size(); index++) {
       SourceSnapshot source = sources.get(index);
       if (!startPositions.isRelocated(source)) continue;
+      ClockJumpDecisions earlier =
+          new ClockJumpDecisions(startPositions.getEarlierDecisions(source.name()));
       for (PartitionPosition position : source.listPositions()) {
         String partition = PartitionState.formatName(index, source.name(), position.partition());
         for (Map.Entry<Long, Boolean> decision :
             decisions.getRecordDecisions(partition).tailMap(position.offset()).entrySet()) {
-          if (decision.getValue()) continue;
+          boolean wasAccepted =
+              earlier.getRecordDecisions(partition).getOrDefault(decision.getKey(), true);
+          if (decision.getValue() == wasAccepted) continue;
+          if (decision.getValue())
+            throw new ConfigurationException(
+                "The source %1$s returns to a location where %2$s:%3$d was rejected, but the saved decision accepts that offset. Add --on-clock-jump %2$s:%3$d=reject."
+                    .formatted(source.name(), partition, decision.getKey()));
           throw new ConfigurationException(
               "The source %1$s has another location, where the saved decision %2$s:%3$d=reject would reject another record. Add --on-clock-jump %2$s:%3$d=accept, or give the source another name."
                   .formatted(source.name(), partition, decision.getKey()));

@@ -10,7 +10,9 @@ import dev.weir.runtime.checkpoint.SourceSnapshot;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ final class StartPositions {
   private final List<SourceSnapshot> previousSources;
 
   private final LocationLookup previousLocations;
+  private final Map<String, Map<String, Boolean>> decisionsBySource = new HashMap<>();
 
   /** {@code manifests} are the last checkpoint and its restore points, the latest first. */
   StartPositions(List<CheckpointManifest> manifests, LocationLookup previousLocations) {
@@ -47,7 +50,12 @@ final class StartPositions {
     for (CheckpointManifest manifest : manifests) {
       for (SourceSnapshot source : manifest.sources()) {
         if (!source.isTable())
-          addCandidate(new ReplacedSource(source.name(), null, source.listPositions()));
+          addCandidate(
+              new ReplacedSource(
+                  source.name(),
+                  null,
+                  source.listPositions(),
+                  Objects.requireNonNullElse(manifest.shape().clockJumpDecisions(), Map.of())));
       }
       manifest.replacedSources().forEach(this::addCandidate);
     }
@@ -64,7 +72,8 @@ final class StartPositions {
           new ReplacedSource(
               later.name(),
               later.location() == null ? added.location() : later.location(),
-              isLonger ? added.positions() : later.positions()));
+              isLonger ? added.positions() : later.positions(),
+              later.clockJumpDecisions()));
       return;
     }
     candidates.add(added);
@@ -103,6 +112,7 @@ final class StartPositions {
         List<PartitionPosition> positions =
             TableUpgrade.discoverPartitions(node, offer.positions());
         candidates.remove(offer);
+        decisionsBySource.put(node.name(), offer.clockJumpDecisions());
         return new Discovery(positions, startsWith(offer.positions(), savedPositions));
       } catch (JobHaltedException | ConfigurationException refusal) {
         if (!isUnread) throw refusal;
@@ -121,7 +131,11 @@ final class StartPositions {
     List<ReplacedSource> replaced = new ArrayList<>();
     for (ReplacedSource candidate : candidates)
       replaced.add(
-          new ReplacedSource(candidate.name(), findLocation(candidate), candidate.positions()));
+          new ReplacedSource(
+              candidate.name(),
+              findLocation(candidate),
+              candidate.positions(),
+              candidate.clockJumpDecisions()));
     return replaced;
   }
 
@@ -129,6 +143,11 @@ final class StartPositions {
   boolean isRelocated(SourceSnapshot source) {
     return candidates.stream().anyMatch(candidate -> candidate.name().equals(source.name()))
         && !isPrevious(source.name(), source.listPositions());
+  }
+
+  /** Returns the decisions that the source's discovered location last had. A new one has none. */
+  Map<String, Boolean> getEarlierDecisions(String sourceName) {
+    return decisionsBySource.getOrDefault(sourceName, Map.of());
   }
 
   private boolean isPrevious(String sourceName, List<PartitionPosition> positions) {

@@ -33,6 +33,7 @@ import dev.weir.runtime.storage.DirectoryObjectStore;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.StateHandle;
 import dev.weir.state.storage.ContentObjects;
+import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -95,6 +96,26 @@ final class JobPreparerTest {
     }
     record = record.withConfiguration(storeConfiguration(Map.of()));
     saveCheckpoint("data/old-manifest", decodeManifest());
+  }
+
+  @Test
+  void removesUnreadSourceAlthoughThePreviousVersionIsLost() throws IOException {
+    Map<String, String> flags = Map.of("second-source", "true");
+    record = JobRecord.createEmpty("job", JOB_ID, 1);
+    record =
+        record
+            .withCheckpoints(CheckpointLog.EMPTY.withRestorePoint(prepareJob(flags, null)))
+            .withConfiguration(storeConfiguration(flags));
+    jobObjects.deleteObjects(
+        jobObjects.listObjects("").stream()
+            .map(ObjectInfo::name)
+            .filter(name -> name.startsWith(JobRecord.DEFINITION_PREFIX))
+            .toList());
+
+    CheckpointManifest prepared =
+        CheckpointManifest.FORMAT.readDocument(
+            jobObjects, prepareJob(Map.of(), null).manifestObject());
+    assertThat(prepared.replacedSources()).hasSize(1);
   }
 
   @Test
@@ -311,6 +332,8 @@ final class JobPreparerTest {
             : new RowFormat<Long>().withLong("key", key -> key);
     if (arguments.findSetting("stream-kind").isPresent()) keys.writeAppends("keys", format);
     else keys.writeUpserts("keys", format, "key");
+    if (arguments.findSetting("second-source").isPresent())
+      pipeline.readSource("second", createSource()).writeAppends("second", format);
     return pipeline;
   }
 

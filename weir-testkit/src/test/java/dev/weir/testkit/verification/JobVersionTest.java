@@ -508,6 +508,35 @@ final class JobVersionTest {
   }
 
   @Test
+  void returnsToAnEarlierLocationOnlyWithItsRejections() {
+    runScript(
+        () -> {
+          otherSource.addPartition(List.of(), 1, 1);
+          invalidSource.addPartition(List.of(), 1, 1);
+          clockJumpDecisions = Map.of("added/0:1", false);
+          int first = addHaltingVersion("right", otherSource);
+          submitJob(first);
+          clockJumpDecisions = Map.of("added/0:1", true);
+          submitJob(addHaltingVersion("other", invalidSource));
+          assertHalted("Wrong version");
+
+          assertThatThrownBy(() -> submitJob(first))
+              .hasMessageContaining("Add --on-clock-jump added/0:1=reject");
+          clockJumpDecisions = Map.of("added/0:1", false);
+          submitJob(first);
+          assertHalted("Wrong version");
+
+          // The location's own rejection is no obstacle when it is retained.
+          clockJumpDecisions = Map.of("added/0:1", true);
+          submitJob(addHaltingVersion("other", invalidSource));
+          clockJumpDecisions = Map.of("added/0:1", false);
+          submitJob(addHaltingVersion(null, invalidSource));
+          submitJob(first);
+          assertHalted("Wrong version");
+        });
+  }
+
+  @Test
   void replacesFirstVersionThatHasSavedNoCheckpoint() {
     int failing = addFailingVersion();
     runScript(
