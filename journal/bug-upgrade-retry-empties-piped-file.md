@@ -6,7 +6,7 @@
 
 **Cause.** The [retry after a conflict](bug-upgrade-reverts-confirmed-change.md) built the submission again, which read the consumed pipe again. Without job flags, `weir upgrade` and `weir resume` also read a changed file twice: to compare it, and to submit it.
 
-**Fix.** A command reads each path once, and keeps the content in `SubmittedFiles`.
+**Fix.** A command reads each pipe once, and keeps the content in `SubmittedFiles`.
 
 **Cost.** The command keeps the files that it has compared in memory.
 

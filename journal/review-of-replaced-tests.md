@@ -69,3 +69,15 @@ The second reviewer wrote these. Each fails at 6e56040, and passes at 71d173f, a
 | `avro-decimal-read-as-text` | `schema-ids=1,2,3`, likewise. A halt at a schema id, with which the original passes while its control fails, does not count | 12 for 125.94 | Halts at the decimal type |
 
 `worker-cut-from-registry-keeps-tasks`, `table-ignores-key-format` and `mapper-catch-rejects-valid-avro` pass unchanged, as do their controls.
+
+## Changes after 3e8b64ca
+
+The independent test of each fix also read its test changes.
+
+| Change | Result |
+| --- | --- |
+| `JobPreparerTest` has a source with event time | Its earlier tests fail for the same of 8 mutants |
+| `FramingTest` no longer takes one 404 as an id's absence | Intended. No test let a nonzero absence time expire, so `countsAbsenceFromTheLastOtherFailure` was added |
+| `StatusTest` required "backlog" behind a transaction | Wrong, and reversed |
+| `JobVersionTest` shares a helper | Equivalent |
+| `LostReplyTest` checks request ids instead of contents | Less strict: it lacked the HTTP route, a failover and another request's refusal. Tests for these were added |

@@ -50,19 +50,25 @@ class ConcurrentChangeTest extends ProcessTest {
               + proxy.getAddress().getPort();
       JsonNode settings =
           runWithPipedFile(
-                  upgradeCommand + " --checkpoint-interval 300ms --label-file /dev/stdin", "second")
+                  upgradeCommand + " --checkpoint-interval 300ms --label-file /dev/stdin",
+                  "second",
+                  "second")
               .get("settings");
       assertThat(settings.get("checkpoint_interval_millis").asInt()).isEqualTo(300);
       assertThat(settings.get("parallelism").asInt()).isEqualTo(2);
-      // Without job flags, the command first compares the file with the submitted content.
-      runWithPipedFile(upgradeCommand, "third");
+      runWithPipedFile(upgradeCommand + " --label-file /dev/stdin", "third", "third");
+      // A command that does not name the flag must not take its own standard input for the file.
+      runWithPipedFile(upgradeCommand, "", "third");
     } finally {
       proxy.stop(0);
     }
   }
 
-  /** Checks that the command's last submission has the content of its standard input. */
-  private JsonNode runWithPipedFile(String arguments, String content) throws Exception {
+  /**
+   * Checks that the command's last submission has {@code expectedContent} for its standard input.
+   */
+  private JsonNode runWithPipedFile(String arguments, String content, String expectedContent)
+      throws Exception {
     Weir.Command command = weir.startCommand(arguments);
     try (OutputStream input = command.process().getOutputStream()) {
       input.write(content.getBytes(UTF_8));
@@ -70,7 +76,7 @@ class ConcurrentChangeTest extends ProcessTest {
     Weir.Outcome outcome = command.waitForExit();
     assertThat(outcome.exitCode()).as(outcome.error()).isZero();
     JsonNode files = Weir.JSON.readTree(lastPostBody).at("/definition/files");
-    assertThat(files.get("/dev/stdin").binaryValue()).asString(UTF_8).isEqualTo(content);
+    assertThat(files.get("/dev/stdin").binaryValue()).asString(UTF_8).isEqualTo(expectedContent);
     return Weir.JSON.readTree(outcome.output());
   }
 

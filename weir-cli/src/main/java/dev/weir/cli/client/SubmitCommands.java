@@ -201,6 +201,11 @@ public final class SubmitCommands {
       JobSubmission previous = client.getSubmission(job);
       JobDefinition definition = previous.definition();
       Map<String, String> newFlags = options.parseJobFlags();
+      Map<String, String> keptFlags = new TreeMap<>(definition.flags());
+      keptFlags
+          .keySet()
+          .removeIf(flag -> newFlags.containsKey(flag) || removedFlags.contains(flag));
+      options.getFiles().keepStreams(definition, keptFlags, newFlags, System.err);
       boolean isUpgrade =
           jar.isPresent()
               || !newFlags.isEmpty()
