@@ -16,6 +16,6 @@
 - These requests wait on their own threads, and get 409 after 5 minutes in one queue.
 - A transfer that falls 30 s behind 64 KiB/s is ended.
 
-**Cost.** With a small heap, large submissions and upgrades run one after another, and one that waits for a long time delays the others. The size of a stored submission is unknown before it is read, so reading even a small one can wait for a large transfer. A link below 64 KiB/s cannot carry a large jar.
+**Cost.** With a small heap, large submissions and upgrades run one after another, and one that waits for a long time delays the others. The size of a stored submission is unknown before it is read, so reading even a small one can wait for a large transfer. A link below 64 KiB/s cannot upload a large jar; for downloads, see [the later fix](bug-slow-jar-download-repeats-silently.md).
 
 **Tests.** `LargeRequestTest` and `TransferLimitsTest`. The finder's script passes.

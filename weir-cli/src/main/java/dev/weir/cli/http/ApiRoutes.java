@@ -15,6 +15,8 @@ import dev.weir.cli.http.ApiMessages.Rescale;
 import dev.weir.cli.http.ApiMessages.Savepoint;
 import dev.weir.cli.http.ByteBudget.Reservation;
 import dev.weir.cli.http.HttpBodies.RequestBody;
+import dev.weir.cli.http.QueuedRequests.QueuedRequest;
+import dev.weir.cli.http.RequestAttempts.Attempt;
 import dev.weir.cli.job.JobJar;
 import dev.weir.cli.job.JobWatcher;
 import dev.weir.runtime.control.ClockJumpDecisions;
@@ -59,7 +61,7 @@ public final class ApiRoutes {
   /** Starts an operation with the decoded body of its request. */
   @FunctionalInterface
   private interface BodyOperation<T> {
-    CompletableFuture<?> startOperation(Context context, T request);
+    CompletableFuture<?> startOperation(Context context, T request, QueuedRequest queued);
   }
 
   // A request reserves from these budgets in the order of their declaration.
@@ -75,6 +77,8 @@ public final class ApiRoutes {
   private final ByteBudget transferBudget =
       new ByteBudget(Runtime.getRuntime().maxMemory() / 2, ADMISSION_TIMEOUT);
 
+  private final QueuedRequests queuedRequests = new QueuedRequests();
+  private final RequestAttempts attempts = new RequestAttempts();
   private final ObjectStore objects;
   private final String snapshotLocation;
   private volatile @Nullable ClusterControl control;
@@ -112,22 +116,17 @@ public final class ApiRoutes {
         respondWith(c -> readLeaderStatus(status -> JobWatcher.getJob(status, getJobName(c)))),
         VIEWER);
 
-    routes.post(
-        PREFIX + "/jobs",
-        respondToJson(
-            JobSubmission.class,
-            (c, s) -> getControl().submitJob(checkSubmission(s), readRequestId(c))));
+    routes.post(PREFIX + "/jobs", respondToJson(JobSubmission.class, this::submitJob));
     addReadRoute(routes, job + "/submission", runOnOwnThread(this::sendSubmission));
     addReadRoute(routes, job + "/latest-checkpoint", respondWith(this::locateLatestCheckpoint));
     routes.post(
         job + "/savepoints",
         respondWith(c -> getControl().createSavepoint(getJobName(c)).thenApply(Savepoint::new)));
     routes.delete(job + "/savepoints/{savepoint}", respondWith(this::deleteSavepoint));
+    routes.post(job + "/stop", respondWith(this::stopJob));
+    routes.post(job + "/cancel", respondWith(this::cancelJob));
     routes.post(
-        job + "/stop",
-        respondWith(c -> getControl().stopJob(getJobName(c)).thenApply(Savepoint::new)));
-    routes.post(job + "/cancel", respondWith(c -> getControl().cancelJob(getJobName(c))));
-    routes.post(job + "/rescale", respondToJson(Rescale.class, this::rescaleJob));
+        job + "/rescale", respondToJson(Rescale.class, (c, request, _) -> rescaleJob(c, request)));
     routes.post(job + "/upgrade", respondToJson(JobSubmission.class, this::upgradeJob));
     routes.post(
         PREFIX + "/workers/{worker}/drain",
@@ -163,9 +162,21 @@ public final class ApiRoutes {
   }
 
   private <T> Handler respondToJson(Class<T> type, BodyOperation<T> operation) {
-    return context ->
-        startOnOwnThread(
-            context, () -> sendResult(context, startWithJson(context, type, operation)));
+    return context -> {
+      QueuedRequest queued = queuedRequests.addRequest();
+      startOnOwnThread(
+          context,
+          () -> {
+            try (queued) {
+              return sendResult(
+                  context,
+                  startWithJson(
+                      context,
+                      type,
+                      request -> operation.startOperation(context, request, queued)));
+            }
+          });
+    };
   }
 
   private static Handler runOnOwnThread(Handler handler) {
@@ -199,21 +210,46 @@ public final class ApiRoutes {
   }
 
   private <T> CompletableFuture<?> startWithJson(
-      Context context, Class<T> type, BodyOperation<T> operation) throws Exception {
+      Context context, Class<T> type, Function<T, CompletableFuture<?>> operation)
+      throws Exception {
     RequestBody body = openJson(context);
-    Callable<T> decoder = () -> ApiJson.parseStrictly(body.readContent(), type);
-    if (body.isSmall()) return operation.startOperation(context, decoder.call());
+    if (body.isSmall()) return operation.apply(ApiJson.parseStrictly(body.readContent(), type));
+    Callable<Attempt> starter = () -> startAttempt(body, type, operation);
+    String requestId = context.queryParam("request_id");
+    return requestId == null
+        ? starter.call().result()
+        : attempts.joinOrStart(context.path() + "?" + requestId, body, starter);
+  }
+
+  private <T> Attempt startAttempt(
+      RequestBody body, Class<T> type, Function<T, CompletableFuture<?>> operation)
+      throws Exception {
     long byteCount = body.getExpectedByteCount();
-    Reservation reservation = reserveBytes(context, operationBudget, byteCount);
-    CompletableFuture<?> result;
+    Reservation reservation = reserveBytes(body.context(), operationBudget, byteCount);
     try {
-      T request =
-          callWithin(context, transferBudget, byteCount * HEAP_BYTES_PER_JSON_BYTE, decoder);
-      result = operation.startOperation(context, request);
+      Map.Entry<String, T> requestByDigest =
+          callWithin(
+              body.context(),
+              transferBudget,
+              byteCount * HEAP_BYTES_PER_JSON_BYTE,
+              () -> {
+                byte[] content = body.readContent();
+                return Map.entry(
+                    ContentObjects.computeDigest(content), ApiJson.parseStrictly(content, type));
+              });
+      return new Attempt(
+          requestByDigest.getKey(),
+          operation
+              .apply(requestByDigest.getValue())
+              .whenComplete((_, _) -> reservation.releaseBytes()));
     } catch (Exception exception) {
-      result = CompletableFuture.failedFuture(exception);
+      reservation.releaseBytes();
+      throw exception;
     }
-    return result.whenComplete((_, _) -> reservation.releaseBytes());
+  }
+
+  private boolean isMemoryContended() {
+    return jarBudget.hasWaitingRequests() || transferBudget.hasWaitingRequests();
   }
 
   private static Reservation reserveBytes(Context context, ByteBudget budget, long byteCount)
@@ -318,13 +354,53 @@ public final class ApiRoutes {
         .rescaleJob(getJobName(context), request.parallelism(), readRequestId(context));
   }
 
-  private CompletableFuture<Void> upgradeJob(Context context, JobSubmission submission) {
+  private CompletableFuture<Savepoint> stopJob(Context context) {
+    String name = getJobName(context);
+    return queuedRequests
+        .startStop(name, () -> getControl().stopJob(name))
+        .thenApply(Savepoint::new);
+  }
+
+  private CompletableFuture<Void> cancelJob(Context context) {
+    String name = getJobName(context);
+    return queuedRequests.startCancel(name, () -> getControl().cancelJob(name));
+  }
+
+  private CompletableFuture<?> submitJob(
+      Context context, JobSubmission submission, QueuedRequest queued) {
+    String name = checkSubmission(submission).name();
+    String requestId = readRequestId(context);
+    return queued
+        .startUnlessWithdrawn(name, () -> getControl().submitJob(submission, requestId))
+        .orElseGet(() -> refuseUnlessAccepted(name, requestId));
+  }
+
+  /** An earlier attempt of a withdrawn request may have taken effect. */
+  private CompletableFuture<?> refuseUnlessAccepted(String jobName, @Nullable String requestId) {
+    return getControl()
+        .hasAcceptedRequest(jobName, requestId)
+        .thenAccept(
+            isAccepted -> {
+              if (!isAccepted)
+                throw new CommandException(
+                    ExitCode.REFUSED,
+                    "An operator stopped or cancelled the job %s while this request waited."
+                        .formatted(jobName));
+            });
+  }
+
+  private CompletableFuture<?> upgradeJob(
+      Context context, JobSubmission submission, QueuedRequest queued) {
     checkSubmission(submission);
     if (!submission.name().equals(getJobName(context)) || submission.origin() != null) {
       throw new ConfigurationException(
           "Invalid request body: name must be that of the path, and origin must be null or absent");
     }
-    return getControl().upgradeJob(submission, readRequestId(context));
+    String requestId = readRequestId(context);
+    return queued
+        .startUnlessWithdrawn(
+            submission.name(), () -> getControl().upgradeJob(submission, requestId))
+        .orElseGet(() -> refuseUnlessAccepted(submission.name(), requestId));
   }
 
   private static @Nullable String readRequestId(Context context) {
@@ -367,7 +443,7 @@ public final class ApiRoutes {
           byte[] json =
               ApiJson.formatJson(getControl().getSubmission(getJobName(context)).join())
                   .getBytes(UTF_8);
-          HttpBodies.writeBody(context, JSON_CONTENT_TYPE, json);
+          HttpBodies.writeBody(context, JSON_CONTENT_TYPE, json, this::isMemoryContended);
         });
   }
 
@@ -430,7 +506,8 @@ public final class ApiRoutes {
               HttpBodies.writeBody(
                   context,
                   "application/java-archive",
-                  ContentObjects.readContent(objects, objectName)));
+                  ContentObjects.readContent(objects, objectName),
+                  this::isMemoryContended));
     } catch (ObjectNotFoundException exception) {
       throw new CommandException(ExitCode.NOT_FOUND, String.valueOf(exception.getMessage()));
     }

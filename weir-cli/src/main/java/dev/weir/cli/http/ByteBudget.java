@@ -27,6 +27,10 @@ final class ByteBudget {
     this.timeout = timeout;
   }
 
+  boolean hasWaitingRequests() {
+    return permits.hasQueuedThreads();
+  }
+
   /** Blocks for at most the timeout. A {@code byteCount} above the capacity takes all of it. */
   Reservation reserveBytes(long byteCount) throws InterruptedException {
     int permitCount = Math.clamp(Math.ceilDiv(byteCount, BYTES_PER_PERMIT), 1, capacity);

@@ -1,12 +1,16 @@
 package dev.weir.cli.http;
 
+import dev.weir.state.storage.ContentObjects;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 
 /** Blocking transfers of bodies, each within a {@link TransferDeadline}. */
@@ -45,6 +49,12 @@ final class HttpBodies {
       if (input.read() >= 0) throw createTooLargeException(maxByteCount);
       return content;
     }
+
+    /** Consumes the body without holding it, and returns its SHA-256. */
+    String readDigest() throws IOException {
+      return ContentObjects.computeDigest(
+          new SequenceInputStream(new ByteArrayInputStream(prefix), context.bodyInputStream()));
+    }
   }
 
   static RequestBody openBody(Context context, int maxByteCount) throws IOException {
@@ -59,13 +69,18 @@ final class HttpBodies {
     context.bodyInputStream().transferTo(OutputStream.nullOutputStream());
   }
 
-  /** Closes the connection after a failure, so that a partial body does not appear complete. */
-  static void writeBody(Context context, String contentType, byte[] content) throws IOException {
+  /**
+   * Closes the connection after a failure, so that a partial body does not appear complete. The
+   * minimum rate applies only while {@code isMemoryContended}.
+   */
+  static void writeBody(
+      Context context, String contentType, byte[] content, BooleanSupplier isMemoryContended)
+      throws IOException {
     TransferDeadline deadline = new TransferDeadline(System.nanoTime());
     OutputStream output = context.contentType(contentType).outputStream();
     try {
       for (int offset = 0; offset < content.length; offset += WRITE_BYTES) {
-        deadline.checkProgress(offset, System.nanoTime());
+        if (isMemoryContended.getAsBoolean()) deadline.checkProgress(offset, System.nanoTime());
         output.write(content, offset, Math.min(WRITE_BYTES, content.length - offset));
       }
     } catch (IOException exception) {

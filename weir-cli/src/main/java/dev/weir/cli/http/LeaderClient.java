@@ -20,6 +20,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
@@ -94,6 +96,7 @@ final class LeaderClient implements AutoCloseable {
   /** Returns the body of the leader's successful response, or throws {@link CommandException}. */
   byte[] sendRequest(String method, String path, byte[] body) {
     long deadlineNanos = System.nanoTime() + leaderTimeout.toNanos();
+    Set<String> truncatingUrls = new HashSet<>();
     try {
       while (true) {
         if (leaderUrl == null || System.nanoTime() - searchEndNanos > SEARCH_INTERVAL.toNanos()) {
@@ -102,7 +105,7 @@ final class LeaderClient implements AutoCloseable {
         }
         if (leaderUrl != null) {
           long startNanos = System.nanoTime();
-          Optional<byte[]> response = sendAttempt(leaderUrl, method, path, body);
+          Optional<byte[]> response = sendAttempt(leaderUrl, method, path, body, truncatingUrls);
           if (response.isPresent()) return response.get();
           deadlineNanos += System.nanoTime() - startNanos;
           leaderUrl = null;
@@ -126,19 +129,34 @@ final class LeaderClient implements AutoCloseable {
     return Optional.ofNullable(leaderUrl);
   }
 
-  /** Returns nothing if the coordinator has failed or is no longer the leader. */
-  private Optional<byte[]> sendAttempt(String url, String method, String path, byte[] body)
+  /**
+   * Returns nothing if the coordinator has failed or is no longer the leader. {@code
+   * truncatingUrls} collects the coordinators that have ended a download of this request.
+   */
+  private Optional<byte[]> sendAttempt(
+      String url, String method, String path, byte[] body, Set<String> truncatingUrls)
       throws InterruptedException {
+    AtomicBoolean isDownloading = new AtomicBoolean();
     CompletableFuture<HttpResponse<byte[]>> response =
         http.sendAsync(
             createRequest(url, path).method(method, BodyPublishers.ofByteArray(body)).build(),
-            BodyHandlers.ofByteArray());
+            head -> {
+              isDownloading.set(
+                  method.equals("GET") && head.statusCode() == HttpURLConnection.HTTP_OK);
+              return BodyHandlers.ofByteArray().apply(head);
+            });
     long deadlineNanos = System.nanoTime() + leaderTimeout.toNanos();
     while (true) {
       try {
         return checkResponse(url, response.get(PROBE_TIMEOUT.toMillis(), MILLISECONDS));
       } catch (ExecutionException exception) {
         recordFailure(url, exception);
+        if (isDownloading.get() && !truncatingUrls.add(url)) {
+          throw new CommandException(
+              ExitCode.FAILURE,
+              "The download of %s was interrupted twice (%s). The leader ends a download below %d KiB/s while other requests wait. Repeat the command later, or over a faster link."
+                  .formatted(path, lastFailure, TransferDeadline.MIN_BYTES_PER_SECOND >> 10));
+        }
         return Optional.empty();
       } catch (TimeoutException _) {
         // A paused or cut-off leader never closes the connection.

@@ -9,7 +9,7 @@ import java.time.Duration;
  */
 record TransferDeadline(long startNanos) {
   private static final Duration GRACE_PERIOD = Duration.ofSeconds(30);
-  private static final int MIN_BYTES_PER_SECOND = 64 << 10;
+  static final int MIN_BYTES_PER_SECOND = 64 << 10;
 
   void checkProgress(long byteCount, long nowNanos) throws IOException {
     Duration elapsed = Duration.ofNanos(nowNanos - startNanos);

@@ -1,12 +1,17 @@
 package dev.weir.cli.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.weir.cli.job.JobJar;
 import dev.weir.runtime.security.ClusterCredentials;
 import dev.weir.runtime.storage.DirectoryObjectStore;
 import dev.weir.state.storage.ObjectStore;
 import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,6 +68,38 @@ final class JarDownloadTest {
 
       for (FutureTask<byte[]> download : downloads) assertThat(download.get()).isEqualTo(content);
       assertThat(concurrentCallCount).isEqualTo(1);
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void failsAfterSecondTruncatedDownload(@TempDir Path directory) throws Exception {
+    ClusterCredentials credentials = ClusterCredentials.createCredentials(directory);
+    AtomicInteger downloadCount = new AtomicInteger();
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          byte[] body =
+              ApiJson.formatJson(new ApiMessages.Leadership(true, false, 1, ""))
+                  .getBytes(StandardCharsets.UTF_8);
+          boolean isTruncated =
+              exchange.getRequestURI().getPath().endsWith(".jar")
+                  && downloadCount.incrementAndGet() <= 2;
+          exchange.sendResponseHeaders(200, body.length + (isTruncated ? 1 : 0));
+          exchange.getResponseBody().write(body);
+          exchange.getResponseBody().flush();
+          exchange.close();
+        });
+    server.start();
+    List<String> urls = List.of("http://127.0.0.1:" + server.getAddress().getPort());
+    try (LeaderClient client = new LeaderClient(() -> urls, credentials, Duration.ofMinutes(1))) {
+      assertThatThrownBy(() -> client.sendRequest("GET", "/jars/job.jar", new byte[0]))
+          .hasMessageContaining("64 KiB/s");
+      assertThat(downloadCount).hasValue(2);
+    } finally {
+      server.stop(0);
     }
   }
 

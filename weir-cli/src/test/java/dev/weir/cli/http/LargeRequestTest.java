@@ -24,11 +24,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 final class LargeRequestTest {
@@ -88,20 +91,9 @@ final class LargeRequestTest {
 
   @Test
   void admitsLargeSubmissionsWithinTheBudget() throws Exception {
-    Semaphore admissions = new Semaphore(0);
-    leader.setSubmitHandler(
-        () -> {
-          admissions.release();
-          return completion;
-        });
-    long admittedCount =
-        Math.max(1, ParameterLimit.DEFINITION_BYTES.getLimit() / ApiRoutes.MAX_JSON_BYTES);
-    for (long index = 0; index < admittedCount; index++) {
-      responses.add(submitLargeJob());
-      admissions.acquire();
-    }
+    Semaphore admissions = fillOperationBudget();
 
-    responses.add(submitLargeJob());
+    responses.add(sendLargeBody("jobs", SUBMISSION));
     while (admissions.availablePermits() == 0 && countThreadsIn("startWithJson") == 0)
       Thread.sleep(10);
     responses.add(submitSmallJob());
@@ -111,6 +103,63 @@ final class LargeRequestTest {
     assertThat(countThreadsIn("startWithJson")).isPositive();
     completeRequests();
     assertThat(admissions.availablePermits()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "jobs, job/cancel, 409",
+    "jobs, job/stop, 409",
+    "jobs/job/upgrade, job/stop, 409",
+    "jobs, other/cancel, 200",
+    "jobs?request_id=accepted, job/cancel, 200"
+  })
+  void withdrawsQueuedSubmission(String path, String laterPath, int expectedStatus)
+      throws Exception {
+    fillOperationBudget();
+    CompletableFuture<HttpResponse<String>> queued = sendLargeBody(path, SUBMISSION);
+    while (countThreadsIn("reserveBytes") == 0) Thread.sleep(10);
+
+    assertThat(
+            sendRequest("POST", "/api/v1/jobs/" + laterPath, BodyPublishers.noBody())
+                .get()
+                .statusCode())
+        .isEqualTo(200);
+    completeRequests();
+
+    assertThat(queued.get().statusCode()).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void joinsRepetitionWithoutReservation() throws Exception {
+    Semaphore admissions = fillOperationBudget();
+
+    responses.add(sendLargeBody("jobs?request_id=0", SUBMISSION));
+    HttpResponse<String> otherBody =
+        sendLargeBody("jobs?request_id=0", SUBMISSION.replace("meter", "other"))
+            .get(30, TimeUnit.SECONDS);
+
+    assertThat(otherBody.statusCode()).isEqualTo(409);
+    assertThat(admissions.availablePermits()).isZero();
+    completeRequests();
+  }
+
+  /**
+   * The requests have ids from 0. The result counts the later submissions that reach the leader.
+   */
+  private Semaphore fillOperationBudget() throws InterruptedException {
+    Semaphore admissions = new Semaphore(0);
+    leader.setSubmitHandler(
+        () -> {
+          admissions.release();
+          return completion;
+        });
+    long admittedCount =
+        Math.max(1, ParameterLimit.DEFINITION_BYTES.getLimit() / ApiRoutes.MAX_JSON_BYTES);
+    for (long index = 0; index < admittedCount; index++) {
+      responses.add(sendLargeBody("jobs?request_id=" + index, SUBMISSION));
+      admissions.acquire();
+    }
+    return admissions;
   }
 
   private void completeRequests() throws Exception {
@@ -124,10 +173,12 @@ final class LargeRequestTest {
   }
 
   /** A body without {@code Content-Length} counts as one of the maximum size. */
-  private CompletableFuture<HttpResponse<String>> submitLargeJob() {
-    byte[] body = (SUBMISSION + " ".repeat(100_000)).getBytes(UTF_8);
+  private CompletableFuture<HttpResponse<String>> sendLargeBody(String path, String json) {
+    byte[] body = (json + " ".repeat(100_000)).getBytes(UTF_8);
     return sendRequest(
-        "POST", "/api/v1/jobs", BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)));
+        "POST",
+        "/api/v1/" + path,
+        BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)));
   }
 
   private CompletableFuture<HttpResponse<String>> sendRequest(

@@ -25,10 +25,14 @@ final class StubCoordinator implements AutoCloseable {
             Proxy.newProxyInstance(
                 ClusterControl.class.getClassLoader(),
                 new Class<?>[] {ClusterControl.class},
-                (_, method, _) ->
-                    method.getName().equals("submitJob")
-                        ? submitHandler.get()
-                        : CompletableFuture.completedFuture(status)));
+                (_, method, arguments) ->
+                    switch (method.getName()) {
+                      case "submitJob" -> submitHandler.get();
+                      case "stopJob" -> CompletableFuture.completedFuture(1L);
+                      case "hasAcceptedRequest" ->
+                          CompletableFuture.completedFuture("accepted".equals(arguments[1]));
+                      default -> CompletableFuture.completedFuture(status);
+                    }));
     server =
         new ApiServer(
             new ApiServer.Binding("127.0.0.1", "127.0.0.1", 0, null),

@@ -32,6 +32,9 @@ public interface ClusterControl {
     return upgradeJob(submission, null);
   }
 
+  /** Returns whether the job exists and has accepted {@code requestId}. */
+  CompletableFuture<Boolean> hasAcceptedRequest(String jobName, @Nullable String requestId);
+
   /** Returns the job's current definition and settings, from which a resume request is made. */
   CompletableFuture<JobSubmission> getSubmission(String jobName);
 

@@ -240,6 +240,13 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Boolean> hasAcceptedRequest(String jobName, @Nullable String requestId) {
+    return runOnLeader(
+        current ->
+            CompletableFuture.completedFuture(current.hasAcceptedRequest(jobName, requestId)));
+  }
+
+  @Override
   public CompletableFuture<Void> upgradeJob(JobSubmission submission, @Nullable String requestId) {
     return runOnLeader(
         current -> current.findJob(submission.name()).upgradeJob(submission, requestId));

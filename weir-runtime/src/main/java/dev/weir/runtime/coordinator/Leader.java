@@ -403,9 +403,13 @@ final class Leader {
     context.workers().removeConnection(connection, cause);
   }
 
+  boolean hasAcceptedRequest(String jobName, @Nullable String requestId) {
+    JobController job = jobsByName.get(jobName);
+    return job != null && job.getContext().getRecord().hasRequestId(requestId);
+  }
+
   CompletableFuture<Void> submitJob(JobSubmission submission, @Nullable String requestId) {
-    JobController job = jobsByName.get(submission.name());
-    if (job != null && job.getContext().getRecord().hasRequestId(requestId))
+    if (hasAcceptedRequest(submission.name(), requestId))
       return CompletableFuture.completedFuture(null);
     PendingSubmission pending = new PendingSubmission(submission, requestId);
     pendingSubmissions.add(pending);

@@ -1,6 +1,7 @@
 package dev.weir.state.storage;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,9 +45,16 @@ public final class ContentObjects {
 
   /** Returns the SHA-256 of a file in hex. */
   public static String computeDigest(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return computeDigest(input);
+    }
+  }
+
+  /** Returns the SHA-256 of the rest of {@code input} in hex. */
+  public static String computeDigest(InputStream input) throws IOException {
     MessageDigest digest = createDigest();
     try (OutputStream output = new DigestOutputStream(OutputStream.nullOutputStream(), digest)) {
-      Files.copy(file, output);
+      input.transferTo(output);
     }
     return HexFormat.of().formatHex(digest.digest());
   }
