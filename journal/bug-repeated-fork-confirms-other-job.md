@@ -12,4 +12,4 @@
 
 **Later.** [Request ids](bug-repeated-request-reverts-later-command.md) have replaced the client's comparison.
 
-**Test.** `LostReplyTest.reportsRefusalIfTheFirstAttemptHadNoEffect`, with a mock of the leader.
+**Test.** `RequestIdRoutesTest.reportsRefusalIfTheJobHasAnotherOrigin`, with a mock of the leader, and `RequestIdTest.refusesOtherRequestIdIfTheJobHasAnotherOrigin`, in the simulator.

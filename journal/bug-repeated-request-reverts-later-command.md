@@ -12,4 +12,4 @@
 
 **Cost.** The unreleased version 3 of the record has up to 64 ids, about 2.5 KB. A request that changes nothing takes one more write. A repetition after 64 later requests counts as new, as does each one on a leader of an earlier release, which ignores the id.
 
-**Test.** `RepeatedSubmissionTest.ignoresRepetitionsAfterLaterRequests`, in the simulator, and `LostReplyTest`, with a mock of the leader.
+**Test.** `RepeatedSubmissionTest.ignoresRepetitionsAfterLaterRequests`, and `RequestIdTest.ignoresRepetitionsAfterFailover`, in the simulator, and `LostReplyTest` and `RequestIdRoutesTest`, with a mock of the leader.

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param configuration null until the first submission is accepted
  * @param shares absent in records of version 1
  * @param origin null unless the job has started from a savepoint; absent before version 3
- * @param requestIds the ids of the latest accepted requests, oldest first; absent before version 3
+ * @param requestIds the ids of the latest accepted requests, and with the prefix {@code withdrawn:}
+ *     of withdrawn submissions, oldest first; absent before version 3
  */
 public record JobRecord(
     String name,
@@ -46,6 +47,9 @@ public record JobRecord(
   public static final String DEFINITION_PREFIX = "definitions/";
 
   private static final int MAX_REQUEST_ID_COUNT = 64;
+
+  /** A request id has no colon, so this prefix is unambiguous. */
+  private static final String WITHDRAWN_ID_PREFIX = "withdrawn:";
 
   /**
    * What the job runs. {@code definitionObject} names a {@link JobDefinition} below the job's
@@ -169,6 +173,17 @@ public record JobRecord(
   /** Returns whether the request has taken effect. One without an id is always new. */
   public boolean hasRequestId(@Nullable String requestId) {
     return requestId != null && requestIds.contains(requestId);
+  }
+
+  public boolean hasWithdrawnRequestId(@Nullable String requestId) {
+    return requestId != null && hasRequestId(WITHDRAWN_ID_PREFIX + requestId);
+  }
+
+  public JobRecord withWithdrawnRequestIds(List<String> withdrawnIds) {
+    JobRecord result = this;
+    for (String requestId : withdrawnIds)
+      result = result.withRequestId(WITHDRAWN_ID_PREFIX + requestId);
+    return result;
   }
 
   /** Adds {@code requestId}, if any, and evicts the oldest id above the limit. */

@@ -501,11 +501,24 @@ final class Leader {
   CompletableFuture<Void> cancelJob(String name) {
     List<PendingSubmission> earlier = listPendingSubmissions(name);
     if (earlier.isEmpty()) return findJob(name).cancelJob();
-    earlier.forEach(pending -> pending.withdrawSubmission(JobOperations.CANCEL_MESSAGE));
+    CompletableFuture<Void> withdrawal =
+        withdrawSubmissions(name, earlier, JobOperations.CANCEL_MESSAGE);
     JobController job = jobsByName.get(name);
     return job == null
+        ? withdrawal
+        : CompletableFuture.allOf(withdrawal, new JobOperations(job).cancelJob());
+  }
+
+  /** Completes when the ids of {@code submissions} are durable, so no repetition starts the job. */
+  private CompletableFuture<Void> withdrawSubmissions(
+      String jobName, List<PendingSubmission> submissions, String message) {
+    submissions.forEach(pending -> pending.withdrawSubmission(message));
+    List<String> requestIds =
+        submissions.stream().flatMap(pending -> Stream.ofNullable(pending.getRequestId())).toList();
+    return requestIds.isEmpty()
         ? CompletableFuture.completedFuture(null)
-        : new JobOperations(job).cancelJob();
+        : claimJob(jobName)
+            .thenCompose(job -> new JobOperations(job).recordWithdrawals(requestIds));
   }
 
   /** Unless it is refused, a stop also withdraws all earlier submissions. */
@@ -513,11 +526,10 @@ final class Leader {
     List<PendingSubmission> earlier = listPendingSubmissions(name);
     return findJob(name)
         .createSavepoint(true)
-        .thenApply(
-            savepoint -> {
-              earlier.forEach(pending -> pending.withdrawSubmission("Stopped by an operator."));
-              return savepoint;
-            });
+        .thenCompose(
+            savepoint ->
+                withdrawSubmissions(name, earlier, "Stopped by an operator.")
+                    .thenApply(_ -> savepoint));
   }
 
   JobOperations findJob(String name) {

@@ -20,6 +20,7 @@ import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -65,6 +66,11 @@ public record JobOperations(JobController controller) {
     return requestId == null || getRecord().hasRequestId(requestId)
         ? CompletableFuture.completedFuture(null)
         : updateRecord(record -> record.withRequestId(requestId));
+  }
+
+  /** Makes every leader refuse the repetitions of these submissions, unless they were accepted. */
+  public CompletableFuture<Void> recordWithdrawals(List<String> requestIds) {
+    return updateRecord(record -> record.withWithdrawnRequestIds(requestIds));
   }
 
   /**
@@ -158,6 +164,9 @@ public record JobOperations(JobController controller) {
     if (getRecord().hasRequestId(pending.getRequestId()))
       return CompletableFuture.completedFuture(null);
     pending.checkNotWithdrawn();
+    if (getRecord().hasWithdrawnRequestId(pending.getRequestId()))
+      throw refuseRequest(
+          "A cancel or stop has withdrawn this submission. Run the command again to start the job.");
     JobSubmission submission = pending.getSubmission();
     JobRecord record = getRecord();
     Optional<Preparation> preparation = controller.getPreparation();
@@ -369,10 +378,10 @@ public record JobOperations(JobController controller) {
     if (requestId != null && controller.hasPendingRescale())
       return retryAfterTick(() -> rescaleJob(parallelism, requestId));
     if (getRecord().hasRequestId(requestId)) {
-      // The earlier attempt may not have restarted the job yet.
+      // Waits for the restart that the earlier attempt has requested. A failover is a restart too.
       return getJob().getConfiguration().settings().parallelism() == parallelism
-              && controller.getUpgrade().isEmpty()
-          ? restartWithParallelism(parallelism)
+              && controller.hasPendingRestart()
+          ? retryAfterTick(() -> rescaleJob(parallelism, requestId))
           : CompletableFuture.completedFuture(null);
     }
     JobSettings settings = getJob().getConfiguration().settings().withParallelism(parallelism);

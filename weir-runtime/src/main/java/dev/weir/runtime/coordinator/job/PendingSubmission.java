@@ -18,7 +18,7 @@ public final class PendingSubmission {
     this.requestId = requestId;
   }
 
-  @Nullable String getRequestId() {
+  public @Nullable String getRequestId() {
     return requestId;
   }
 

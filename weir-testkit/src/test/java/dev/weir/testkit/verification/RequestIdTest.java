@@ -1,0 +1,186 @@
+package dev.weir.testkit.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.runtime.control.ClusterControl;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.testkit.simulation.SimulatedSink;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A repeated request id has the result of its first attempt, on every leader. */
+final class RequestIdTest {
+  private static final String JOB_NAME = CopyingCluster.JOB_NAME;
+  private static final JobSubmission SUBMISSION = CopyingCluster.createSubmission(2, Map.of());
+  private static final Duration DELAY = Duration.ofSeconds(20);
+
+  private final CopyingCluster run = new CopyingCluster(1);
+
+  @Test
+  void ignoresRepetitionsAfterFailover() {
+    run.runScript(
+        () -> {
+          JobSubmission upgrade = CopyingCluster.createSubmission(3, Map.of());
+          startJob();
+          run.sendRequest(control -> control.upgradeJob(upgrade, "upgrade"));
+          run.sendRequest(control -> control.rescaleJob(JOB_NAME, 4, "rescale"));
+          run.sendRequest(control -> control.rescaleJob(JOB_NAME, 1));
+          replaceLeader();
+
+          run.sendRequest(control -> control.upgradeJob(upgrade, "upgrade"));
+          run.sendRequest(control -> control.rescaleJob(JOB_NAME, 4, "rescale"));
+          run.sendRequest(control -> control.stopJob(JOB_NAME));
+          run.sendRequest(control -> control.submitJob(SUBMISSION, "submit"));
+          run.sleepFor(DELAY);
+
+          assertThat(run.getStatus().state()).isEqualTo(JobState.STOPPED);
+          assertThat(run.getStatus().settings().parallelism()).isEqualTo(1);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesRepetitionOfCancelledSubmission(boolean hasFailover) {
+    run.runScript(
+        () -> {
+          run.addNumbers(10, Duration.ofMillis(1));
+          run.cluster.restartNode("worker0", Duration.ofSeconds(4));
+          CompletableFuture<Void> firstAttempt = run.getLeader().submitJob(SUBMISSION, "submit");
+          run.sleepFor(Duration.ofSeconds(2));
+          run.sendRequest(control -> control.cancelJob(JOB_NAME));
+          run.sleepFor(DELAY);
+          assertThat(firstAttempt).isCompletedExceptionally();
+          if (hasFailover) replaceLeader();
+
+          assertWithdrawn("submit");
+          assertThat(run.client.findJobStatus(JOB_NAME)).isEmpty();
+          run.sendRequest(control -> control.submitJob(SUBMISSION, "other"));
+          run.waitForRows(10);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesRepetitionOfWithdrawnResume(boolean isCancel) {
+    run.runScript(
+        () -> {
+          startJob();
+          ClusterControl leader = run.getLeader();
+          run.cluster.getService("objects").freezeServer(DELAY.toNanos());
+          var _ = leader.submitJob(SUBMISSION, "resume");
+          run.sleepFor(Duration.ofSeconds(2));
+          run.sendRequest(
+              control -> isCancel ? control.cancelJob(JOB_NAME) : control.stopJob(JOB_NAME));
+          run.sleepFor(DELAY.multipliedBy(2));
+          replaceLeader();
+
+          // The first attempt may have succeeded before the stop. The job stays ended either way.
+          CompletableFuture<Void> repetition = run.getLeader().submitJob(SUBMISSION, "resume");
+          run.sleepFor(DELAY);
+          assertThat(repetition).isDone();
+          assertThat(run.getStatus().state())
+              .isEqualTo(isCancel ? JobState.CANCELLED : JobState.STOPPED);
+        });
+  }
+
+  @Test
+  void restartsOnceForRepeatedRescale() {
+    run.runScript(
+        () -> {
+          startJob();
+          long epoch = run.getStatus().epoch();
+          ClusterControl leader = run.getLeader();
+          run.output.getService().freezeServer(Duration.ofSeconds(3).toNanos());
+          CompletableFuture<Void> firstAttempt = leader.rescaleJob(JOB_NAME, 4, "rescale");
+          CompletableFuture<Boolean> repetition =
+              leader.rescaleJob(JOB_NAME, 4, "rescale").thenApply(_ -> firstAttempt.isDone());
+          run.sleepFor(DELAY);
+          assertThat(repetition).isCompletedWithValue(true);
+
+          run.sendRequest(control -> control.rescaleJob(JOB_NAME, 4, "rescale"));
+          run.sleepFor(DELAY);
+          assertThat(run.getStatus().epoch()).isEqualTo(epoch + 1);
+        });
+  }
+
+  /** The job "fork" has the origin of the parameters, and another request asks for its name. */
+  @ParameterizedTest
+  @CsvSource({
+    "fork, , 0, false",
+    "fork, other, 0, false",
+    "fork, copy, 1, false",
+    "fork, copy, 0, true",
+    "submit, copy, 0, false"
+  })
+  void refusesOtherRequestIdIfTheJobHasAnotherOrigin(
+      String operation, @Nullable String parentName, int savepointIndex, boolean isInputReplaced) {
+    run.runScript(
+        () -> {
+          startJob();
+          run.sendRequest(control -> control.createSavepoint(JOB_NAME));
+          run.sendRequest(control -> control.stopJob(JOB_NAME));
+          submitWithNewOutput(createSubmission("other", 2, null));
+          run.sendRequest(control -> control.stopJob("other"));
+          submitWithNewOutput(
+              createSubmission(
+                  "fork",
+                  2,
+                  parentName == null
+                      ? null
+                      : createOrigin(parentName, savepointIndex, isInputReplaced)));
+
+          // A submission without an origin and with equal settings is a resume, which is valid.
+          boolean isFork = operation.equals("fork");
+          JobSubmission request =
+              isFork
+                  ? createSubmission("fork", 2, createOrigin(JOB_NAME, 0, false))
+                  : createSubmission("fork", 3, null);
+          assertThatThrownBy(() -> run.sendRequest(control -> control.submitJob(request, "second")))
+              .hasMessageContaining(isFork ? "has its own state" : "is already running");
+        });
+  }
+
+  private void submitWithNewOutput(JobSubmission submission) {
+    run.sink = run.cluster.addSink(new SimulatedSink.Settings(1, false, 1));
+    run.sendRequest(control -> control.submitJob(submission, "first"));
+  }
+
+  private SavepointOrigin createOrigin(String jobName, int index, boolean isInputReplaced) {
+    List<Long> savepoints = run.client.findJobStatus(jobName).orElseThrow().savepoints();
+    return new SavepointOrigin(jobName, savepoints.get(index), isInputReplaced, false);
+  }
+
+  private static JobSubmission createSubmission(
+      String name, int parallelism, @Nullable SavepointOrigin origin) {
+    JobSubmission base = CopyingCluster.createSubmission(parallelism, Map.of());
+    return new JobSubmission(name, base.definition(), base.settings(), false, origin);
+  }
+
+  private void assertWithdrawn(String requestId) {
+    assertThatThrownBy(() -> run.sendRequest(control -> control.submitJob(SUBMISSION, requestId)))
+        .hasMessageContaining("withdrawn");
+  }
+
+  private void startJob() {
+    run.addNumbers(10, Duration.ofMillis(1));
+    run.sendRequest(control -> control.submitJob(SUBMISSION, "submit"));
+    run.waitForRows(10);
+  }
+
+  private void replaceLeader() {
+    String leaderName = run.getLeaderName();
+    run.cluster.restartNode(leaderName, Duration.ofHours(1));
+    run.sleepFor(DELAY);
+    assertThat(run.getLeaderName()).isNotEqualTo(leaderName);
+  }
+}
