@@ -8,4 +8,4 @@
 
 **Fix.** None in the code, so this combination still has the fault. The HTTP API's page states it, and the changelog says to upgrade the cluster before the command line. The client could instead exit with 5 for a refusal after an unanswered attempt, if the leader does not announce request ids. That was not tried.
 
-**Test.** None in the repository, because it needs a build of 6e56040.
+**Test.** `system-tests/known-issues/stores/applied-upgrade-refused-on-old-leader`, which is expected to fail. In place of the earlier leader, a proxy removes the id.

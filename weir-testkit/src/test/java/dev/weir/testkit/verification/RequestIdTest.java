@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.runtime.control.ClusterControl;
+import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
@@ -62,7 +63,7 @@ final class RequestIdTest {
           assertThat(firstAttempt).isCompletedExceptionally();
           if (hasFailover) replaceLeader();
 
-          assertWithdrawn("submit");
+          assertWithdrawn(SUBMISSION, "submit");
           assertThat(run.client.findJobStatus(JOB_NAME)).isEmpty();
           run.sendRequest(control -> control.submitJob(SUBMISSION, "other"));
           run.waitForRows(10);
@@ -75,21 +76,23 @@ final class RequestIdTest {
     run.runScript(
         () -> {
           startJob();
+          run.sendRequest(control -> control.stopJob(JOB_NAME));
           ClusterControl leader = run.getLeader();
-          run.cluster.getService("objects").freezeServer(DELAY.toNanos());
-          var _ = leader.submitJob(SUBMISSION, "resume");
-          run.sleepFor(Duration.ofSeconds(2));
-          run.sendRequest(
-              control -> isCancel ? control.cancelJob(JOB_NAME) : control.stopJob(JOB_NAME));
-          run.sleepFor(DELAY.multipliedBy(2));
+          String leaderName = run.getLeaderName();
+          JobDefinition unstored = new JobDefinition(JOB_NAME, null, Map.of(), "/next", Map.of());
+          JobSubmission resume =
+              new JobSubmission(JOB_NAME, unstored, SUBMISSION.settings(), false, null);
+          run.cluster.getService("objects").startWriteOutage(leaderName);
+          CompletableFuture<Void> firstAttempt = leader.submitJob(resume, "resume");
+          run.sleepFor(Duration.ofSeconds(1));
+          run.cluster.getService("objects").endOutage(leaderName);
+          var _ = isCancel ? leader.cancelJob(JOB_NAME) : leader.stopJob(JOB_NAME);
+          run.sleepFor(Duration.ofSeconds(90));
+          assertThat(firstAttempt).isCompletedExceptionally();
           replaceLeader();
 
-          // The first attempt may have succeeded before the stop. The job stays ended either way.
-          CompletableFuture<Void> repetition = run.getLeader().submitJob(SUBMISSION, "resume");
-          run.sleepFor(DELAY);
-          assertThat(repetition).isDone();
-          assertThat(run.getStatus().state())
-              .isEqualTo(isCancel ? JobState.CANCELLED : JobState.STOPPED);
+          assertWithdrawn(resume, "resume");
+          assertThat(run.getStatus().state()).isEqualTo(JobState.STOPPED);
         });
   }
 
@@ -166,8 +169,8 @@ final class RequestIdTest {
     return new JobSubmission(name, base.definition(), base.settings(), false, origin);
   }
 
-  private void assertWithdrawn(String requestId) {
-    assertThatThrownBy(() -> run.sendRequest(control -> control.submitJob(SUBMISSION, requestId)))
+  private void assertWithdrawn(JobSubmission submission, String requestId) {
+    assertThatThrownBy(() -> run.sendRequest(control -> control.submitJob(submission, requestId)))
         .hasMessageContaining("withdrawn");
   }
 
