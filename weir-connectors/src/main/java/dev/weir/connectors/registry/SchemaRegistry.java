@@ -7,12 +7,13 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The schemas of one registry, which the readers of a source share. Thread-safe; no read blocks.
@@ -26,7 +27,8 @@ public final class SchemaRegistry {
   /** A reader that awaits a schema starts the next try well within this time. */
   private static final Duration FAILURE_EXPIRY = Duration.ofSeconds(5);
 
-  private record Failure(String message, long timeNanos) {
+  /** {@code firstNotFoundNanos} starts an unbroken series of "not found" that this one ends. */
+  private record Failure(String message, long timeNanos, @Nullable Long firstNotFoundNanos) {
     boolean isExpired() {
       return System.nanoTime() - timeNanos >= FAILURE_EXPIRY.toNanos();
     }
@@ -44,8 +46,6 @@ public final class SchemaRegistry {
   private final Map<Integer, Optional<Schema>> schemasById = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<Void>> lookupsById = new ConcurrentHashMap<>();
   private final Map<Integer, Failure> failuresById = new ConcurrentHashMap<>();
-  private final Map<Integer, Long> firstNotFoundNanosById = new ConcurrentHashMap<>();
-  private final Set<Integer> notFoundIds = ConcurrentHashMap.newKeySet();
 
   public SchemaRegistry(URI url, PropertyLoader propertyLoader) {
     this(url, propertyLoader, Duration.ofSeconds(15));
@@ -90,19 +90,12 @@ public final class SchemaRegistry {
         () -> new InvalidRecordException("schema id %d is not an Avro schema".formatted(id)));
   }
 
-  /**
-   * Returns whether the registry has answered "not found" for the absence time, and has not
-   * returned the schema since.
-   */
+  /** Returns whether the look-ups of the last absence time were all answered with "not found". */
   boolean isNotFound(int id) {
-    return notFoundIds.contains(id) && !schemasById.containsKey(id);
-  }
-
-  private void recordNotFound(int id) {
-    Failure previous = failuresById.get(id);
-    if (previous != null && previous.isExpired()) firstNotFoundNanosById.remove(id);
-    long firstNanos = firstNotFoundNanosById.computeIfAbsent(id, _ -> System.nanoTime());
-    if (System.nanoTime() - firstNanos >= absenceTime.toNanos()) notFoundIds.add(id);
+    Failure failure = failuresById.get(id);
+    if (failure == null || failure.isExpired()) return false;
+    Long firstNanos = failure.firstNotFoundNanos();
+    return firstNanos != null && failure.timeNanos() - firstNanos >= absenceTime.toNanos();
   }
 
   private CompletableFuture<Void> startLookup(int id) {
@@ -117,19 +110,25 @@ public final class SchemaRegistry {
   }
 
   private void fetchSchema(int id) {
+    Failure previous = failuresById.get(id);
+    Long earlierNanos =
+        previous == null || previous.isExpired() ? null : previous.firstNotFoundNanos();
     try (RegistryClient client = new RegistryClient(url, propertyLoader.loadProperties())) {
       schemasById.put(id, client.fetchAvroSchema(id));
       failuresById.remove(id);
     } catch (IOException | RuntimeException exception) {
-      if (exception instanceof FileNotFoundException) recordNotFound(id);
-      else firstNotFoundNanosById.remove(id);
+      long nowNanos = System.nanoTime();
+      Long firstNanos =
+          exception instanceof FileNotFoundException
+              ? Objects.requireNonNullElse(earlierNanos, nowNanos)
+              : null;
       boolean isMessageSafe =
           exception instanceof IOException || exception instanceof ConfigurationException;
       String message =
           "Cannot get schema id %d from the Schema Registry at %s: %s"
               .formatted(
                   id, url, isMessageSafe ? exception.getMessage() : exception.getClass().getName());
-      failuresById.put(id, new Failure(message, System.nanoTime()));
+      failuresById.put(id, new Failure(message, nowNanos, firstNanos));
       LockSupport.parkNanos(RETRY_DELAY.toNanos());
     }
   }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
@@ -220,6 +221,27 @@ final class FramingTest {
     }
   }
 
+  @Test
+  void countsTheDurationOfLookupAsAbsence() throws Exception {
+    try (MockRegistry server = new MockRegistry("a:b")) {
+      SchemaRegistry registry =
+          new SchemaRegistry(
+              server.getUrl(),
+              () -> {
+                LockSupport.parkNanos(Duration.ofSeconds(5).toNanos());
+                return Map.of("basic.auth.user.info", "a:b");
+              },
+              Duration.ofSeconds(1));
+      for (int count = 0; count < 2; count++) {
+        assertThatThrownBy(() -> registry.getAvroSchema(9))
+            .isInstanceOfSatisfying(
+                SchemaPendingException.class, pending -> pending.getLookup().join());
+      }
+
+      assertThat(registry.isNotFound(9)).isTrue();
+    }
+  }
+
   /** Each look-up pauses for longer than the absence time. */
   @Test
   void countsAbsenceFromTheLastOtherFailure() throws Exception {
@@ -237,6 +259,11 @@ final class FramingTest {
       }
 
       assertThat(results).containsExactly(false, false, false, true);
+      assertThat(
+              Polling.waitUntil(
+                  () -> registry.isNotFound(9), isAbsent -> !isAbsent, Duration.ofSeconds(30)))
+          .as("the id may be registered later")
+          .isFalse();
     }
   }
 
