@@ -81,3 +81,4 @@ The independent test of each fix also read its test changes.
 | `StatusTest` required "backlog" behind a transaction | Wrong, and reversed |
 | `JobVersionTest` shares a helper | Equivalent |
 | `LostReplyTest` checks request ids instead of contents | Less strict: it lacked the HTTP route, a failover and another request's refusal. Tests for these were added |
+| 1b9576d6 deleted a test of concurrent responses from `BatchSizeLimitTest` | Loosened. `staysAtMinimumUntilTheRepeatedTransactionHasEnded` replaces it |

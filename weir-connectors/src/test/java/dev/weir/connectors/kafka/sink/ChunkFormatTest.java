@@ -232,7 +232,9 @@ class ChunkFormatTest {
   /** The writer adapts the limit by the sizes that it sends. */
   @Property(seed = "1", tries = 16)
   void fillsSizeLimitInCompressedBytes(
-      @ForAll @IntRange(min = 16 << 10, max = 256 << 10) int limitBytes, @ForAll boolean isZstd)
+      @ForAll @IntRange(min = 16 << 10, max = 256 << 10) int limitBytes,
+      @ForAll boolean isZstd,
+      @ForAll boolean isRecompressed)
       throws IOException {
     Random random = new Random(limitBytes);
     ChunkEncoder<Row> encoder = createEncoder(List.of());
@@ -247,7 +249,7 @@ class ChunkFormatTest {
     BatchIterator batches =
         new BatchIterator(
             new ArrayDeque<>(List.of(chunk))::poll,
-            new OutputTopic("topic", 1, 1 << 20, false),
+            new OutputTopic("topic", 1, 1 << 20, isRecompressed),
             (isZstd ? Compression.zstd() : Compression.lz4()).build(),
             () -> limitBytes);
     List<Integer> sizes = new ArrayList<>();

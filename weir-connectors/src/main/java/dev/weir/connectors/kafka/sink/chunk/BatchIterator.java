@@ -82,10 +82,11 @@ public final class BatchIterator {
 
   /** The margin holds the row that fills the builder, so that few batches need a split. */
   private BatchBuilder createBuilder() {
-    int targetBytes =
-        Math.max(1, Math.min(topic.maxMessageBytes(), maxBatchBytes.getAsInt()) / 4 * 3);
+    int topicBytes = Math.max(1, Math.min(topic.maxMessageBytes(), MAX_BATCH_BYTES) / 4 * 3);
     return new BatchBuilder(
-        compression, targetBytes, topic.isRecompressed() ? targetBytes : MAX_UNCOMPRESSED_BYTES);
+        compression,
+        Math.clamp(maxBatchBytes.getAsInt() / 4 * 3, 1, topicBytes),
+        topic.isRecompressed() ? topicBytes : MAX_UNCOMPRESSED_BYTES);
   }
 
   private void enqueueWithinLimit(BatchBuilder builder) {

@@ -1,8 +1,10 @@
 package dev.weir.connectors.kafka.sink.writer;
 
 import dev.weir.connectors.kafka.sink.chunk.BatchIterator;
+import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adapts the size of batches to the link, because a request's timeout includes its transmission. A
@@ -16,19 +18,33 @@ public final class BatchSizeLimit {
 
   private int limitBytes = BatchIterator.MAX_BATCH_BYTES;
 
+  private @Nullable ProducerIdentity producer;
+
+  /** The transactions, the current one included, in which the limit must not rise. */
+  private int heldTransactionCount;
+
+  /** Each transaction has its own producer epoch. */
+  synchronized void recordTransaction(ProducerIdentity transactionProducer) {
+    if (!transactionProducer.equals(producer) && heldTransactionCount > 0) heldTransactionCount--;
+    producer = transactionProducer;
+  }
+
   synchronized int getLimitBytes() {
     return limitBytes;
   }
 
   /**
    * Lowers the limit after a slow request, and raises it after a fast one that was not far below
-   * it. A timeout does not show how slow the link is, so the limit then starts at its minimum.
+   * it. A timeout does not show how slow the link is, so the limit then stays at its minimum
+   * through this transaction and the next, which may repeat it.
    */
   synchronized void recordRequest(int largestBatchBytes, Duration duration, boolean hasResponse) {
+    if (duration.compareTo(SLOW_REQUEST_TIME) > 0 && !hasResponse) heldTransactionCount = 2;
     if (duration.compareTo(SLOW_REQUEST_TIME) > 0 && largestBatchBytes > MIN_BYTES) {
       limitBytes =
           hasResponse ? Math.clamp(largestBatchBytes / 4, MIN_BYTES, limitBytes) : MIN_BYTES;
     } else if (hasResponse
+        && heldTransactionCount == 0
         && duration.compareTo(FAST_REQUEST_TIME) < 0
         && largestBatchBytes >= limitBytes / 4) {
       limitBytes = Math.min(2 * limitBytes, BatchIterator.MAX_BATCH_BYTES);

@@ -102,6 +102,7 @@ final class ProducePipeline {
       Compression compression,
       BatchSizeLimit sizeLimit) {
     this.sizeLimit = sizeLimit;
+    sizeLimit.recordTransaction(transaction.producer());
     this.client = client;
     this.transaction = transaction;
     chunksByShard.forEach(

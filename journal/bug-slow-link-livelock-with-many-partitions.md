@@ -1,0 +1,13 @@
+# The livelock on a slow link remained for larger checkpoints
+
+**Found by** the independent test of the latest connector and upgrade fixes.
+
+**How it showed.** At 2 Mbit/s, 12 MB for 64 partitions were not published in up to six attempts.
+
+**Cause.** The connections that won the link got fast responses and raised the [shared limit](bug-kafka-direct-writer-slow-link-livelock.md), so each attempt had large batches again.
+
+**Fix.** After a timeout, the limit does not rise in that transaction or the next.
+
+**Cost.** After any request timeout, up to two transactions use batches of at most 16 KiB.
+
+**Test.** `BatchSizeLimitTest.staysAtMinimumUntilTheRepeatedTransactionHasEnded`, which also replaces a deleted test of concurrent responses.
