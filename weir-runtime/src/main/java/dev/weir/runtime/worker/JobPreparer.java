@@ -109,9 +109,12 @@ final class JobPreparer {
       startManifests.addFirst(
           CheckpointManifest.FORMAT.readDocument(savedObjects, ref.manifestObject()));
     if (saved != null) startManifests.add(saved);
+    JobRecord.Configuration previous = command.job().configuration();
     startPositions =
         new StartPositions(
-            isInputReplaced() ? List.of() : startManifests, this::findPreviousLocation);
+            isInputReplaced() ? List.of() : startManifests,
+            previous == null ? Map.of() : previous.settings().clockJumpDecisions(),
+            this::findPreviousLocation);
     JobCatalog.LoadedJob loadedJob = loadJob(command.configuration());
     // Unchanged code may declare its sources in another order in this process.
     job =
@@ -395,7 +398,7 @@ final class JobPreparer {
     if (isSameDefinition()) return Optional.of(job);
     try {
       return Optional.of(loadJob(Objects.requireNonNull(command.job().configuration())));
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | ObjectNotFoundException | CorruptObjectException failure) {
       LOG.warn("Cannot load the previous version of job {}", command.job().name(), failure);
       return Optional.empty();
     }
@@ -465,15 +468,11 @@ final class JobPreparer {
 
   private Optional<String> findPreviousLocation(String sourceName) throws IOException {
     if (command.job().configuration() == null || command.origin() != null) return Optional.empty();
-    try {
-      return loadPreviousJob().stream()
-          .flatMap(previous -> previous.plan().listSources().stream())
-          .filter(previous -> previous.name().equals(sourceName))
-          .map(previous -> previous.source().describeLocation())
-          .findFirst();
-    } catch (ObjectNotFoundException | CorruptObjectException _) {
-      return Optional.empty(); // The new version may replace a lost one.
-    }
+    return loadPreviousJob().stream()
+        .flatMap(previous -> previous.plan().listSources().stream())
+        .filter(previous -> previous.name().equals(sourceName))
+        .map(previous -> previous.source().describeLocation())
+        .findFirst();
   }
 
   /**

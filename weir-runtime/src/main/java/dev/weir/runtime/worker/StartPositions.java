@@ -43,8 +43,14 @@ final class StartPositions {
   private final LocationLookup previousLocations;
   private final Map<String, Map<String, Boolean>> decisionsBySource = new HashMap<>();
 
-  /** {@code manifests} are the last checkpoint and its restore points, the latest first. */
-  StartPositions(List<CheckpointManifest> manifests, LocationLookup previousLocations) {
+  /**
+   * {@code manifests} are the last checkpoint and its restore points, the latest first. One of an
+   * earlier revision has no decisions, and takes {@code previousDecisions}.
+   */
+  StartPositions(
+      List<CheckpointManifest> manifests,
+      Map<String, Boolean> previousDecisions,
+      LocationLookup previousLocations) {
     this.previousLocations = previousLocations;
     previousSources = manifests.isEmpty() ? List.of() : manifests.getFirst().sources();
     for (CheckpointManifest manifest : manifests) {
@@ -55,7 +61,8 @@ final class StartPositions {
                   source.name(),
                   null,
                   source.listPositions(),
-                  Objects.requireNonNullElse(manifest.shape().clockJumpDecisions(), Map.of())));
+                  Objects.requireNonNullElse(
+                      manifest.shape().clockJumpDecisions(), previousDecisions)));
       }
       manifest.replacedSources().forEach(this::addCandidate);
     }

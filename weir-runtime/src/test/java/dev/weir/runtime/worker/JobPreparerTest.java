@@ -106,16 +106,44 @@ final class JobPreparerTest {
         record
             .withCheckpoints(CheckpointLog.EMPTY.withRestorePoint(prepareJob(flags, null)))
             .withConfiguration(storeConfiguration(flags));
-    jobObjects.deleteObjects(
-        jobObjects.listObjects("").stream()
-            .map(ObjectInfo::name)
-            .filter(name -> name.startsWith(JobRecord.DEFINITION_PREFIX))
-            .toList());
+    deleteDefinitions();
 
     CheckpointManifest prepared =
         CheckpointManifest.FORMAT.readDocument(
             jobObjects, prepareJob(Map.of(), null).manifestObject());
     assertThat(prepared.replacedSources()).hasSize(1);
+  }
+
+  @Test
+  void replacesLostVersionOfOldCheckpoint() throws IOException {
+    manifestJson.withObject("/shape/parameterTexts").put("factors", "2,3");
+    saveCheckpoint("data/without-stream-keys", decodeManifest());
+    deleteDefinitions();
+
+    assertThat(prepareJob(Map.of("note", "new"), null).checkpoint()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsDecisionsOfOldCheckpointWithReplacedSource() throws IOException {
+    ((ObjectNode) manifestJson.at("/shape")).remove("clockJumpDecisions");
+    ObjectNode second = ((ObjectNode) manifestJson.at("/sources/0")).deepCopy();
+    manifestJson.withArray("/sources").add(second.put("name", "second"));
+    saveCheckpoint("data/two-sources", decodeManifest());
+    decisions = Map.of("second/0:0", false);
+    record = record.withConfiguration(storeConfiguration(Map.of()));
+
+    CheckpointManifest prepared =
+        CheckpointManifest.FORMAT.readDocument(
+            jobObjects, prepareJob(Map.of("note", "new"), null).manifestObject());
+    assertThat(prepared.replacedSources().getFirst().clockJumpDecisions()).isEqualTo(decisions);
+  }
+
+  private void deleteDefinitions() throws IOException {
+    jobObjects.deleteObjects(
+        jobObjects.listObjects("").stream()
+            .map(ObjectInfo::name)
+            .filter(name -> name.startsWith(JobRecord.DEFINITION_PREFIX))
+            .toList());
   }
 
   @Test
