@@ -6,8 +6,8 @@
 
 **Cause.** The connections that won the link got fast responses and raised the [shared limit](bug-kafka-direct-writer-slow-link-livelock.md), so each attempt had large batches again.
 
-**Fix.** After a timeout, the limit does not rise in that transaction or the next.
+**Fix.** When a write gives up after a timeout, the limit stays at its minimum in that transaction and the next. [Very many partitions](bug-small-shards-slow-link-livelock.md) remain open.
 
-**Cost.** After any request timeout, up to two transactions use batches of at most 16 KiB.
+**Cost.** The repeated transaction uses batches of at most 16 KiB.
 
 **Test.** `BatchSizeLimitTest.staysAtMinimumUntilTheRepeatedTransactionHasEnded`, which also replaces a deleted test of concurrent responses.

@@ -81,4 +81,5 @@ The independent test of each fix also read its test changes.
 | `StatusTest` required "backlog" behind a transaction | Wrong, and reversed |
 | `JobVersionTest` shares a helper | Equivalent |
 | `LostReplyTest` checks request ids instead of contents | Less strict: it lacked the HTTP route, a failover and another request's refusal. Tests for these were added |
-| 1b9576d6 deleted a test of concurrent responses from `BatchSizeLimitTest` | Loosened. `staysAtMinimumUntilTheRepeatedTransactionHasEnded` replaces it |
+| 1b9576d6 deleted a test of concurrent responses from `BatchSizeLimitTest` | Loosened. `staysAtMinimumUntilTheRepeatedTransactionHasEnded` replaces it only during the hold. Outside it, concurrent responses raise the limit eightfold, not twofold as in the undone 52bb3cf3 |
+| 366f70dc let `recoversAlthoughEachRowExceedsLimit` skip two transactions, and halved the tries for each case of a property | Loosened, and restored |

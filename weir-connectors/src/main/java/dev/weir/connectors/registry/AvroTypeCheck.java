@@ -38,6 +38,7 @@ record AvroTypeCheck(
       throw new UnknownSchemaException(schemaId, optionName);
     }
     if (isVersionOfAny(branch, knownIds)) return;
+    invalidIds.forEach(registry::refreshAbsence);
     Set<Integer> resolvableIds =
         invalidIds.stream().filter(id -> !registry.isNotFound(id)).collect(Collectors.toSet());
     boolean isInvalid = isVersionOfAny(branch, resolvableIds);

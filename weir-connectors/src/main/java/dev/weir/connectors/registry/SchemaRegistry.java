@@ -98,6 +98,13 @@ public final class SchemaRegistry {
     return firstNanos != null && failure.timeNanos() - firstNanos >= absenceTime.toNanos();
   }
 
+  /** Looks an absent id up again, so that its absence does not expire while another is awaited. */
+  void refreshAbsence(int id) {
+    if (isNotFound(id)) {
+      var _ = startLookup(id);
+    }
+  }
+
   private CompletableFuture<Void> startLookup(int id) {
     return lookupsById.compute(
         id,

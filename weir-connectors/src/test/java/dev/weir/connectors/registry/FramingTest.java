@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -239,6 +240,33 @@ final class FramingTest {
       }
 
       assertThat(registry.isNotFound(9)).isTrue();
+    }
+  }
+
+  @Test
+  void keepsLookingUpAbsentIdWhileBranchIsUndecided() throws Exception {
+    String template = "{\"type\":\"record\",\"name\":\"%s\",\"fields\":[]}";
+    AtomicInteger lookupCount = new AtomicInteger();
+    try (MockRegistry server = new MockRegistry("a:b")) {
+      server.addDocument(
+          "/schemas/ids/3",
+          Map.of("schema", "[%s,%s]".formatted(template.formatted("A"), template.formatted("B"))));
+      SchemaRegistry registry =
+          new SchemaRegistry(
+              server.getUrl(),
+              () -> {
+                lookupCount.incrementAndGet();
+                return Map.of("basic.auth.user.info", "a:b");
+              },
+              Duration.ZERO);
+      RecordDecoder<Row> decoder =
+          Framing.createAvroDecoder(
+              InputFormat.forRecord(Row.class), registry, Set.of(), Set.of(9), "schema-ids");
+      assertThat(decodeOutcome(decoder, "000000000300")).isEqualTo("H");
+
+      // The ids 3 and 9 have each needed one look-up.
+      assertThat(Polling.waitUntil(lookupCount::get, count -> count > 2, Duration.ofSeconds(30)))
+          .isGreaterThan(2);
     }
   }
 

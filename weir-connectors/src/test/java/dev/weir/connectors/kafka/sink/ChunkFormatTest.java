@@ -230,7 +230,7 @@ class ChunkFormatTest {
   }
 
   /** The writer adapts the limit by the sizes that it sends. */
-  @Property(seed = "1", tries = 16)
+  @Property(seed = "1", tries = 32)
   void fillsSizeLimitInCompressedBytes(
       @ForAll @IntRange(min = 16 << 10, max = 256 << 10) int limitBytes,
       @ForAll boolean isZstd,

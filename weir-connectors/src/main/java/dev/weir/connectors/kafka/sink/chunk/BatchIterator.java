@@ -85,7 +85,7 @@ public final class BatchIterator {
     int topicBytes = Math.max(1, Math.min(topic.maxMessageBytes(), MAX_BATCH_BYTES) / 4 * 3);
     return new BatchBuilder(
         compression,
-        Math.clamp(maxBatchBytes.getAsInt() / 4 * 3, 1, topicBytes),
+        Math.clamp(maxBatchBytes.getAsInt() / 4 * 3L, 1, topicBytes),
         topic.isRecompressed() ? topicBytes : MAX_UNCOMPRESSED_BYTES);
   }
 

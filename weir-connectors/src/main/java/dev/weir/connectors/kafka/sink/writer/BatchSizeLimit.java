@@ -23,10 +23,21 @@ public final class BatchSizeLimit {
   /** The transactions, the current one included, in which the limit must not rise. */
   private int heldTransactionCount;
 
+  private boolean hasTimeout;
+
   /** Each transaction has its own producer epoch. */
   synchronized void recordTransaction(ProducerIdentity transactionProducer) {
-    if (!transactionProducer.equals(producer) && heldTransactionCount > 0) heldTransactionCount--;
+    if (transactionProducer.equals(producer)) return;
     producer = transactionProducer;
+    hasTimeout = false;
+    if (heldTransactionCount > 0) heldTransactionCount--;
+  }
+
+  /** After a timeout, keeps the minimum until the repetition of this transaction has ended. */
+  synchronized void recordFailedTransaction() {
+    if (!hasTimeout) return;
+    limitBytes = MIN_BYTES;
+    heldTransactionCount = 2;
   }
 
   synchronized int getLimitBytes() {
@@ -35,11 +46,10 @@ public final class BatchSizeLimit {
 
   /**
    * Lowers the limit after a slow request, and raises it after a fast one that was not far below
-   * it. A timeout does not show how slow the link is, so the limit then stays at its minimum
-   * through this transaction and the next, which may repeat it.
+   * it. A timeout does not show how slow the link is, so the limit then starts at its minimum.
    */
   synchronized void recordRequest(int largestBatchBytes, Duration duration, boolean hasResponse) {
-    if (duration.compareTo(SLOW_REQUEST_TIME) > 0 && !hasResponse) heldTransactionCount = 2;
+    if (duration.compareTo(SLOW_REQUEST_TIME) > 0 && !hasResponse) hasTimeout = true;
     if (duration.compareTo(SLOW_REQUEST_TIME) > 0 && largestBatchBytes > MIN_BYTES) {
       limitBytes =
           hasResponse ? Math.clamp(largestBatchBytes / 4, MIN_BYTES, limitBytes) : MIN_BYTES;

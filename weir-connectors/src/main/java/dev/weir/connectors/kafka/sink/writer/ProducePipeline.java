@@ -125,7 +125,12 @@ final class ProducePipeline {
       List<TopicPartition> partitions =
           listPartitions(queue -> !queue.unacknowledgedBatches.isEmpty());
       if (partitions.isEmpty()) break;
-      client.executeWithRetries("write to " + partitions, this::awaitOldestRequest);
+      try {
+        client.executeWithRetries("write to " + partitions, this::awaitOldestRequest);
+      } catch (IOException exception) {
+        sizeLimit.recordFailedTransaction();
+        throw exception;
+      }
     }
     Map<Shard, Long> firstOffsets = new HashMap<>();
     queues.values().forEach(queue -> firstOffsets.put(queue.shard, queue.firstOffset));

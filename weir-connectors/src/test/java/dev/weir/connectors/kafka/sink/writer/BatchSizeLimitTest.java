@@ -23,7 +23,6 @@ final class BatchSizeLimitTest {
     int rowBytes = 100_000;
     for (int count = 0; count < 3; count++)
       limit.recordRequest(limit.getLimitBytes(), RetryingClient.REQUEST_TIMEOUT, false);
-    for (int epoch = 1; epoch <= 2; epoch++) limit.recordTransaction(createProducer(epoch));
     for (int count = 0; count < 6; count++)
       limit.recordRequest(Math.max(rowBytes, limit.getLimitBytes()), Duration.ZERO, true);
 
@@ -35,6 +34,8 @@ final class BatchSizeLimitTest {
   void staysAtMinimumUntilTheRepeatedTransactionHasEnded() {
     limit.recordTransaction(createProducer(0));
     limit.recordRequest(MAX_BATCH_BYTES, RetryingClient.REQUEST_TIMEOUT, false);
+    limit.recordRequest(16 << 10, Duration.ZERO, true);
+    limit.recordFailedTransaction();
     for (int epoch = 0; epoch <= 1; epoch++) {
       for (int count = 0; count < 8; count++) {
         limit.recordTransaction(createProducer(epoch));
