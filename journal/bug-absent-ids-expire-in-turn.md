@@ -8,6 +8,6 @@
 
 **Fix.** Each check of an undecided branch looks the absent ids up again.
 
-**Cost.** None.
+**Cost.** Up to two look-ups a second for each absent id.
 
 **Test.** `FramingTest.keepsLookingUpAbsentIdWhileBranchIsUndecided`.

@@ -1,4 +1,4 @@
-# A value that follows the registration of its schema id at once halts the job
+# A value that follows the registration of its schema id at once halted the job
 
 **Found by** the independent test of the latest connector and upgrade fixes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** An absence holds for 5 s after the last look-up.
 
-**Open.** No fix was tried. The halt should await one more look-up.
+**Fix.** An absent id is [looked up again](bug-absent-ids-expire-in-turn.md) while branches are checked. The reproduction then passed in three of three runs. By reading, a value that arrives before the next look-up has ended can still halt the job; a resume continues it.
 
-**Test.** `kafka/just-registered-id-halts-job` in `system-tests/known-issues`.
+**Cost.** Up to two look-ups a second for each absent id.
+
+**Test.** `FramingTest.keepsLookingUpAbsentIdWhileBranchIsUndecided`.
