@@ -6,6 +6,8 @@
 
 **Cause.** The [rule for pipes](bug-resume-rereads-stdin-parameter.md) covers every device, and refuses a path that a kept flag has.
 
-**Open.** No fix was tried. `/dev/null` should count as a file.
+**Fix.** `/dev/null` counts as a file, because each read gives the same content.
 
-**Test.** `stores/null-device-refuses-second-flag` in `system-tests/known-issues`.
+**Cost.** None was measured.
+
+**Test.** `SubmittedFilesTest.acceptsNullDeviceForSeveralFlags`.

@@ -6,6 +6,8 @@
 
 **Cause.** A decision names only a source, a partition and an offset. After a checkpoint without the source, [its location](bug-relocated-source-keeps-rejection.md) is no longer stored.
 
-**Open.** No fix was tried. A checkpoint without the source should end its decisions.
+**Fix.** A source that no manifest has is refused while a saved decision rejects a record under its name.
 
-**Test.** `kafka/readded-source-keeps-decision` in `system-tests/known-issues`.
+**Cost.** The earlier location is unknown, so a return to it is refused too. To keep the rejection there, the source needs another name.
+
+**Test.** `JobVersionTest.refusesToRetainTheRejectionOfASourceThatIsAddedAgain`.

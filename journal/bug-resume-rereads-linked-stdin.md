@@ -6,6 +6,8 @@
 
 **Cause.** The [rule for pipes](bug-resume-rereads-stdin-parameter.md) recognizes a descriptor only by the flag's own path.
 
-**Open.** No fix was tried. It should follow links one at a time.
+**Fix.** `SubmittedFiles` follows links one at a time, also those of directories, and looks for a descriptor at each step.
 
-**Test.** `stores/resume-rereads-linked-stdin` in `system-tests/known-issues`.
+**Cost.** None was measured.
+
+**Test.** `SubmittedFilesTest.keepsContentOfDescriptorUnderAnotherPath`.

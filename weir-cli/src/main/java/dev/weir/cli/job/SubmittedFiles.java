@@ -9,6 +9,7 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,16 +19,36 @@ import java.util.regex.Pattern;
 /** The files that a job's flags name on this machine, for the duration of one command. */
 public final class SubmittedFiles {
   private static final Pattern DESCRIPTOR_PATTERN =
-      Pattern.compile("/dev/stdin|(/dev|/proc/[^/]+)/fd/\\d+");
+      Pattern.compile("/dev/stdin|(/dev|/proc/.+)/fd/\\d+");
+  private static final Path NULL_DEVICE = Path.of("/dev/null");
+
+  /** The number of symbolic links that Linux follows in one path. */
+  private static final int MAX_LINK_COUNT = 40;
 
   private final Map<Path, byte[]> contentsByPath = new HashMap<>();
 
   SubmittedFiles() {}
 
-  /** Returns whether {@code path} is a pipe, a device or a descriptor of the reading process. */
+  /**
+   * Returns whether {@code path} leads to a pipe, a device with content or a process's descriptor.
+   * Follows links one at a time, because a descriptor is itself a link to the file that is open.
+   */
   private static boolean isStream(Path path) {
-    return DESCRIPTOR_PATTERN.matcher(path.toString()).matches()
-        || (Files.exists(path) && !Files.isRegularFile(path) && !Files.isDirectory(path));
+    try {
+      Path target = path;
+      for (int linkCount = 0; linkCount <= MAX_LINK_COUNT; linkCount++) {
+        Path parent = target.toAbsolutePath().getParent();
+        if (parent != null) target = parent.toRealPath().resolve(target.getFileName());
+        if (DESCRIPTOR_PATTERN.matcher(target.toString()).matches()) return true;
+        if (!Files.isSymbolicLink(target))
+          return !target.equals(NULL_DEVICE)
+              && Files.readAttributes(target, BasicFileAttributes.class).isOther();
+        target = target.resolveSibling(Files.readSymbolicLink(target));
+      }
+    } catch (IOException _) {
+      // Reading the path reports the failure.
+    }
+    return false;
   }
 
   /**

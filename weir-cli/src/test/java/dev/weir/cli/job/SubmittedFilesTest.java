@@ -11,14 +11,20 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SubmittedFilesTest {
   private static final String DESCRIPTOR = "/dev/fd/63";
   private static final Map<String, String> FLAGS = Map.of("table", DESCRIPTOR);
-  private static final JobDefinition DEFINITION =
-      new JobDefinition("job", null, FLAGS, "/", Map.of(DESCRIPTOR, "first".getBytes(UTF_8)));
+  private static final JobDefinition DEFINITION = createDefinition(DESCRIPTOR, "first");
 
   private final SubmittedFiles files = new SubmittedFiles();
+
+  private static JobDefinition createDefinition(String path, String content) {
+    return new JobDefinition(
+        "job", null, Map.of("table", path), "/", Map.of(path, content.getBytes(UTF_8)));
+  }
 
   @Test
   void readsRegularFileAgain(@TempDir Path directory) throws IOException {
@@ -34,6 +40,45 @@ final class SubmittedFilesTest {
     files.keepStreams(DEFINITION, FLAGS, Map.of("rate", "2"), System.err);
 
     assertThat(files.loadFile(Path.of(DESCRIPTOR))).asString(UTF_8).isEqualTo("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"link", "link-to-link", "descriptors/9999", "/dev/./fd/9999"})
+  void keepsContentOfDescriptorUnderAnotherPath(String name, @TempDir Path directory)
+      throws IOException {
+    Files.createSymbolicLink(directory.resolve("link"), Path.of("/dev/fd/9999"));
+    Files.createSymbolicLink(directory.resolve("link-to-link"), Path.of("link"));
+    Files.createSymbolicLink(directory.resolve("descriptors"), Path.of("/dev/fd"));
+    Path path = directory.resolve(name);
+    JobDefinition definition = createDefinition(path.toString(), "first");
+
+    files.keepStreams(definition, definition.flags(), Map.of(), System.err);
+
+    assertThat(files.loadFile(path)).asString(UTF_8).isEqualTo("first");
+  }
+
+  @Test
+  void readsLinkedFileAgainAndReportsLinkCycle(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("table"), "second");
+    Path link = Files.createSymbolicLink(directory.resolve("link"), file);
+    JobDefinition definition = createDefinition(link.toString(), "first");
+
+    files.keepStreams(definition, definition.flags(), Map.of(), System.err);
+    assertThat(files.loadFile(link)).asString(UTF_8).isEqualTo("second");
+
+    Files.delete(file);
+    Files.createSymbolicLink(file, link);
+    files.keepStreams(definition, definition.flags(), Map.of(), System.err);
+    assertThatThrownBy(() -> files.loadFile(link)).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void acceptsNullDeviceForSeveralFlags() throws IOException {
+    JobDefinition definition = createDefinition("/dev/null", "");
+
+    files.keepStreams(definition, definition.flags(), Map.of("other", "/dev/null"), System.err);
+
+    assertThat(files.loadFile(Path.of("/dev/null"))).isEmpty();
   }
 
   @Test

@@ -544,7 +544,9 @@ final class JobPreparer {
     ClockJumpDecisions decisions = new ClockJumpDecisions(retained);
     for (int index = 0; index < sources.size(); index++) {
       SourceSnapshot source = sources.get(index);
-      if (!startPositions.isRelocated(source)) continue;
+      // The first source's decisions have no source name, and it cannot be removed.
+      boolean isAdded = index > 0 && startPositions.isAdded(source.name());
+      if (!isAdded && !startPositions.isRelocated(source)) continue;
       ClockJumpDecisions earlier =
           new ClockJumpDecisions(startPositions.getEarlierDecisions(source.name()));
       for (PartitionPosition position : source.listPositions()) {
@@ -554,6 +556,10 @@ final class JobPreparer {
           boolean wasAccepted =
               earlier.getRecordDecisions(partition).getOrDefault(decision.getKey(), true);
           if (decision.getValue() == wasAccepted) continue;
+          if (isAdded)
+            throw new ConfigurationException(
+                "The source %1$s is new, so the saved decision %2$s:%3$d=reject may belong to another location. Add --on-clock-jump %2$s:%3$d=accept. To reject the record, give the source another name, and pass the decision with that name."
+                    .formatted(source.name(), partition, decision.getKey()));
           if (decision.getValue())
             throw new ConfigurationException(
                 "The source %1$s returns to a location where %2$s:%3$d was rejected, but the saved decision accepts that offset. Add --on-clock-jump %2$s:%3$d=reject."

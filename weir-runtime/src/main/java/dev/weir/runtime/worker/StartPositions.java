@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,7 @@ final class StartPositions {
   private final List<SourceSnapshot> previousSources;
 
   private final LocationLookup previousLocations;
+  private final Set<String> knownSourceNames = new HashSet<>();
   private final Map<String, Map<String, Boolean>> decisionsBySource = new HashMap<>();
 
   /**
@@ -66,6 +69,8 @@ final class StartPositions {
       }
       manifest.replacedSources().forEach(this::addCandidate);
     }
+    previousSources.forEach(source -> knownSourceNames.add(source.name()));
+    candidates.forEach(candidate -> knownSourceNames.add(candidate.name()));
   }
 
   private void addCandidate(ReplacedSource added) {
@@ -150,6 +155,11 @@ final class StartPositions {
   boolean isRelocated(SourceSnapshot source) {
     return candidates.stream().anyMatch(candidate -> candidate.name().equals(source.name()))
         && !isPrevious(source.name(), source.listPositions());
+  }
+
+  /** Returns whether the job has a manifest, and none of them has the discovered source. */
+  boolean isAdded(String sourceName) {
+    return !previousSources.isEmpty() && !knownSourceNames.contains(sourceName);
   }
 
   /** Returns the decisions that the source's discovered location last had. A new one has none. */

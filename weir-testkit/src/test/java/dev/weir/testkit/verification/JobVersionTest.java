@@ -508,6 +508,26 @@ final class JobVersionTest {
   }
 
   @Test
+  void refusesToRetainTheRejectionOfASourceThatIsAddedAgain() {
+    runScript(
+        () -> {
+          otherSource.addPartition(List.of(), 1, 1);
+          addPartition(invalidSource);
+          clockJumpDecisions = Map.of("added/0:1", false);
+          submitJob(addSourceVersion("right", "right", otherSource));
+          upgradeJob(addSumVersion("total", Codecs.LONG));
+          stopJob();
+
+          int addedAgain = addSourceVersion("other", "other", invalidSource);
+          assertThatThrownBy(() -> submitJob(addedAgain))
+              .hasMessageContaining("Add --on-clock-jump added/0:1=accept");
+          clockJumpDecisions = Map.of("added/0:1", true);
+          submitJob(addedAgain);
+          assertTotals("added", 1);
+        });
+  }
+
+  @Test
   void returnsToAnEarlierLocationOnlyWithItsRejections() {
     runScript(
         () -> {
