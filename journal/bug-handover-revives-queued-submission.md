@@ -4,8 +4,8 @@
 
 **How it showed.** A cancel succeeded, and the leader got SIGTERM. The command repeated its request, and the job published exact rows.
 
-**Cause.** The withdrawal is only in that leader's memory.
+**Cause.** The withdrawal was only in that leader's memory.
 
-**Open.** No fix was tried. [Recording the queued ids](bug-repetition-revives-queued-submission.md) should fix this too.
+**Fix and cost.** A cancel or stop [records the queued ids](bug-repetition-revives-queued-submission.md) in the job's record.
 
-**Test.** `stores/handover-revives-queued-submission` in `system-tests/known-issues`.
+**Test.** `RequestIdTest.refusesRepetitionOfQueuedResume` and `refusesRepetitionOfQueuedFirstSubmission`, in the simulator. The finder's script passed on real processes.

@@ -4,8 +4,10 @@
 
 **How it showed.** The 409 was lost, and the resumed job got the upgrade's flags.
 
-**Cause.** A cancel records only the ids of waiting submissions.
+**Cause.** A cancel or stop recorded only the ids of waiting submissions, and an upgrade did not check for a withdrawn id.
 
-**Open.** No fix was tried. It should record the upgrade's id, and `JobOperations.startUpgrade` should check it.
+**Fix.** The leader tracks an unanswered upgrade as a `PendingSubmission`. A cancel or stop withdraws it and records its id, and `JobOperations.startUpgrade` refuses the repetition. An upgrade that the job has accepted still succeeds.
 
-**Test.** `stores/repetition-revives-cancelled-upgrade` in `system-tests/known-issues`.
+**Cost.** One more write for such a cancel or stop.
+
+**Test.** `RequestIdTest.refusesRepetitionOfWithdrawnUpgrade`, in the simulator. The finder's script passed on real processes.

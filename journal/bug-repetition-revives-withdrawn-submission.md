@@ -10,6 +10,4 @@
 
 **Cost.** One more write for such a cancel or stop. The ids share the limit of 64 with the accepted ones.
 
-**Open.** A submission that is withdrawn [before it reaches the leader](bug-cancel-misses-queued-submission.md), as while it waits for memory, leaves no id. If its 409 is lost, [its repetition starts the job](bug-repetition-revives-queued-submission.md).
-
 **Test.** `RequestIdTest.refusesRepetitionOfCancelledSubmission` and `refusesRepetitionOfWithdrawnResume`, in the simulator.

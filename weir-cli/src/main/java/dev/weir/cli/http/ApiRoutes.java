@@ -163,7 +163,8 @@ public final class ApiRoutes {
 
   private <T> Handler respondToJson(Class<T> type, BodyOperation<T> operation) {
     return context -> {
-      QueuedRequest queued = queuedRequests.addRequest();
+      QueuedRequest queued =
+          queuedRequests.addRequest(context.pathParamMap().get("job"), findValidRequestId(context));
       startOnOwnThread(
           context,
           () -> {
@@ -357,13 +358,13 @@ public final class ApiRoutes {
   private CompletableFuture<Savepoint> stopJob(Context context) {
     String name = getJobName(context);
     return queuedRequests
-        .startStop(name, () -> getControl().stopJob(name))
+        .startStop(name, requestIds -> getControl().stopJob(name, requestIds))
         .thenApply(Savepoint::new);
   }
 
   private CompletableFuture<Void> cancelJob(Context context) {
     String name = getJobName(context);
-    return queuedRequests.startCancel(name, () -> getControl().cancelJob(name));
+    return queuedRequests.startCancel(name, requestIds -> getControl().cancelJob(name, requestIds));
   }
 
   private CompletableFuture<?> submitJob(
@@ -403,9 +404,14 @@ public final class ApiRoutes {
         .orElseGet(() -> refuseUnlessAccepted(submission.name(), requestId));
   }
 
-  private static @Nullable String readRequestId(Context context) {
+  private static @Nullable String findValidRequestId(Context context) {
     String requestId = context.queryParam("request_id");
-    if (requestId != null && !requestId.matches("[A-Za-z0-9-]{1,36}"))
+    return requestId != null && requestId.matches("[A-Za-z0-9-]{1,36}") ? requestId : null;
+  }
+
+  private static @Nullable String readRequestId(Context context) {
+    String requestId = findValidRequestId(context);
+    if (requestId == null && context.queryParam("request_id") != null)
       throw new ConfigurationException(
           "Invalid request_id: expected 1 to 36 letters, digits or '-'");
     return requestId;

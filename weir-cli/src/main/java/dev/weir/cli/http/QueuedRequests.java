@@ -2,22 +2,32 @@ package dev.weir.cli.http;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that have arrived, but have not reached the leader. A stop or cancel withdraws the
- * submissions and upgrades of its job among them. Thread-safe.
+ * submissions and upgrades of its job among them, and is given their ids to record. Thread-safe.
  */
 final class QueuedRequests {
   /** A request's job is unknown until its body is read, so it records the withdrawals of all. */
   final class QueuedRequest implements AutoCloseable {
     private final Map<String, List<CompletableFuture<Boolean>>> withdrawalsByJob = new HashMap<>();
+    private final @Nullable String pathJobName;
+    private final @Nullable String requestId;
+
+    private QueuedRequest(@Nullable String pathJobName, @Nullable String requestId) {
+      this.pathJobName = pathJobName;
+      this.requestId = requestId;
+    }
 
     /** Blocks while a later stop of the job is in progress. Returns nothing after a withdrawal. */
     Optional<CompletableFuture<?>> startUnlessWithdrawn(
@@ -40,10 +50,11 @@ final class QueuedRequests {
     }
   }
 
-  private final Set<QueuedRequest> requests = new HashSet<>();
+  private final Set<QueuedRequest> requests = new LinkedHashSet<>();
 
-  QueuedRequest addRequest() {
-    QueuedRequest request = new QueuedRequest();
+  /** {@code pathJobName} is null if only the body names the job. */
+  QueuedRequest addRequest(@Nullable String pathJobName, @Nullable String requestId) {
+    QueuedRequest request = new QueuedRequest(pathJobName, requestId);
     synchronized (requests) {
       requests.add(request);
     }
@@ -51,20 +62,30 @@ final class QueuedRequests {
   }
 
   /** Withdraws even if {@code cancel} fails, since a first submission has no job to cancel. */
-  <T> CompletableFuture<T> startCancel(String jobName, Supplier<CompletableFuture<T>> cancel) {
+  <T> CompletableFuture<T> startCancel(
+      String jobName, Function<List<String>, CompletableFuture<T>> cancel) {
     synchronized (requests) {
       addWithdrawal(jobName, CompletableFuture.completedFuture(true));
-      return cancel.get();
+      return cancel.apply(listRequestIds(jobName));
     }
   }
 
   /** Withdraws only if {@code stop} succeeds. */
-  <T> CompletableFuture<T> startStop(String jobName, Supplier<CompletableFuture<T>> stop) {
+  <T> CompletableFuture<T> startStop(
+      String jobName, Function<List<String>, CompletableFuture<T>> stop) {
     synchronized (requests) {
-      CompletableFuture<T> result = stop.get();
+      CompletableFuture<T> result = stop.apply(listRequestIds(jobName));
       addWithdrawal(jobName, result.handle((_, failure) -> failure == null));
       return result;
     }
+  }
+
+  /** Returns the ids of the requests that may be for {@code jobName}, oldest first. */
+  private List<String> listRequestIds(String jobName) {
+    return requests.stream()
+        .filter(request -> request.pathJobName == null || request.pathJobName.equals(jobName))
+        .flatMap(request -> Stream.ofNullable(request.requestId))
+        .toList();
   }
 
   private void addWithdrawal(String jobName, CompletableFuture<Boolean> isEffective) {

@@ -2,6 +2,7 @@ package dev.weir.cli.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
 
 import dev.weir.api.internal.ParameterLimit;
 import dev.weir.cli.job.JobJar;
@@ -127,6 +128,31 @@ final class LargeRequestTest {
     completeRequests();
 
     assertThat(queued.get().statusCode()).isEqualTo(expectedStatus);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cancel", "stop"})
+  void passesQueuedRequestIdsToTheLeader(String operation) throws Exception {
+    fillOperationBudget();
+    while (countThreadsIn("startWithJson") > 0) Thread.sleep(10);
+    List<CompletableFuture<HttpResponse<String>>> queued = new ArrayList<>();
+    for (String path :
+        List.of(
+            "jobs?request_id=submit",
+            "jobs/job/upgrade?request_id=upgrade",
+            "jobs/other/upgrade?request_id=other",
+            "jobs?request_id=in:valid")) queued.add(sendLargeBody(path, SUBMISSION));
+    while (countThreadsIn("startWithJson") < queued.size()) Thread.sleep(10);
+
+    sendRequest("POST", "/api/v1/jobs/job/" + operation, BodyPublishers.noBody()).get();
+
+    assertThat(leader.getWithdrawnRequestIds())
+        .asInstanceOf(LIST)
+        .contains("submit", "upgrade")
+        .doesNotContain("other", "in:valid");
+    completeRequests();
+    for (CompletableFuture<HttpResponse<String>> response : queued)
+      assertThat(response.get().statusCode()).isIn(400, 409);
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 /** The real HTTP server and routes, in front of a coordinator whose answers a test sets. */
 final class StubCoordinator implements AutoCloseable {
   private final ApiServer server;
+  private volatile Object withdrawnRequestIds = List.of();
   private volatile ClusterStatus status = createStatus(false, false, 0);
   private volatile Supplier<CompletableFuture<?>> submitHandler =
       () -> CompletableFuture.completedFuture(status);
@@ -28,7 +29,10 @@ final class StubCoordinator implements AutoCloseable {
                 (_, method, arguments) ->
                     switch (method.getName()) {
                       case "submitJob" -> submitHandler.get();
-                      case "stopJob" -> CompletableFuture.completedFuture(1L);
+                      case "stopJob", "cancelJob" -> {
+                        withdrawnRequestIds = arguments[1];
+                        yield CompletableFuture.completedFuture(1L);
+                      }
                       case "hasAcceptedRequest" ->
                           CompletableFuture.completedFuture("accepted".equals(arguments[1]));
                       default -> CompletableFuture.completedFuture(status);
@@ -50,6 +54,11 @@ final class StubCoordinator implements AutoCloseable {
 
   void setStandby(long term) {
     status = createStatus(false, false, term);
+  }
+
+  /** Returns the {@code queuedRequestIds} of the latest stop or cancel. */
+  Object getWithdrawnRequestIds() {
+    return withdrawnRequestIds;
   }
 
   String getUrl() {

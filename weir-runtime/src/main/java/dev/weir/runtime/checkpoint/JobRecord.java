@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param shares absent in records of version 1
  * @param origin null unless the job has started from a savepoint; absent before version 3
  * @param requestIds the ids of the latest accepted requests, and with the prefix {@code withdrawn:}
- *     of withdrawn submissions, oldest first; absent before version 3
+ *     of withdrawn requests, oldest first; absent before version 3
  */
 public record JobRecord(
     String name,

@@ -1,5 +1,6 @@
 package dev.weir.runtime.control;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * The operations of a coordinator. Thread-safe. A future fails with {@link RequestException}.
  *
  * <p>A request whose {@code requestId} the job has already accepted succeeds, and changes nothing.
+ * A stop or cancel durably records the ids of the submissions and upgrades that it withdraws, and
+ * their repetitions are refused. Its {@code queuedRequestIds} are those of the earlier requests
+ * that the caller has received, but not passed on yet.
  */
 public interface ClusterControl {
   /** Returns the cluster's status on the leader; on a standby, only the coordinators. */
@@ -44,10 +48,18 @@ public interface ClusterControl {
   CompletableFuture<Void> deleteSavepoint(String jobName, long checkpoint);
 
   /** Takes a savepoint, publishes it, stops the job and returns the savepoint's number. */
-  CompletableFuture<Long> stopJob(String jobName);
+  CompletableFuture<Long> stopJob(String jobName, List<String> queuedRequestIds);
+
+  default CompletableFuture<Long> stopJob(String jobName) {
+    return stopJob(jobName, List.of());
+  }
 
   /** Stops the job at once. It can be resumed from its latest saved checkpoint. */
-  CompletableFuture<Void> cancelJob(String jobName);
+  CompletableFuture<Void> cancelJob(String jobName, List<String> queuedRequestIds);
+
+  default CompletableFuture<Void> cancelJob(String jobName) {
+    return cancelJob(jobName, List.of());
+  }
 
   /** Takes a checkpoint and restarts from it with another parallelism. */
   CompletableFuture<Void> rescaleJob(String jobName, int parallelism, @Nullable String requestId);

@@ -48,9 +48,13 @@ public record JobSubmission(
   }
 
   public JobSubmission {
-    if (!NAME_PATTERN.matcher(name).matches()) {
+    if (!isValidName(name)) {
       throw new ConfigurationException(
           "Invalid job name: expected 1 to 63 letters, digits, '.', '-' or '_'");
     }
+  }
+
+  public static boolean isValidName(String name) {
+    return NAME_PATTERN.matcher(name).matches();
   }
 }

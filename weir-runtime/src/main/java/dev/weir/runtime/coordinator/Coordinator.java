@@ -248,8 +248,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> upgradeJob(JobSubmission submission, @Nullable String requestId) {
-    return runOnLeader(
-        current -> current.findJob(submission.name()).upgradeJob(submission, requestId));
+    return runOnLeader(current -> current.upgradeJob(submission, requestId));
   }
 
   @Override
@@ -268,13 +267,13 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Long> stopJob(String jobName) {
-    return runOnLeader(current -> current.stopJob(jobName));
+  public CompletableFuture<Long> stopJob(String jobName, List<String> queuedRequestIds) {
+    return runOnLeader(current -> current.stopJob(jobName, queuedRequestIds));
   }
 
   @Override
-  public CompletableFuture<Void> cancelJob(String jobName) {
-    return runOnLeader(current -> current.cancelJob(jobName));
+  public CompletableFuture<Void> cancelJob(String jobName, List<String> queuedRequestIds) {
+    return runOnLeader(current -> current.cancelJob(jobName, queuedRequestIds));
   }
 
   @Override

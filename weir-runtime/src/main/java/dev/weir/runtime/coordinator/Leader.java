@@ -82,6 +82,7 @@ final class Leader {
   private final Map<String, CompletableFuture<JobController>> claimsByName = new HashMap<>();
   private final Map<String, String> claimFailuresByName = new TreeMap<>();
   private final List<PendingSubmission> pendingSubmissions = new ArrayList<>();
+  private final List<PendingSubmission> pendingUpgrades = new ArrayList<>();
   private final CompletableFuture<Void> jobsLoaded = new CompletableFuture<>();
   private final Map<String, Long> startEventNanos = new LinkedHashMap<>();
   private long previousRenewalNanos;
@@ -418,8 +419,18 @@ final class Leader {
         .whenComplete((_, _) -> pendingSubmissions.remove(pending));
   }
 
-  private List<PendingSubmission> listPendingSubmissions(String jobName) {
-    return pendingSubmissions.stream()
+  CompletableFuture<Void> upgradeJob(JobSubmission submission, @Nullable String requestId) {
+    JobOperations job = findJob(submission.name());
+    PendingSubmission pending = new PendingSubmission(submission, requestId);
+    pendingUpgrades.add(pending);
+    return CompletableFuture.completedFuture(pending)
+        .thenCompose(job::upgradeJob)
+        .whenComplete((_, _) -> pendingUpgrades.remove(pending));
+  }
+
+  private static List<PendingSubmission> filterByJob(
+      List<PendingSubmission> requests, String jobName) {
+    return requests.stream()
         .filter(pending -> pending.getSubmission().name().equals(jobName))
         .toList();
   }
@@ -497,38 +508,56 @@ final class Leader {
     return job.deleteSavepoint(checkpoint);
   }
 
-  /** Also withdraws all earlier submissions, even if the job does not exist yet. */
-  CompletableFuture<Void> cancelJob(String name) {
-    List<PendingSubmission> earlier = listPendingSubmissions(name);
-    if (earlier.isEmpty()) return findJob(name).cancelJob();
+  /** Also withdraws all earlier submissions and upgrades, even if the job does not exist yet. */
+  CompletableFuture<Void> cancelJob(String name, List<String> queuedRequestIds) {
+    List<PendingSubmission> earlier = filterByJob(pendingSubmissions, name);
     CompletableFuture<Void> withdrawal =
-        withdrawSubmissions(name, earlier, JobOperations.CANCEL_MESSAGE);
+        withdrawRequests(name, earlier, queuedRequestIds, JobOperations.CANCEL_MESSAGE);
+    if (earlier.isEmpty()) {
+      // A refusal by findJob waits for the withdrawal too.
+      return CompletableFuture.allOf(
+          withdrawal,
+          CompletableFuture.completedFuture(name).thenCompose(_ -> findJob(name).cancelJob()));
+    }
     JobController job = jobsByName.get(name);
     return job == null
         ? withdrawal
         : CompletableFuture.allOf(withdrawal, new JobOperations(job).cancelJob());
   }
 
-  /** Completes when the ids of {@code submissions} are durable, so no repetition starts the job. */
-  private CompletableFuture<Void> withdrawSubmissions(
-      String jobName, List<PendingSubmission> submissions, String message) {
-    submissions.forEach(pending -> pending.withdrawSubmission(message));
+  /**
+   * Withdraws {@code submissions}, the queued requests and the job's pending upgrades. Completes
+   * when their ids are durable, so no repetition takes effect.
+   */
+  private CompletableFuture<Void> withdrawRequests(
+      String jobName,
+      List<PendingSubmission> submissions,
+      List<String> queuedRequestIds,
+      String message) {
+    List<PendingSubmission> requests = new ArrayList<>(submissions);
+    requests.addAll(filterByJob(pendingUpgrades, jobName));
+    requests.forEach(pending -> pending.withdrawSubmission(message));
     List<String> requestIds =
-        submissions.stream().flatMap(pending -> Stream.ofNullable(pending.getRequestId())).toList();
-    return requestIds.isEmpty()
+        Stream.concat(
+                queuedRequestIds.stream(),
+                requests.stream().flatMap(pending -> Stream.ofNullable(pending.getRequestId())))
+            .toList();
+    return requestIds.isEmpty() || !JobSubmission.isValidName(jobName)
         ? CompletableFuture.completedFuture(null)
         : claimJob(jobName)
             .thenCompose(job -> new JobOperations(job).recordWithdrawals(requestIds));
   }
 
-  /** Unless it is refused, a stop also withdraws all earlier submissions. */
-  CompletableFuture<Long> stopJob(String name) {
-    List<PendingSubmission> earlier = listPendingSubmissions(name);
+  /** Unless it is refused, a stop also withdraws all earlier submissions and upgrades. */
+  CompletableFuture<Long> stopJob(String name, List<String> queuedRequestIds) {
+    List<PendingSubmission> earlier = new ArrayList<>(filterByJob(pendingSubmissions, name));
+    // The stop's goal may make the job refuse an upgrade before the stop is complete.
+    earlier.addAll(filterByJob(pendingUpgrades, name));
     return findJob(name)
         .createSavepoint(true)
         .thenCompose(
             savepoint ->
-                withdrawSubmissions(name, earlier, "Stopped by an operator.")
+                withdrawRequests(name, earlier, queuedRequestIds, "Stopped by an operator.")
                     .thenApply(_ -> savepoint));
   }
 

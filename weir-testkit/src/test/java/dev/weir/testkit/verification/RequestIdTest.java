@@ -96,6 +96,72 @@ final class RequestIdTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void refusesRepetitionOfQueuedResume(boolean isCancel, boolean hasFailover) {
+    run.runScript(
+        () -> {
+          startJob();
+          run.sendRequest(control -> control.stopJob(JOB_NAME));
+          List<String> queuedIds = List.of("submit", "resume");
+          if (isCancel) run.sendRequest(control -> control.cancelJob(JOB_NAME, queuedIds));
+          else run.sendRequest(control -> control.stopJob(JOB_NAME, queuedIds));
+          if (hasFailover) replaceLeader();
+
+          assertWithdrawn(SUBMISSION, "resume");
+          run.sendRequest(control -> control.submitJob(SUBMISSION, "submit"));
+          assertThat(run.getStatus().state()).isEqualTo(JobState.STOPPED);
+        });
+  }
+
+  @Test
+  void refusesRepetitionOfQueuedFirstSubmission() {
+    run.runScript(
+        () -> {
+          assertThatThrownBy(
+                  () -> run.sendRequest(control -> control.cancelJob(JOB_NAME, List.of("queued"))))
+              .hasMessageContaining("There is no job");
+          replaceLeader();
+
+          assertWithdrawn(SUBMISSION, "queued");
+          assertThat(run.client.findJobStatus(JOB_NAME)).isEmpty();
+          startJob();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cancel", "stop", "earlier stop"})
+  void refusesRepetitionOfWithdrawnUpgrade(String operation) {
+    run.runScript(
+        () -> {
+          JobSubmission upgrade = CopyingCluster.createSubmission(3, Map.of());
+          startJob();
+          ClusterControl leader = run.getLeader();
+          run.cluster.restartNode("worker0", DELAY);
+          run.sleepFor(Duration.ofSeconds(10));
+          if (operation.equals("earlier stop")) {
+            var _ = leader.stopJob(JOB_NAME);
+          }
+          CompletableFuture<Void> firstAttempt = leader.upgradeJob(upgrade, "upgrade");
+          run.sleepFor(Duration.ofSeconds(2));
+          if (!operation.equals("earlier stop")) {
+            var _ =
+                operation.equals("cancel") ? leader.cancelJob(JOB_NAME) : leader.stopJob(JOB_NAME);
+          }
+          run.sleepFor(DELAY.multipliedBy(2));
+          assertThat(firstAttempt).isCompletedExceptionally();
+          replaceLeader();
+          run.sendRequest(control -> control.submitJob(SUBMISSION, "resume"));
+
+          assertThatThrownBy(
+                  () -> run.sendRequest(control -> control.upgradeJob(upgrade, "upgrade")))
+              .hasMessageContaining("withdrawn");
+          assertThat(run.getStatus().settings().parallelism()).isEqualTo(2);
+          run.sendRequest(control -> control.upgradeJob(upgrade, "other"));
+          assertThat(run.getStatus().settings().parallelism()).isEqualTo(3);
+        });
+  }
+
   @Test
   void restartsOnceForRepeatedRescale() {
     run.runScript(

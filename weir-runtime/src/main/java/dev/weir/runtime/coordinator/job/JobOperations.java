@@ -68,7 +68,7 @@ public record JobOperations(JobController controller) {
         : updateRecord(record -> record.withRequestId(requestId));
   }
 
-  /** Makes every leader refuse the repetitions of these submissions, unless they were accepted. */
+  /** Makes every leader refuse the repetitions of these requests, unless they were accepted. */
   public CompletableFuture<Void> recordWithdrawals(List<String> requestIds) {
     return updateRecord(record -> record.withWithdrawnRequestIds(requestIds));
   }
@@ -89,15 +89,15 @@ public record JobOperations(JobController controller) {
             });
   }
 
-  public CompletableFuture<Void> upgradeJob(JobSubmission submission, @Nullable String requestId) {
+  public CompletableFuture<Void> upgradeJob(PendingSubmission pending) {
+    String requestId = pending.getRequestId();
     if (getRecord().hasRequestId(requestId)) return CompletableFuture.completedFuture(null);
     return controller
         .getDefinitions()
         .runSubmission(
             () ->
-                storeConfiguration(submission)
-                    .thenCompose(
-                        configuration -> startUpgrade(configuration, submission, requestId)))
+                storeConfiguration(pending.getSubmission())
+                    .thenCompose(configuration -> startUpgrade(configuration, pending)))
         .thenCompose(_ -> recordRequestId(requestId));
   }
 
@@ -116,17 +116,19 @@ public record JobOperations(JobController controller) {
   }
 
   private CompletableFuture<Void> startUpgrade(
-      JobRecord.Configuration configuration, JobSubmission submission, @Nullable String requestId) {
+      JobRecord.Configuration configuration, PendingSubmission pending) {
+    String requestId = pending.getRequestId();
     if (getRecord().hasRequestId(requestId)) return CompletableFuture.completedFuture(null);
+    pending.checkNotWithdrawn(getRecord());
     if (controller.hasPendingRescale())
-      return retryAfterTick(() -> startUpgrade(configuration, submission, requestId));
+      return retryAfterTick(() -> startUpgrade(configuration, pending));
     Optional<Upgrade> current = controller.getUpgrade();
     if (current.filter(upgrade -> upgrade.getConfiguration().equals(configuration)).isPresent())
       return current.get().getResult();
     checkNoUpgrade();
     if (!controller.isActive() || !getRecord().goal().state().isActive())
       throw refuseRequest("The job is not running; pass the changes to weir resume");
-    checkBaseDigest(configuration, submission);
+    checkBaseDigest(configuration, pending.getSubmission());
     return configuration.equals(getRecord().configuration())
         ? CompletableFuture.completedFuture(null)
         : controller.startUpgrade(configuration, requestId);
@@ -163,10 +165,7 @@ public record JobOperations(JobController controller) {
       Command.@Nullable Origin origin) {
     if (getRecord().hasRequestId(pending.getRequestId()))
       return CompletableFuture.completedFuture(null);
-    pending.checkNotWithdrawn();
-    if (getRecord().hasWithdrawnRequestId(pending.getRequestId()))
-      throw refuseRequest(
-          "A cancel or stop has withdrawn this submission. Run the command again to start the job.");
+    pending.checkNotWithdrawn(getRecord());
     JobSubmission submission = pending.getSubmission();
     JobRecord record = getRecord();
     Optional<Preparation> preparation = controller.getPreparation();

@@ -1,12 +1,13 @@
 package dev.weir.runtime.coordinator.job;
 
+import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A submission that has no answer yet. It may wait for a store long before its {@link Preparation}
- * begins, so a later cancel or stop withdraws it. Used in the leader's event loop.
+ * A submission or upgrade that has no answer yet. It may wait for a store long before its {@link
+ * Preparation} begins, so a later cancel or stop withdraws it. Used in the leader's event loop.
  */
 public final class PendingSubmission {
   private final JobSubmission submission;
@@ -31,8 +32,12 @@ public final class PendingSubmission {
     withdrawalMessage = message;
   }
 
-  void checkNotWithdrawn() {
+  void checkNotWithdrawn(JobRecord record) {
     if (withdrawalMessage != null)
       throw new RequestException(RequestException.Reason.REFUSED, withdrawalMessage);
+    if (record.hasWithdrawnRequestId(requestId))
+      throw new RequestException(
+          RequestException.Reason.REFUSED,
+          "A cancel or stop has withdrawn this request. Run the command again to apply it.");
   }
 }
