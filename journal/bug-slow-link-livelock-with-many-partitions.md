@@ -6,7 +6,7 @@
 
 **Cause.** The connections that won the link got fast responses and raised the [shared limit](bug-kafka-direct-writer-slow-link-livelock.md), so each attempt had large batches again.
 
-**Fix.** When a write gives up after a timeout, the limit stays at its minimum in that transaction and the next. [Very many partitions](bug-small-shards-slow-link-livelock.md) remain open.
+**Fix.** When a write gives up after a timeout, the limit stays at its minimum in that transaction and the next. [Very many partitions](bug-small-shards-slow-link-livelock.md) needed a further fix.
 
 **Cost.** The repeated transaction uses batches of at most 16 KiB.
 

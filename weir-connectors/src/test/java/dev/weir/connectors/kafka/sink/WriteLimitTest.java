@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.kafka.sink.RequestProxy.Fault;
@@ -78,6 +79,46 @@ class WriteLimitTest extends TransactionLogFixture {
     assertRows(output, rows);
   }
 
+  /** A request has one batch for each shard of a group, so the group's size bounds the request. */
+  @Test
+  void limitsShardGroupsOnlyInRepetitionOfFailedTransaction() throws Exception {
+    TestOutput output = createProxiedOutput(createOutput("groups", "direct"));
+    output.keepSink();
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = output.writeCheckpoint(session, 1, 0);
+      FutureTask<Void> write;
+      try (ShardWriter writer = openSharedWriter(output, transaction)) {
+        write =
+            new FutureTask<>(
+                () -> {
+                  writer.writeShards(output.stageShards(1));
+                  return null;
+                });
+        Future<byte[]> repeatedRequest =
+            proxy
+                .injectFault(ApiKeys.PRODUCE, Fault.HOLD_REQUEST)
+                .thenCompose(_ -> proxy.injectFault(ApiKeys.PRODUCE, Fault.HOLD_REQUEST));
+        Thread.ofPlatform().daemon().start(write);
+        repeatedRequest.get();
+        assertMaxGroupBytes(output, transaction, 256 << 10);
+      }
+      assertThatThrownBy(write::get).hasCauseInstanceOf(IOException.class);
+    }
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction repetition = output.writeCheckpoint(session, 1, 0);
+      assertMaxGroupBytes(output, repetition, 16 << 10);
+      output.writeShards(repetition, 1, 0, SHARDS.size());
+      assertMaxGroupBytes(output, repetition, 16 << 10);
+      repetition.commitTransaction();
+
+      SinkTransaction nextTransaction = output.writeCheckpoint(session, 2, 0);
+      assertMaxGroupBytes(output, nextTransaction, 256 << 10);
+      nextTransaction.writeShards(output.stageShards(2));
+      nextTransaction.commitTransaction();
+    }
+    output.assertPublished(1, 2);
+  }
+
   /** The quota stretches the checkpoint to about 40 s. */
   @Test
   void producerPublishesCheckpointThatTakesLongerThanItsTimeout(@TempDir Path directory)
@@ -143,6 +184,19 @@ class WriteLimitTest extends TransactionLogFixture {
       output.writeRows(session, 1, rows).commitTransaction();
     }
     assertRows(output, rows);
+  }
+
+  private static ShardWriter openSharedWriter(TestOutput output, SinkTransaction transaction)
+      throws IOException {
+    return output.createSink().openWriter(transaction.getSharedHandle().orElseThrow());
+  }
+
+  private static void assertMaxGroupBytes(
+      TestOutput output, SinkTransaction transaction, int expectedBytes) throws IOException {
+    assertThat(transaction.getMaxGroupBytes()).isEqualTo(expectedBytes);
+    try (ShardWriter writer = openSharedWriter(output, transaction)) {
+      assertThat(writer.getMaxGroupBytes()).isEqualTo(expectedBytes);
+    }
   }
 
   private static List<Row> generateRows(int rowCount, int textLength) {

@@ -20,7 +20,7 @@ public final class BatchSender implements AutoCloseable {
   static final int MAX_CONCURRENCY = 8;
 
   /** A shard with more staged bytes needs several requests, so it gets a connection of its own. */
-  static final int MAX_GROUP_BYTES = 256 << 10;
+  private static final int MAX_GROUP_BYTES = 256 << 10;
 
   private final SinkSettings settings;
   private final BatchSizeLimit sizeLimit;
@@ -31,6 +31,17 @@ public final class BatchSender implements AutoCloseable {
   public BatchSender(SinkSettings settings, BatchSizeLimit sizeLimit) {
     this.sizeLimit = sizeLimit;
     this.settings = settings;
+  }
+
+  /**
+   * Implements {@link TransactionalWriter#getMaxGroupBytes} for {@code transaction}. A request has
+   * one batch for each shard of a group, so a held limit must bound the group too. Any other limit
+   * must not, because the batches of small shards never raise it.
+   */
+  int getMaxGroupBytes(TransactionHandle transaction) {
+    return sizeLimit.isHeldAtMinimum(transaction.producer())
+        ? sizeLimit.getLimitBytes()
+        : MAX_GROUP_BYTES;
   }
 
   /** Implements {@link TransactionalWriter#writeChunks} for {@code transaction}. */

@@ -40,6 +40,11 @@ public final class BatchSizeLimit {
     heldTransactionCount = 2;
   }
 
+  /** Returns whether a transaction, which need not be recorded yet, must keep the minimum. */
+  synchronized boolean isHeldAtMinimum(ProducerIdentity transactionProducer) {
+    return heldTransactionCount > (transactionProducer.equals(producer) ? 0 : 1);
+  }
+
   synchronized int getLimitBytes() {
     return limitBytes;
   }

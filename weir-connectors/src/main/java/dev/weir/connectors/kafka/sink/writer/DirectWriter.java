@@ -41,7 +41,7 @@ public final class DirectWriter implements TransactionalWriter {
 
   @Override
   public int getMaxGroupBytes() {
-    return BatchSender.MAX_GROUP_BYTES;
+    return sender.getMaxGroupBytes(getHandle());
   }
 
   @Override

@@ -34,7 +34,7 @@ public final class SharedTransactionWriter implements ShardWriter {
 
   @Override
   public int getMaxGroupBytes() {
-    return BatchSender.MAX_GROUP_BYTES;
+    return sender.getMaxGroupBytes(transaction);
   }
 
   @Override
