@@ -1,13 +1,13 @@
-# A repeated stop or cancel ends a job that was resumed in between
-
-**Open.**
+# A repeated stop or cancel ended a job that was resumed in between
 
 **Found by** a search for the cause of [the repetition that undid a later command](bug-repeated-request-reverts-later-command.md) in other requests.
 
-**How it shows.** The reply to `weir stop` or `weir cancel` is lost, and `weir resume` succeeds before the repetition. All commands succeed, and the job is not running. Another resume continues it.
+**How it showed.** The reply to `weir stop` or `weir cancel` was lost, and `weir resume` succeeded before the repetition. All commands succeeded, and the job was not running.
 
-**Cause.** These two requests have no request id.
+**Cause.** These two requests had no request id.
 
-**Fix to try.** None was attempted. Write the id together with the goal, in `JobController.endJob` and `completeSave`. The id of a stop must be stored with its savepoint, which the repetition returns.
+**Fix.** Both have an id, which is written together with the goal. A stop's id is stored with its savepoint, which a repetition returns once it is published. Until then, a repetition is handled as a new stop.
 
-**Test.** `system-tests/known-issues/stores/repeated-stop-ends-resumed-job`, which is expected to fail.
+**Cost.** A cancel of an inactive job now writes the record. The ids share the limit of 64. A repetition still refuses a resume that waits for memory at that moment; that command exits with 3.
+
+**Test.** `RequestIdRoutesTest`, and in the simulator `RequestIdTest.ignoresRepeatedStopOrCancelAfterResume` and `answersRepeatedStopOnlyAfterPublication`. The finder's script passed on real processes.

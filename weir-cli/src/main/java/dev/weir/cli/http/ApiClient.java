@@ -85,8 +85,8 @@ public final class ApiClient implements AutoCloseable {
   }
 
   /** All attempts have the same id, by which the leader recognizes one that has taken effect. */
-  private void postChange(String path, byte[] body) {
-    leader.sendRequest("POST", path + "?request_id=" + UUID.randomUUID(), body);
+  private byte[] postChange(String path, byte[] body) {
+    return leader.sendRequest("POST", path + "?request_id=" + UUID.randomUUID(), body);
   }
 
   /** After a failover the job may have two new savepoints; the later one is returned. */
@@ -105,11 +105,11 @@ public final class ApiClient implements AutoCloseable {
   }
 
   public long stopJob(String jobName) {
-    return parseSavepoint(postRequest(getJobPath(jobName) + "/stop"));
+    return parseSavepoint(postChange(getJobPath(jobName) + "/stop", NO_BODY));
   }
 
   public void cancelJob(String jobName) {
-    postRequest(getJobPath(jobName) + "/cancel");
+    postChange(getJobPath(jobName) + "/cancel", NO_BODY);
   }
 
   public void rescaleJob(String jobName, int parallelism) {

@@ -356,15 +356,18 @@ public final class ApiRoutes {
   }
 
   private CompletableFuture<Savepoint> stopJob(Context context) {
+    String requestId = readRequestId(context);
     String name = getJobName(context);
     return queuedRequests
-        .startStop(name, requestIds -> getControl().stopJob(name, requestIds))
+        .startStop(name, queuedIds -> getControl().stopJob(name, queuedIds, requestId))
         .thenApply(Savepoint::new);
   }
 
   private CompletableFuture<Void> cancelJob(Context context) {
+    String requestId = readRequestId(context);
     String name = getJobName(context);
-    return queuedRequests.startCancel(name, requestIds -> getControl().cancelJob(name, requestIds));
+    return queuedRequests.startCancel(
+        name, queuedIds -> getControl().cancelJob(name, queuedIds, requestId));
   }
 
   private CompletableFuture<?> submitJob(

@@ -40,7 +40,7 @@ final class RequestIdRoutesTest {
   private volatile @Nullable JobSubmission otherJob;
 
   @ParameterizedTest
-  @ValueSource(strings = {"submit", "fork", "upgrade", "rescale"})
+  @ValueSource(strings = {"submit", "fork", "upgrade", "rescale", "stop", "cancel"})
   void passesOneIdForAllAttemptsOfACommand(String operation) throws IOException {
     runClient(
         client -> {
@@ -88,6 +88,8 @@ final class RequestIdRoutesTest {
       case "fork" ->
           client.submitJob(createSubmission(new SavepointOrigin("parent", 7, false, false)));
       case "upgrade" -> client.upgradeJob(createSubmission(null));
+      case "stop" -> client.stopJob("job");
+      case "cancel" -> client.cancelJob("job");
       default -> client.rescaleJob("job", 2);
     }
   }
@@ -109,7 +111,7 @@ final class RequestIdRoutesTest {
       return CompletableFuture.failedFuture(
           new RequestException(RequestException.Reason.NOT_LEADER, "The term has ended"));
     return otherJob == null
-        ? CompletableFuture.completedFuture(null)
+        ? CompletableFuture.completedFuture(methodName.equals("stopJob") ? 1L : null)
         : CompletableFuture.failedFuture(
             new RequestException(RequestException.Reason.REFUSED, "Refused"));
   }

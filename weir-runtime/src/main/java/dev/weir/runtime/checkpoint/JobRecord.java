@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param shares absent in records of version 1
  * @param origin null unless the job has started from a savepoint; absent before version 3
  * @param requestIds the ids of the latest accepted requests, and with the prefix {@code withdrawn:}
- *     of withdrawn requests, oldest first; absent before version 3
+ *     of withdrawn requests, oldest first; a stop is {@code stop:ID:SAVEPOINT}; absent before
+ *     version 3
  */
 public record JobRecord(
     String name,
@@ -184,6 +186,28 @@ public record JobRecord(
     for (String requestId : withdrawnIds)
       result = result.withRequestId(WITHDRAWN_ID_PREFIX + requestId);
     return result;
+  }
+
+  /** Adds the id of a stop, if any, with the savepoint that is its result. */
+  public JobRecord withStopRequestId(@Nullable String requestId, long savepoint) {
+    return requestId == null ? this : withRequestId(formatStopPrefix(requestId) + savepoint);
+  }
+
+  /** Returns the savepoint of the stop {@code requestId}, once that savepoint is published. */
+  public Optional<Long> findPublishedStop(@Nullable String requestId) {
+    if (requestId == null) return Optional.empty();
+    String prefix = formatStopPrefix(requestId);
+    return requestIds.reversed().stream()
+        .filter(entry -> entry.startsWith(prefix))
+        .findFirst()
+        .map(entry -> Long.parseLong(entry.substring(prefix.length())))
+        .filter(
+            savepoint ->
+                checkpoints.unpublished().stream().allMatch(ref -> ref.checkpoint() > savepoint));
+  }
+
+  private static String formatStopPrefix(String requestId) {
+    return "stop:" + requestId + ":";
   }
 
   /** Adds {@code requestId}, if any, and evicts the oldest id above the limit. */

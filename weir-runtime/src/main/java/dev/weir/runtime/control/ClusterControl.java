@@ -48,17 +48,19 @@ public interface ClusterControl {
   CompletableFuture<Void> deleteSavepoint(String jobName, long checkpoint);
 
   /** Takes a savepoint, publishes it, stops the job and returns the savepoint's number. */
-  CompletableFuture<Long> stopJob(String jobName, List<String> queuedRequestIds);
+  CompletableFuture<Long> stopJob(
+      String jobName, List<String> queuedRequestIds, @Nullable String requestId);
 
   default CompletableFuture<Long> stopJob(String jobName) {
-    return stopJob(jobName, List.of());
+    return stopJob(jobName, List.of(), null);
   }
 
   /** Stops the job at once. It can be resumed from its latest saved checkpoint. */
-  CompletableFuture<Void> cancelJob(String jobName, List<String> queuedRequestIds);
+  CompletableFuture<Void> cancelJob(
+      String jobName, List<String> queuedRequestIds, @Nullable String requestId);
 
   default CompletableFuture<Void> cancelJob(String jobName) {
-    return cancelJob(jobName, List.of());
+    return cancelJob(jobName, List.of(), null);
   }
 
   /** Takes a checkpoint and restarts from it with another parallelism. */

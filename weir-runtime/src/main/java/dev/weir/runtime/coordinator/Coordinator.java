@@ -258,7 +258,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
 
   @Override
   public CompletableFuture<Long> createSavepoint(String jobName) {
-    return runOnLeader(current -> current.findJob(jobName).createSavepoint(false));
+    return runOnLeader(current -> current.findJob(jobName).createSavepoint());
   }
 
   @Override
@@ -267,13 +267,15 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Long> stopJob(String jobName, List<String> queuedRequestIds) {
-    return runOnLeader(current -> current.stopJob(jobName, queuedRequestIds));
+  public CompletableFuture<Long> stopJob(
+      String jobName, List<String> queuedRequestIds, @Nullable String requestId) {
+    return runOnLeader(current -> current.stopJob(jobName, queuedRequestIds, requestId));
   }
 
   @Override
-  public CompletableFuture<Void> cancelJob(String jobName, List<String> queuedRequestIds) {
-    return runOnLeader(current -> current.cancelJob(jobName, queuedRequestIds));
+  public CompletableFuture<Void> cancelJob(
+      String jobName, List<String> queuedRequestIds, @Nullable String requestId) {
+    return runOnLeader(current -> current.cancelJob(jobName, queuedRequestIds, requestId));
   }
 
   @Override

@@ -509,7 +509,9 @@ final class Leader {
   }
 
   /** Also withdraws all earlier submissions and upgrades, even if the job does not exist yet. */
-  CompletableFuture<Void> cancelJob(String name, List<String> queuedRequestIds) {
+  CompletableFuture<Void> cancelJob(
+      String name, List<String> queuedRequestIds, @Nullable String requestId) {
+    if (hasAcceptedRequest(name, requestId)) return CompletableFuture.completedFuture(null);
     List<PendingSubmission> earlier = filterByJob(pendingSubmissions, name);
     CompletableFuture<Void> withdrawal =
         withdrawRequests(name, earlier, queuedRequestIds, JobOperations.CANCEL_MESSAGE);
@@ -517,12 +519,19 @@ final class Leader {
       // A refusal by findJob waits for the withdrawal too.
       return CompletableFuture.allOf(
           withdrawal,
-          CompletableFuture.completedFuture(name).thenCompose(_ -> findJob(name).cancelJob()));
+          CompletableFuture.completedFuture(name)
+              .thenCompose(_ -> findJob(name).cancelJob(requestId)));
     }
     JobController job = jobsByName.get(name);
     return job == null
-        ? withdrawal
-        : CompletableFuture.allOf(withdrawal, new JobOperations(job).cancelJob());
+        ? withdrawal.thenCompose(_ -> recordRequestId(name, requestId))
+        : CompletableFuture.allOf(withdrawal, new JobOperations(job).cancelJob(requestId));
+  }
+
+  private CompletableFuture<Void> recordRequestId(String jobName, @Nullable String requestId) {
+    return requestId == null
+        ? CompletableFuture.completedFuture(null)
+        : claimJob(jobName).thenCompose(job -> new JobOperations(job).recordRequestId(requestId));
   }
 
   /**
@@ -549,15 +558,20 @@ final class Leader {
   }
 
   /** Unless it is refused, a stop also withdraws all earlier submissions and upgrades. */
-  CompletableFuture<Long> stopJob(String name, List<String> queuedRequestIds) {
+  CompletableFuture<Long> stopJob(
+      String name, List<String> queuedRequestIds, @Nullable String requestId) {
+    JobOperations job = findJob(name);
+    Optional<Long> earlierResult =
+        job.controller().getContext().getRecord().findPublishedStop(requestId);
+    if (earlierResult.isPresent()) return CompletableFuture.completedFuture(earlierResult.get());
     List<PendingSubmission> earlier = new ArrayList<>(filterByJob(pendingSubmissions, name));
     // The stop's goal may make the job refuse an upgrade before the stop is complete.
     earlier.addAll(filterByJob(pendingUpgrades, name));
-    return findJob(name)
-        .createSavepoint(true)
+    return job.stopJob(requestId)
         .thenCompose(
             savepoint ->
                 withdrawRequests(name, earlier, queuedRequestIds, "Stopped by an operator.")
+                    .thenCompose(_ -> job.recordStop(requestId, savepoint))
                     .thenApply(_ -> savepoint));
   }
 

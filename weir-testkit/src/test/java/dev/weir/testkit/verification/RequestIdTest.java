@@ -104,8 +104,8 @@ final class RequestIdTest {
           startJob();
           run.sendRequest(control -> control.stopJob(JOB_NAME));
           List<String> queuedIds = List.of("submit", "resume");
-          if (isCancel) run.sendRequest(control -> control.cancelJob(JOB_NAME, queuedIds));
-          else run.sendRequest(control -> control.stopJob(JOB_NAME, queuedIds));
+          if (isCancel) run.sendRequest(control -> control.cancelJob(JOB_NAME, queuedIds, "end"));
+          else run.sendRequest(control -> control.stopJob(JOB_NAME, queuedIds, "end"));
           if (hasFailover) replaceLeader();
 
           assertWithdrawn(SUBMISSION, "resume");
@@ -119,7 +119,9 @@ final class RequestIdTest {
     run.runScript(
         () -> {
           assertThatThrownBy(
-                  () -> run.sendRequest(control -> control.cancelJob(JOB_NAME, List.of("queued"))))
+                  () ->
+                      run.sendRequest(
+                          control -> control.cancelJob(JOB_NAME, List.of("queued"), "end")))
               .hasMessageContaining("There is no job");
           replaceLeader();
 
@@ -160,6 +162,65 @@ final class RequestIdTest {
           run.sendRequest(control -> control.upgradeJob(upgrade, "other"));
           assertThat(run.getStatus().settings().parallelism()).isEqualTo(3);
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void ignoresRepeatedStopOrCancelAfterResume(boolean isCancel, boolean isStoppedFirst) {
+    run.runScript(
+        () -> {
+          startJob();
+          if (isStoppedFirst) run.sendRequest(control -> control.stopJob(JOB_NAME));
+          long firstResult = endJob(isCancel, "end");
+          replaceLeader();
+          run.sendRequest(control -> control.submitJob(SUBMISSION, "resume"));
+          run.sleepFor(DELAY);
+
+          assertThat(endJob(isCancel, "end")).isEqualTo(firstResult);
+          assertThat(run.getStatus().state()).isEqualTo(JobState.RUNNING);
+          endJob(isCancel, "other");
+          assertThat(run.getStatus().state())
+              .isEqualTo(isCancel ? JobState.CANCELLED : JobState.STOPPED);
+        });
+  }
+
+  /** The leader fails between the save and the publication of the stop's savepoint. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answersRepeatedStopOnlyAfterPublication(boolean isResumed) {
+    run.runScript(
+        () -> {
+          startJob();
+          run.output.getService().freezeServer(DELAY.multipliedBy(2).toNanos());
+          var _ = run.getLeader().stopJob(JOB_NAME, List.of(), "end");
+          run.sleepFor(Duration.ofSeconds(2));
+          long savepoint = run.getStatus().savepoints().getFirst();
+          replaceLeader();
+          if (isResumed) {
+            run.sleepFor(DELAY.multipliedBy(3));
+            run.sendRequest(control -> control.submitJob(SUBMISSION, "resume"));
+          }
+
+          CompletableFuture<Long> repetition = run.getLeader().stopJob(JOB_NAME, List.of(), "end");
+          run.sleepFor(Duration.ofSeconds(2));
+          assertThat(repetition.isDone()).isEqualTo(isResumed);
+          run.sleepFor(DELAY.multipliedBy(3));
+          assertThat(repetition).isCompletedWithValue(savepoint);
+          assertThat(run.getStatus().state())
+              .isEqualTo(isResumed ? JobState.RUNNING : JobState.STOPPED);
+        });
+  }
+
+  /** Returns the savepoint of a stop, or 0 for a cancel. */
+  private long endJob(boolean isCancel, String requestId) {
+    return run.client
+        .sendRequest(
+            control ->
+                isCancel
+                    ? control.cancelJob(JOB_NAME, List.of(), requestId).thenApply(_ -> 0L)
+                    : control.stopJob(JOB_NAME, List.of(), requestId),
+            DELAY)
+        .orElseThrow();
   }
 
   @Test

@@ -29,6 +29,7 @@ import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -84,6 +85,7 @@ public final class JobController implements AttemptListener {
   private final PlacementPolicy placements;
   private final RestartPolicy restarts = new RestartPolicy();
   private final CheckpointRequests requests = new CheckpointRequests();
+  private final List<String> pendingStopIds = new ArrayList<>();
   private long endCount;
   private final GarbageCollector collector;
   private final SavepointVerifier verifier;
@@ -388,14 +390,22 @@ public final class JobController implements AttemptListener {
     return result;
   }
 
+  /** Stops an active job. {@code requestId} is written together with the goal. */
+  CompletableFuture<Long> requestStop(@Nullable String requestId) {
+    if (requestId != null) pendingStopIds.add(requestId);
+    return requestCheckpoint(Kind.STOP, "")
+        .whenComplete((_, _) -> pendingStopIds.remove(requestId));
+  }
+
   /** Ends the job at once. Saved checkpoints that are not published yet wait for a resume. */
-  void endJob(JobState state, String message, Runnable completionHandler) {
+  void endJob(
+      JobState state, String message, @Nullable String requestId, Runnable completionHandler) {
     endAttempt(state == JobState.CANCELLED);
     getUpgrade().ifPresent(upgrade -> upgrade.refuseRequest(message));
     failPreparation(new RequestException(RequestException.Reason.REFUSED, message));
     job.store()
         .updateRecord(
-            record -> record.withGoal(new Goal(state, message, false)),
+            record -> record.withGoal(new Goal(state, message, false)).withRequestId(requestId),
             () -> {
               finishJob();
               completionHandler.run();
@@ -438,7 +448,7 @@ public final class JobController implements AttemptListener {
         .recordFailure(
             failure, getAttempt().map(AttemptController::listSavedSources).orElse(List.of()))
         .ifPresentOrElse(
-            message -> endJob(JobState.HALTED, message, () -> {}),
+            message -> endJob(JobState.HALTED, message, null, () -> {}),
             () -> restartJob(failure.message(), false, restarts.countRestart()));
   }
 
@@ -485,7 +495,11 @@ public final class JobController implements AttemptListener {
       record = record.withCheckpoints(record.checkpoints().withSavepoint());
     if (manifest.isInputFinished())
       return record.withGoal(new Goal(JobState.FINISHED, "All input is published.", true));
-    if (kinds.contains(Kind.STOP)) return record.withGoal(createStoppedGoal(manifest.checkpoint()));
+    if (kinds.contains(Kind.STOP)) {
+      for (String requestId : pendingStopIds)
+        record = record.withStopRequestId(requestId, manifest.checkpoint());
+      return record.withGoal(createStoppedGoal(manifest.checkpoint()));
+    }
     return haltMessage.isPresent()
         ? record.withGoal(
             new Goal(JobState.HALTED, RecordLimit.abbreviateMessage(haltMessage.get()), true))

@@ -62,10 +62,17 @@ public record JobOperations(JobController controller) {
    * A change is written together with its request's id. A request that succeeded without a change
    * of its own must not take effect in a repetition either.
    */
-  private CompletableFuture<Void> recordRequestId(@Nullable String requestId) {
+  public CompletableFuture<Void> recordRequestId(@Nullable String requestId) {
     return requestId == null || getRecord().hasRequestId(requestId)
         ? CompletableFuture.completedFuture(null)
         : updateRecord(record -> record.withRequestId(requestId));
+  }
+
+  /** Like {@link #recordRequestId}, for a stop whose result is {@code savepoint}. */
+  public CompletableFuture<Void> recordStop(@Nullable String requestId, long savepoint) {
+    return requestId == null || getRecord().findPublishedStop(requestId).isPresent()
+        ? CompletableFuture.completedFuture(null)
+        : updateRecord(record -> record.withStopRequestId(requestId, savepoint));
   }
 
   /** Makes every leader refuse the repetitions of these requests, unless they were accepted. */
@@ -230,19 +237,24 @@ public record JobOperations(JobController controller) {
   }
 
   /** Creates a savepoint. A job that is not running keeps its latest saved checkpoint as one. */
-  public CompletableFuture<Long> createSavepoint(boolean stopsJob) {
-    return createSavepoint(stopsJob, null);
+  public CompletableFuture<Long> createSavepoint() {
+    return createSavepoint(false, null, null);
+  }
+
+  /** Creates a savepoint like {@link #createSavepoint()}, and stops the job with it. */
+  public CompletableFuture<Long> stopJob(@Nullable String requestId) {
+    return createSavepoint(true, requestId, null);
   }
 
   /**
    * The objects of {@code verified} are known to be intact. The job may change during that check.
    */
   private CompletableFuture<Long> createSavepoint(
-      boolean stopsJob, @Nullable CheckpointRef verified) {
+      boolean stopsJob, @Nullable String stopId, @Nullable CheckpointRef verified) {
     checkSavepointLimits(stopsJob);
     if (stopsJob && verified != null && controller.isActive()) throw refuseStopOfResumedJob();
     if (controller.isActive())
-      return stopsJob ? stopActiveJob() : takeSavepoint(ConcurrentHashMap.newKeySet(), 1);
+      return stopsJob ? stopActiveJob(stopId) : takeSavepoint(ConcurrentHashMap.newKeySet(), 1);
     if (controller.getPreparation().isPresent()
         || getJob().store().hasPendingChanges()
         || !getRecord().checkpoints().unpublished().isEmpty()) {
@@ -259,13 +271,14 @@ public record JobOperations(JobController controller) {
               ConcurrentHashMap.newKeySet(),
               losses -> {
                 checkNoLoss(losses);
-                return createSavepoint(stopsJob, savepoint);
+                return createSavepoint(stopsJob, stopId, savepoint);
               });
     }
     return updateRecord(
             record ->
                 record
                     .withCheckpoints(record.checkpoints().withSavepoint())
+                    .withStopRequestId(stopId, checkpoint)
                     .withGoal(
                         stopsJob && record.goal().state() != JobState.FINISHED
                             ? JobController.createStoppedGoal(checkpoint)
@@ -282,16 +295,16 @@ public record JobOperations(JobController controller) {
     RecordLimit.checkRequest(getRecord());
   }
 
-  private CompletableFuture<Long> stopActiveJob() {
+  private CompletableFuture<Long> stopActiveJob(@Nullable String requestId) {
     long endCount = controller.getEndCount();
     return controller
         .getVerifier()
         .preverifyTables()
         .thenCompose(
             _ -> {
-              if (!controller.isActive()) return createSavepoint(true);
+              if (!controller.isActive()) return stopJob(requestId);
               if (controller.getEndCount() != endCount) throw refuseStopOfResumedJob();
-              return controller.requestCheckpoint(Kind.STOP, "");
+              return controller.requestStop(requestId);
             });
   }
 
@@ -363,11 +376,12 @@ public record JobOperations(JobController controller) {
                     "The job %s has no savepoint %d".formatted(getRecord().name(), checkpoint)));
   }
 
-  public CompletableFuture<Void> cancelJob() {
-    if (!controller.isActive() && !controller.isStarting())
-      return CompletableFuture.completedFuture(null);
+  public CompletableFuture<Void> cancelJob(@Nullable String requestId) {
+    // A full record must not grow, and its job cannot run.
+    String recordedId = RecordLimit.findAttemptExcess(getRecord()).isEmpty() ? requestId : null;
+    if (!controller.isActive() && !controller.isStarting()) return recordRequestId(recordedId);
     CompletableFuture<Void> result = new CompletableFuture<>();
-    controller.endJob(JobState.CANCELLED, CANCEL_MESSAGE, () -> result.complete(null));
+    controller.endJob(JobState.CANCELLED, CANCEL_MESSAGE, recordedId, () -> result.complete(null));
     return result;
   }
 
