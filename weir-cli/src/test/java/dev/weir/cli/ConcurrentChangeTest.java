@@ -59,6 +59,7 @@ class ConcurrentChangeTest extends ProcessTest {
       runWithPipedFile(upgradeCommand + " --label-file /dev/stdin", "third", "third");
       // A command that does not name the flag must not take its own standard input for the file.
       runWithPipedFile(upgradeCommand, "", "third");
+      runWithPipedFile(upgradeCommand, "fourth", "third");
     } finally {
       proxy.stop(0);
     }

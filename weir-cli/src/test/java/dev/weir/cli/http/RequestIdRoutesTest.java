@@ -39,6 +39,8 @@ final class RequestIdRoutesTest {
   /** If set, another request has created this job, and the leader refuses the repetition. */
   private volatile @Nullable JobSubmission otherJob;
 
+  private volatile boolean failsFirstAttempt = true;
+
   @ParameterizedTest
   @ValueSource(strings = {"submit", "fork", "upgrade", "rescale", "stop", "cancel"})
   void passesOneIdForAllAttemptsOfACommand(String operation) throws IOException {
@@ -57,11 +59,12 @@ final class RequestIdRoutesTest {
   @CsvSource({
     "fork, , 7, false",
     "fork, other, 7, false",
+    "fork, parent, 7, false",
     "fork, parent, 8, false",
     "fork, parent, 7, true",
     "submit, parent, 7, false"
   })
-  void reportsRefusalIfTheJobHasAnotherOrigin(
+  void reportsRefusalForJobOfAnyOrigin(
       String operation, @Nullable String parentId, long checkpoint, boolean isInputReplaced)
       throws IOException {
     JobSubmission base = createSubmission(null);
@@ -80,6 +83,18 @@ final class RequestIdRoutesTest {
     runClient(
         client -> assertThatThrownBy(() -> sendRequest(client, operation)).hasMessage("Refused"));
     assertThat(requestIds).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"submit", "fork", "upgrade", "rescale"})
+  void reportsRefusalOfFirstAttemptAlthoughTheJobIsAsRequested(String operation)
+      throws IOException {
+    otherJob = createSubmission(null);
+    failsFirstAttempt = false;
+
+    runClient(
+        client -> assertThatThrownBy(() -> sendRequest(client, operation)).hasMessage("Refused"));
+    assertThat(requestIds).hasSize(1);
   }
 
   private static void sendRequest(ApiClient client, String operation) {
@@ -107,7 +122,7 @@ final class RequestIdRoutesTest {
     if (methodName.equals("getStatus")) return CompletableFuture.completedFuture(STATUS);
     if (methodName.equals("getSubmission")) return CompletableFuture.completedFuture(otherJob);
     requestIds.add(arguments[arguments.length - 1] instanceof String id ? id : null);
-    if (requestIds.size() % 2 == 1)
+    if (failsFirstAttempt && requestIds.size() % 2 == 1)
       return CompletableFuture.failedFuture(
           new RequestException(RequestException.Reason.NOT_LEADER, "The term has ended"));
     return otherJob == null

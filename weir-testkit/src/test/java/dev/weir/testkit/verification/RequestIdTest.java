@@ -248,11 +248,12 @@ final class RequestIdTest {
   @CsvSource({
     "fork, , 0, false",
     "fork, other, 0, false",
+    "fork, copy, 0, false",
     "fork, copy, 1, false",
     "fork, copy, 0, true",
     "submit, copy, 0, false"
   })
-  void refusesOtherRequestIdIfTheJobHasAnotherOrigin(
+  void refusesOtherRequestIdForJobOfAnyOrigin(
       String operation, @Nullable String parentName, int savepointIndex, boolean isInputReplaced) {
     run.runScript(
         () -> {
