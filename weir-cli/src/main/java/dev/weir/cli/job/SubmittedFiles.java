@@ -38,7 +38,9 @@ public final class SubmittedFiles {
       Path target = path;
       for (int linkCount = 0; linkCount <= MAX_LINK_COUNT; linkCount++) {
         Path parent = target.toAbsolutePath().getParent();
-        if (parent != null) target = parent.toRealPath().resolve(target.getFileName());
+        // The directory of a process that has ended is absent.
+        if (parent != null && Files.exists(parent))
+          target = parent.toRealPath().resolve(target.getFileName());
         if (DESCRIPTOR_PATTERN.matcher(target.toString()).matches()) return true;
         if (!Files.isSymbolicLink(target))
           return !target.equals(NULL_DEVICE)

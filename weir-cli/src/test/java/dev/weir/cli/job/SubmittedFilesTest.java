@@ -43,7 +43,8 @@ final class SubmittedFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"link", "link-to-link", "descriptors/9999", "/dev/./fd/9999"})
+  @ValueSource(
+      strings = {"link", "link-to-link", "descriptors/9999", "/dev/./fd/9999", "/proc/0/fd/3"})
   void keepsContentOfDescriptorUnderAnotherPath(String name, @TempDir Path directory)
       throws IOException {
     Files.createSymbolicLink(directory.resolve("link"), Path.of("/dev/fd/9999"));

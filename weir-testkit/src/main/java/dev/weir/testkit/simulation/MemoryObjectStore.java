@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 public final class MemoryObjectStore implements ObjectStore {
   private final SortedMap<String, byte[]> objects = new TreeMap<>();
   private final Set<String> writtenNames = new HashSet<>();
+  private final Set<String> requestedDeletions = new HashSet<>();
   private Consumer<String> deletionObserver = _ -> {};
   private final Map<String, Integer> requestCounts = new TreeMap<>();
   private long rangeReadCount;
@@ -108,6 +109,15 @@ public final class MemoryObjectStore implements ObjectStore {
     return objects.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream()
         .map(entry -> new ObjectInfo(entry.getKey(), entry.getValue().length))
         .toList();
+  }
+
+  /** Records that a deletion was sent, which may take effect at any later time. */
+  void recordDeletionRequest(Collection<String> names) {
+    requestedDeletions.addAll(names);
+  }
+
+  public boolean isDeletionRequested(String name) {
+    return requestedDeletions.contains(name);
   }
 
   @Override

@@ -61,6 +61,7 @@ record SimulatedObjectStore(RemoteService service, MemoryObjectStore content)
   @Override
   public void deleteObjects(Collection<String> names) throws IOException {
     List<String> copy = List.copyOf(names);
+    content.recordDeletionRequest(copy);
     callServer(
         "delete",
         copy,

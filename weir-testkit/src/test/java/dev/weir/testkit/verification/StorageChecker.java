@@ -32,6 +32,8 @@ final class StorageChecker {
   private final Set<String> neededNames = new HashSet<>();
   private final Set<String> reservedNames = new HashSet<>();
   private JobRecord latestRecord;
+  private String currentDefinition = "";
+  private List<String> collectedCopies = List.of();
 
   StorageChecker(MemoryObjectStore objects) {
     this.objects = objects;
@@ -74,13 +76,8 @@ final class StorageChecker {
   void checkRecord(JobRecord job) {
     latestRecord = job;
     List<String> names = new ArrayList<>();
-    if (job.configuration() != null) {
-      String definition = job.configuration().definitionObject();
-      List<ObjectInfo> copies =
-          objects.listObjects(getJobPrefix() + ContentObjects.getCopyPrefix(definition));
-      checkThat(!copies.isEmpty(), "P1: the definition %s is missing", definition);
-      copies.forEach(copy -> names.add(copy.name().substring(getJobPrefix().length())));
-    }
+    if (job.configuration() != null)
+      names.addAll(listDefinitionCopies(job.configuration().definitionObject()));
     CheckpointLog log = job.getRetainedCheckpoints();
     List<CheckpointRef> restorable = new ArrayList<>(log.savepoints());
     if (log.saved() != null) restorable.add(log.saved());
@@ -102,6 +99,24 @@ final class StorageChecker {
       checkThat(objects.containsObject(name), "P1: the referenced object %s is missing", name);
       neededNames.add(name);
     }
+  }
+
+  /**
+   * A copy whose deletion was sent before its definition became current does not count, so the
+   * submission must have stored another.
+   */
+  private List<String> listDefinitionCopies(String definition) {
+    List<String> copies =
+        objects.listObjects(getJobPrefix() + ContentObjects.getCopyPrefix(definition)).stream()
+            .map(ObjectInfo::name)
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (!definition.equals(currentDefinition)) {
+      currentDefinition = definition;
+      collectedCopies = copies.stream().filter(objects::isDeletionRequested).toList();
+    }
+    copies.removeAll(collectedCopies);
+    checkThat(!copies.isEmpty(), "P1: the definition %s is missing", definition);
+    return copies.stream().map(name -> name.substring(getJobPrefix().length())).toList();
   }
 
   CheckpointManifest readManifest(JobRecord job, CheckpointRef checkpoint) {
