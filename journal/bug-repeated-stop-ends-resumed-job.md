@@ -8,6 +8,6 @@
 
 **Fix.** Both have an id, which is written together with the goal. A stop's id is stored with its savepoint, which a repetition returns once it is published. Until then, a repetition is handled as a new stop.
 
-**Cost.** A cancel of an inactive job now writes the record. The ids share the limit of 64. A repetition still refuses a resume that waits for memory at that moment; that command exits with 3.
+**Cost.** A cancel of an inactive job now writes the record. The ids share the limit of 64.
 
 **Test.** `RequestIdRoutesTest`, and in the simulator `RequestIdTest.ignoresRepeatedStopOrCancelAfterResume` and `answersRepeatedStopOnlyAfterPublication`. The finder's script passed on real processes.

@@ -359,7 +359,10 @@ public final class ApiRoutes {
     String requestId = readRequestId(context);
     String name = getJobName(context);
     return queuedRequests
-        .startStop(name, queuedIds -> getControl().stopJob(name, queuedIds, requestId))
+        .startStop(
+            name,
+            () -> getControl().hasAcceptedRequest(name, requestId),
+            queuedIds -> getControl().stopJob(name, queuedIds, requestId))
         .thenApply(Savepoint::new);
   }
 
@@ -367,7 +370,9 @@ public final class ApiRoutes {
     String requestId = readRequestId(context);
     String name = getJobName(context);
     return queuedRequests.startCancel(
-        name, queuedIds -> getControl().cancelJob(name, queuedIds, requestId));
+        name,
+        () -> getControl().hasAcceptedRequest(name, requestId),
+        queuedIds -> getControl().cancelJob(name, queuedIds, requestId));
   }
 
   private CompletableFuture<?> submitJob(

@@ -29,7 +29,7 @@ final class QueuedRequests {
       this.requestId = requestId;
     }
 
-    /** Blocks while a later stop of the job is in progress. Returns nothing after a withdrawal. */
+    /** Blocks until each later stop or cancel is decided. Returns nothing after a withdrawal. */
     Optional<CompletableFuture<?>> startUnlessWithdrawn(
         String jobName, Supplier<CompletableFuture<?>> operation) {
       while (true) {
@@ -63,21 +63,41 @@ final class QueuedRequests {
 
   /** Withdraws even if {@code cancel} fails, since a first submission has no job to cancel. */
   <T> CompletableFuture<T> startCancel(
-      String jobName, Function<List<String>, CompletableFuture<T>> cancel) {
+      String jobName,
+      Supplier<CompletableFuture<Boolean>> repetitionCheck,
+      Function<List<String>, CompletableFuture<T>> cancel) {
     synchronized (requests) {
-      addWithdrawal(jobName, CompletableFuture.completedFuture(true));
+      addWithdrawal(jobName, checkWithdrawalNeeded(repetitionCheck));
       return cancel.apply(listRequestIds(jobName));
     }
   }
 
   /** Withdraws only if {@code stop} succeeds. */
   <T> CompletableFuture<T> startStop(
-      String jobName, Function<List<String>, CompletableFuture<T>> stop) {
+      String jobName,
+      Supplier<CompletableFuture<Boolean>> repetitionCheck,
+      Function<List<String>, CompletableFuture<T>> stop) {
     synchronized (requests) {
+      CompletableFuture<Boolean> isNeeded = checkWithdrawalNeeded(repetitionCheck);
       CompletableFuture<T> result = stop.apply(listRequestIds(jobName));
-      addWithdrawal(jobName, result.handle((_, failure) -> failure == null));
+      addWithdrawal(
+          jobName,
+          result
+              .handle((_, failure) -> failure == null)
+              .thenCombine(isNeeded, Boolean::logicalAnd));
       return result;
     }
+  }
+
+  /**
+   * The repetition of an accepted stop or cancel withdraws nothing. Call this before the operation
+   * starts, since it records its own id.
+   */
+  private CompletableFuture<Boolean> checkWithdrawalNeeded(
+      Supplier<CompletableFuture<Boolean>> repetitionCheck) {
+    return requests.isEmpty()
+        ? CompletableFuture.completedFuture(false)
+        : repetitionCheck.get().handle((isRepetition, failure) -> failure != null || !isRepetition);
   }
 
   /** Returns the ids of the requests that may be for {@code jobName}, oldest first. */

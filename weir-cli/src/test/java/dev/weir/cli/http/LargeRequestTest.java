@@ -112,6 +112,9 @@ final class LargeRequestTest {
     "jobs, job/stop, 409",
     "jobs/job/upgrade, job/stop, 409",
     "jobs, other/cancel, 200",
+    "jobs/job/upgrade, job/cancel?request_id=new, 409",
+    "jobs/job/upgrade, job/cancel?request_id=accepted, 200",
+    "jobs/job/upgrade, job/stop?request_id=accepted, 200",
     "jobs?request_id=accepted, job/cancel, 200"
   })
   void withdrawsQueuedSubmission(String path, String laterPath, int expectedStatus)

@@ -36,7 +36,10 @@ public interface ClusterControl {
     return upgradeJob(submission, null);
   }
 
-  /** Returns whether the job exists and has accepted {@code requestId}. */
+  /**
+   * Returns whether the job exists and has accepted {@code requestId}; for a stop, whether its
+   * savepoint is published.
+   */
   CompletableFuture<Boolean> hasAcceptedRequest(String jobName, @Nullable String requestId);
 
   /** Returns the job's current definition and settings, from which a resume request is made. */

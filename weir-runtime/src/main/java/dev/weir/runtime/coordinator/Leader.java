@@ -20,6 +20,7 @@ import dev.weir.runtime.coordinator.election.LeaderStoreCheck;
 import dev.weir.runtime.coordinator.job.JobController;
 import dev.weir.runtime.coordinator.job.JobOperations;
 import dev.weir.runtime.coordinator.job.PendingSubmission;
+import dev.weir.runtime.coordinator.job.StopRequest;
 import dev.weir.runtime.coordinator.job.StoredCheckpoints;
 import dev.weir.runtime.coordinator.membership.WorkerRegistry;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
@@ -83,6 +84,7 @@ final class Leader {
   private final Map<String, String> claimFailuresByName = new TreeMap<>();
   private final List<PendingSubmission> pendingSubmissions = new ArrayList<>();
   private final List<PendingSubmission> pendingUpgrades = new ArrayList<>();
+  private final List<StopRequest> pendingStops = new ArrayList<>();
   private final CompletableFuture<Void> jobsLoaded = new CompletableFuture<>();
   private final Map<String, Long> startEventNanos = new LinkedHashMap<>();
   private long previousRenewalNanos;
@@ -406,7 +408,15 @@ final class Leader {
 
   boolean hasAcceptedRequest(String jobName, @Nullable String requestId) {
     JobController job = jobsByName.get(jobName);
-    return job != null && job.getContext().getRecord().hasRequestId(requestId);
+    if (job == null) return false;
+    JobRecord record = job.getContext().getRecord();
+    return record.hasRequestId(requestId) || record.findPublishedStop(requestId).isPresent();
+  }
+
+  /** A refused submission or cancel leaves a record without a configuration, which is no job. */
+  private @Nullable JobController findConfiguredJob(String name) {
+    JobController job = jobsByName.get(name);
+    return job == null || job.getContext().getRecord().configuration() == null ? null : job;
   }
 
   CompletableFuture<Void> submitJob(JobSubmission submission, @Nullable String requestId) {
@@ -439,7 +449,7 @@ final class Leader {
     SavepointOrigin requested = submission.getSubmission().origin();
     String name = submission.getSubmission().name();
     if (requested == null || hasStartedFrom(name, requested)) return submitJob(submission, null);
-    if (jobsByName.containsKey(requested.jobName())) {
+    if (findConfiguredJob(requested.jobName()) != null) {
       JobOperations job = findJob(requested.jobName());
       Command.Origin origin =
           new Command.Origin(
@@ -467,7 +477,7 @@ final class Leader {
   /** Reads only the job's record, because the savepoint may have been deleted since. */
   private boolean hasStartedFrom(String jobName, SavepointOrigin requested) {
     JobController job = jobsByName.get(jobName);
-    JobController parent = jobsByName.get(requested.jobName());
+    JobController parent = findConfiguredJob(requested.jobName());
     String parentId = parent == null ? requested.jobName() : parent.getContext().getRecord().id();
     return job != null
         && new JobRecord.Origin(parentId, requested.checkpoint(), requested.isInputReplaced())
@@ -515,17 +525,22 @@ final class Leader {
     List<PendingSubmission> earlier = filterByJob(pendingSubmissions, name);
     CompletableFuture<Void> withdrawal =
         withdrawRequests(name, earlier, queuedRequestIds, JobOperations.CANCEL_MESSAGE);
+    List<String> stopIds =
+        pendingStops.stream()
+            .filter(stop -> stop.jobName().equals(name))
+            .flatMap(stop -> Stream.ofNullable(stop.requestId()))
+            .toList();
     if (earlier.isEmpty()) {
       // A refusal by findJob waits for the withdrawal too.
       return CompletableFuture.allOf(
           withdrawal,
           CompletableFuture.completedFuture(name)
-              .thenCompose(_ -> findJob(name).cancelJob(requestId)));
+              .thenCompose(_ -> findJob(name).cancelJob(requestId, stopIds)));
     }
     JobController job = jobsByName.get(name);
     return job == null
         ? withdrawal.thenCompose(_ -> recordRequestId(name, requestId))
-        : CompletableFuture.allOf(withdrawal, new JobOperations(job).cancelJob(requestId));
+        : CompletableFuture.allOf(withdrawal, new JobOperations(job).cancelJob(requestId, stopIds));
   }
 
   private CompletableFuture<Void> recordRequestId(String jobName, @Nullable String requestId) {
@@ -546,15 +561,19 @@ final class Leader {
     List<PendingSubmission> requests = new ArrayList<>(submissions);
     requests.addAll(filterByJob(pendingUpgrades, jobName));
     requests.forEach(pending -> pending.withdrawSubmission(message));
-    List<String> requestIds =
-        Stream.concat(
-                queuedRequestIds.stream(),
-                requests.stream().flatMap(pending -> Stream.ofNullable(pending.getRequestId())))
-            .toList();
+    List<String> requestIds = listRequestIds(requests, queuedRequestIds);
     return requestIds.isEmpty() || !JobSubmission.isValidName(jobName)
         ? CompletableFuture.completedFuture(null)
         : claimJob(jobName)
             .thenCompose(job -> new JobOperations(job).recordWithdrawals(requestIds));
+  }
+
+  private static List<String> listRequestIds(
+      List<PendingSubmission> requests, List<String> queuedRequestIds) {
+    return Stream.concat(
+            queuedRequestIds.stream(),
+            requests.stream().flatMap(pending -> Stream.ofNullable(pending.getRequestId())))
+        .toList();
   }
 
   /** Unless it is refused, a stop also withdraws all earlier submissions and upgrades. */
@@ -567,7 +586,11 @@ final class Leader {
     List<PendingSubmission> earlier = new ArrayList<>(filterByJob(pendingSubmissions, name));
     // The stop's goal may make the job refuse an upgrade before the stop is complete.
     earlier.addAll(filterByJob(pendingUpgrades, name));
-    return job.stopJob(requestId)
+    StopRequest stop = new StopRequest(name, requestId, listRequestIds(earlier, queuedRequestIds));
+    CompletableFuture<Long> result = job.stopJob(stop);
+    pendingStops.add(stop);
+    return result
+        .whenComplete((_, _) -> pendingStops.remove(stop))
         .thenCompose(
             savepoint ->
                 withdrawRequests(name, earlier, queuedRequestIds, "Stopped by an operator.")
@@ -579,8 +602,8 @@ final class Leader {
     String claimFailure = claimFailuresByName.get(name);
     if (claimFailure != null)
       throw new RequestException(RequestException.Reason.REFUSED, claimFailure);
-    JobController job = jobsByName.get(name);
-    if (job == null || job.getContext().getRecord().configuration() == null)
+    JobController job = findConfiguredJob(name);
+    if (job == null)
       throw new RequestException(RequestException.Reason.NOT_FOUND, "There is no job " + name);
     return new JobOperations(job);
   }

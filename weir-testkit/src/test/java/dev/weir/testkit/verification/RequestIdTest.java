@@ -248,7 +248,6 @@ final class RequestIdTest {
   @CsvSource({
     "fork, , 0, false",
     "fork, other, 0, false",
-    "fork, copy, 0, false",
     "fork, copy, 1, false",
     "fork, copy, 0, true",
     "submit, copy, 0, false"
@@ -278,6 +277,113 @@ final class RequestIdTest {
                   : createSubmission("fork", 3, null);
           assertThatThrownBy(() -> run.sendRequest(control -> control.submitJob(request, "second")))
               .hasMessageContaining(isFork ? "has its own state" : "is already running");
+        });
+  }
+
+  /** A submission that equals the running job succeeds without a change, whatever its id. */
+  @Test
+  void acceptsOtherRequestIdForSameOriginOnlyWhileEqualJobRuns() {
+    run.runScript(
+        () -> {
+          startJob();
+          run.sendRequest(control -> control.stopJob(JOB_NAME));
+          SavepointOrigin origin = createOrigin(JOB_NAME, 0, false);
+          JobSubmission fork = createSubmission("fork", 2, origin);
+          submitWithNewOutput(fork);
+          run.sleepFor(DELAY);
+          long epoch = run.client.findJobStatus("fork").orElseThrow().epoch();
+
+          run.sendRequest(control -> control.submitJob(fork, "second"));
+          run.sleepFor(DELAY);
+          assertThat(run.client.findJobStatus("fork").orElseThrow().epoch()).isEqualTo(epoch);
+          JobSubmission changed = createSubmission("fork", 3, origin);
+          assertThatThrownBy(() -> run.sendRequest(control -> control.submitJob(changed, "third")))
+              .hasMessageContaining("is already running");
+          run.sendRequest(control -> control.stopJob("fork"));
+          assertThatThrownBy(() -> run.sendRequest(control -> control.submitJob(fork, "fourth")))
+              .hasMessageContaining("has its own state");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void createsSavepointDuringCancelOfStoppedJob(boolean isStop) {
+    run.runScript(
+        () -> {
+          startJob();
+          long savepoint = endJob(false, "first");
+          ClusterControl leader = run.getLeader();
+          CompletableFuture<Void> cancel = leader.cancelJob(JOB_NAME, List.of(), "cancel");
+          CompletableFuture<Long> result =
+              isStop
+                  ? leader.stopJob(JOB_NAME, List.of(), "stop")
+                  : leader.createSavepoint(JOB_NAME);
+          run.sleepFor(DELAY);
+
+          assertThat(cancel).isCompleted();
+          assertThat(result).isCompletedWithValue(savepoint);
+        });
+  }
+
+  @Test
+  void startsFromJobIdAfterRefusedCancelOfThatId() {
+    run.runScript(
+        () -> {
+          startJob();
+          long savepoint = endJob(false, "stop");
+          String jobId = run.getStatus().id();
+          assertThatThrownBy(
+                  () ->
+                      run.sendRequest(
+                          control -> control.cancelJob(jobId, List.of("queued"), "end")))
+              .hasMessageContaining("There is no job");
+
+          JobSubmission fork =
+              createSubmission("fork", 2, new SavepointOrigin(jobId, savepoint, false, true));
+          submitWithNewOutput(fork);
+          run.sleepFor(DELAY);
+          assertThat(run.client.findJobStatus("fork").orElseThrow().state())
+              .isEqualTo(JobState.RUNNING);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesRepetitionOfCancelledStop(boolean hasFailover) {
+    run.runScript(
+        () -> {
+          startJob();
+          run.cluster.restartNode("worker0", DELAY);
+          run.sleepFor(Duration.ofSeconds(10));
+          CompletableFuture<Long> firstAttempt =
+              run.getLeader().stopJob(JOB_NAME, List.of(), "stop");
+          run.sleepFor(Duration.ofSeconds(1));
+          endJob(true, "cancel");
+          run.sleepFor(DELAY);
+          assertThat(firstAttempt).isCompletedExceptionally();
+          if (hasFailover) replaceLeader();
+          run.sendRequest(control -> control.submitJob(SUBMISSION, "resume"));
+          run.sleepFor(DELAY);
+
+          assertThatThrownBy(() -> endJob(false, "stop")).hasMessageContaining("withdrawn");
+          assertThat(run.getStatus().state()).isEqualTo(JobState.RUNNING);
+        });
+  }
+
+  /** The leader fails between the save and the publication of the stop's savepoint. */
+  @Test
+  void keepsWithdrawalAfterFailoverDuringStop() {
+    run.runScript(
+        () -> {
+          startJob();
+          run.output.getService().freezeServer(DELAY.multipliedBy(2).toNanos());
+          var _ = run.getLeader().stopJob(JOB_NAME, List.of("queued"), "stop");
+          run.sleepFor(Duration.ofSeconds(2));
+          replaceLeader();
+          run.waitForStatus(status -> status.state() == JobState.STOPPED);
+          endJob(false, "stop");
+
+          assertWithdrawn(SUBMISSION, "queued");
         });
   }
 

@@ -123,11 +123,13 @@ final class CheckpointRequests {
     return served.stream().findFirst().map(request -> request.reason);
   }
 
-  void failRequests(String message) {
-    requests.forEach(
+  void failRequests(Set<Kind> kinds, String message) {
+    List<Request> failed =
+        requests.stream().filter(request -> kinds.contains(request.kind)).toList();
+    requests.removeAll(failed);
+    failed.forEach(
         request ->
             request.result.completeExceptionally(
                 new RequestException(RequestException.Reason.REFUSED, message)));
-    requests.clear();
   }
 }

@@ -30,12 +30,14 @@ import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +68,9 @@ public final class JobController implements AttemptListener {
   private static final Duration RESTORE_TIMEOUT = Duration.ofMinutes(10);
   private static final int MAX_EPOCH_STEP = 1024;
 
+  /** How long an upgrade waits for missing workers. This covers the restart of a worker. */
+  private static final int UPGRADE_SHORTAGE_TICKS = Timeouts.countTicks(Duration.ofSeconds(30));
+
   private sealed interface Phase {}
 
   /** The record may ask for an attempt, but only a new submission continues the job. */
@@ -85,7 +90,7 @@ public final class JobController implements AttemptListener {
   private final PlacementPolicy placements;
   private final RestartPolicy restarts = new RestartPolicy();
   private final CheckpointRequests requests = new CheckpointRequests();
-  private final List<String> pendingStopIds = new ArrayList<>();
+  private final List<StopRequest> pendingStops = new ArrayList<>();
   private long endCount;
   private final GarbageCollector collector;
   private final SavepointVerifier verifier;
@@ -242,6 +247,7 @@ public final class JobController implements AttemptListener {
             configuration ->
                 new Command.LoadJob(job.getRecord().id(), configuration.definitionObject()))
         .ifPresent(job.leader().workers()::preloadJob);
+    getUpgrade().ifPresent(this::checkUpgradeShortage);
     if (!(phase instanceof Attempting(var attempt))) return;
     if (attempt.isRunning() && !requests.hasRequest(Kind.RESTART)) {
       placements
@@ -262,6 +268,17 @@ public final class JobController implements AttemptListener {
     getAttempt()
         .flatMap(supervisor::handleTick)
         .ifPresent(cause -> restartJob(cause, false, Duration.ZERO));
+  }
+
+  /** An upgrade needs an attempt of the previous configuration for its savepoint. */
+  private void checkUpgradeShortage(Upgrade upgrade) {
+    Optional<String> shortage = needsWorkers() ? placements.findShortage() : Optional.empty();
+    if (upgrade.countShortageTick(shortage.isPresent()) < UPGRADE_SHORTAGE_TICKS) return;
+    String message =
+        shortage.orElseThrow()
+            + " An upgrade needs a running job. Add workers and repeat it, or run weir cancel and then weir resume with a lower --min-workers.";
+    upgrade.refuseRequest(message);
+    requests.failRequests(EnumSet.of(Kind.UPGRADE), message);
   }
 
   /** The timeout doubles, since a worker reports no progress while it reads its local copies. */
@@ -390,22 +407,24 @@ public final class JobController implements AttemptListener {
     return result;
   }
 
-  /** Stops an active job. {@code requestId} is written together with the goal. */
-  CompletableFuture<Long> requestStop(@Nullable String requestId) {
-    if (requestId != null) pendingStopIds.add(requestId);
-    return requestCheckpoint(Kind.STOP, "")
-        .whenComplete((_, _) -> pendingStopIds.remove(requestId));
+  /** Stops an active job. The ids of {@code stop} are written together with the goal. */
+  CompletableFuture<Long> requestStop(StopRequest stop) {
+    pendingStops.add(stop);
+    return requestCheckpoint(Kind.STOP, "").whenComplete((_, _) -> pendingStops.remove(stop));
   }
 
   /** Ends the job at once. Saved checkpoints that are not published yet wait for a resume. */
   void endJob(
-      JobState state, String message, @Nullable String requestId, Runnable completionHandler) {
+      JobState state,
+      String message,
+      UnaryOperator<JobRecord> transition,
+      Runnable completionHandler) {
     endAttempt(state == JobState.CANCELLED);
     getUpgrade().ifPresent(upgrade -> upgrade.refuseRequest(message));
     failPreparation(new RequestException(RequestException.Reason.REFUSED, message));
     job.store()
         .updateRecord(
-            record -> record.withGoal(new Goal(state, message, false)).withRequestId(requestId),
+            record -> transition.apply(record.withGoal(new Goal(state, message, false))),
             () -> {
               finishJob();
               completionHandler.run();
@@ -448,7 +467,7 @@ public final class JobController implements AttemptListener {
         .recordFailure(
             failure, getAttempt().map(AttemptController::listSavedSources).orElse(List.of()))
         .ifPresentOrElse(
-            message -> endJob(JobState.HALTED, message, null, () -> {}),
+            message -> endJob(JobState.HALTED, message, UnaryOperator.identity(), () -> {}),
             () -> restartJob(failure.message(), false, restarts.countRestart()));
   }
 
@@ -496,8 +515,8 @@ public final class JobController implements AttemptListener {
     if (manifest.isInputFinished())
       return record.withGoal(new Goal(JobState.FINISHED, "All input is published.", true));
     if (kinds.contains(Kind.STOP)) {
-      for (String requestId : pendingStopIds)
-        record = record.withStopRequestId(requestId, manifest.checkpoint());
+      for (StopRequest stop : pendingStops)
+        record = stop.addRequestIds(record, manifest.checkpoint());
       return record.withGoal(createStoppedGoal(manifest.checkpoint()));
     }
     return haltMessage.isPresent()
@@ -582,7 +601,7 @@ public final class JobController implements AttemptListener {
     LOG.info("Job {} is {}: {}", job.getRecord().name(), state, goal.message());
     job.history().recordEnd(goal);
     String message = "The job is %s: %s".formatted(state, goal.message());
-    requests.failRequests(message);
+    requests.failRequests(EnumSet.allOf(Kind.class), message);
     getUpgrade().ifPresent(upgrade -> upgrade.refuseRequest(message));
   }
 

@@ -155,7 +155,7 @@ public record JobOperations(JobController controller) {
   }
 
   /** Does not wait by means of a write, for which two waiting requests would wait in turn. */
-  private CompletableFuture<Void> retryAfterTick(Supplier<CompletableFuture<Void>> operation) {
+  private <T> CompletableFuture<T> retryAfterTick(Supplier<CompletableFuture<T>> operation) {
     CompletableFuture<Void> delay = new CompletableFuture<>();
     getJob().leader().loop().scheduleEvent(Timeouts.TICK, () -> delay.complete(null));
     return delay.thenCompose(_ -> operation.get());
@@ -238,28 +238,35 @@ public record JobOperations(JobController controller) {
 
   /** Creates a savepoint. A job that is not running keeps its latest saved checkpoint as one. */
   public CompletableFuture<Long> createSavepoint() {
-    return createSavepoint(false, null, null);
+    return createSavepoint(null, null);
   }
 
   /** Creates a savepoint like {@link #createSavepoint()}, and stops the job with it. */
-  public CompletableFuture<Long> stopJob(@Nullable String requestId) {
-    return createSavepoint(true, requestId, null);
+  public CompletableFuture<Long> stopJob(StopRequest stop) {
+    PendingSubmission.checkIdNotWithdrawn(getRecord(), stop.requestId());
+    return createSavepoint(stop, null);
   }
 
   /**
    * The objects of {@code verified} are known to be intact. The job may change during that check.
    */
   private CompletableFuture<Long> createSavepoint(
-      boolean stopsJob, @Nullable String stopId, @Nullable CheckpointRef verified) {
+      @Nullable StopRequest stop, @Nullable CheckpointRef verified) {
+    boolean stopsJob = stop != null;
     checkSavepointLimits(stopsJob);
     if (stopsJob && verified != null && controller.isActive()) throw refuseStopOfResumedJob();
     if (controller.isActive())
-      return stopsJob ? stopActiveJob(stopId) : takeSavepoint(ConcurrentHashMap.newKeySet(), 1);
-    if (controller.getPreparation().isPresent()
-        || getJob().store().hasPendingChanges()
-        || !getRecord().checkpoints().unpublished().isEmpty()) {
+      return stop != null ? stopActiveJob(stop) : takeSavepoint(ConcurrentHashMap.newKeySet(), 1);
+    if (controller.isStarting() || !getRecord().checkpoints().unpublished().isEmpty()) {
       throw refuseRequest(
           "The job has unpublished output or is starting; let it run before taking a savepoint");
+    }
+    if (getJob().store().hasPendingChanges()) {
+      return retryAfterTick(
+          () -> {
+            if (stopsJob && controller.isActive()) throw refuseStopOfResumedJob();
+            return createSavepoint(stop, verified);
+          });
     }
     CheckpointRef savepoint = getRecord().checkpoints().getSavepointCandidate();
     long checkpoint = savepoint.checkpoint();
@@ -271,14 +278,13 @@ public record JobOperations(JobController controller) {
               ConcurrentHashMap.newKeySet(),
               losses -> {
                 checkNoLoss(losses);
-                return createSavepoint(stopsJob, stopId, savepoint);
+                return createSavepoint(stop, savepoint);
               });
     }
     return updateRecord(
             record ->
-                record
+                (stop == null ? record : stop.addRequestIds(record, checkpoint))
                     .withCheckpoints(record.checkpoints().withSavepoint())
-                    .withStopRequestId(stopId, checkpoint)
                     .withGoal(
                         stopsJob && record.goal().state() != JobState.FINISHED
                             ? JobController.createStoppedGoal(checkpoint)
@@ -295,16 +301,16 @@ public record JobOperations(JobController controller) {
     RecordLimit.checkRequest(getRecord());
   }
 
-  private CompletableFuture<Long> stopActiveJob(@Nullable String requestId) {
+  private CompletableFuture<Long> stopActiveJob(StopRequest stop) {
     long endCount = controller.getEndCount();
     return controller
         .getVerifier()
         .preverifyTables()
         .thenCompose(
             _ -> {
-              if (!controller.isActive()) return stopJob(requestId);
+              if (!controller.isActive()) return createSavepoint(stop, null);
               if (controller.getEndCount() != endCount) throw refuseStopOfResumedJob();
-              return controller.requestStop(requestId);
+              return controller.requestStop(stop);
             });
   }
 
@@ -376,12 +382,18 @@ public record JobOperations(JobController controller) {
                     "The job %s has no savepoint %d".formatted(getRecord().name(), checkpoint)));
   }
 
-  public CompletableFuture<Void> cancelJob(@Nullable String requestId) {
+  /** If this ends the job, it also withdraws the stops {@code pendingStopIds}. */
+  public CompletableFuture<Void> cancelJob(
+      @Nullable String requestId, List<String> pendingStopIds) {
     // A full record must not grow, and its job cannot run.
     String recordedId = RecordLimit.findAttemptExcess(getRecord()).isEmpty() ? requestId : null;
     if (!controller.isActive() && !controller.isStarting()) return recordRequestId(recordedId);
     CompletableFuture<Void> result = new CompletableFuture<>();
-    controller.endJob(JobState.CANCELLED, CANCEL_MESSAGE, recordedId, () -> result.complete(null));
+    controller.endJob(
+        JobState.CANCELLED,
+        CANCEL_MESSAGE,
+        record -> record.withWithdrawnRequestIds(pendingStopIds).withRequestId(recordedId),
+        () -> result.complete(null));
     return result;
   }
 

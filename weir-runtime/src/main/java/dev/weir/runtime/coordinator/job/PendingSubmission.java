@@ -35,6 +35,10 @@ public final class PendingSubmission {
   void checkNotWithdrawn(JobRecord record) {
     if (withdrawalMessage != null)
       throw new RequestException(RequestException.Reason.REFUSED, withdrawalMessage);
+    checkIdNotWithdrawn(record, requestId);
+  }
+
+  static void checkIdNotWithdrawn(JobRecord record, @Nullable String requestId) {
     if (record.hasWithdrawnRequestId(requestId))
       throw new RequestException(
           RequestException.Reason.REFUSED,

@@ -37,6 +37,7 @@ final class Upgrade {
   private final Preparation trial;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private Step step = Step.CHECKING;
+  private int shortageTickCount;
 
   Upgrade(
       JobController controller, JobRecord.Configuration configuration, @Nullable String requestId) {
@@ -58,6 +59,12 @@ final class Upgrade {
   /** Returns whether the workers should load the new code. */
   boolean isChecked() {
     return step != Step.CHECKING;
+  }
+
+  /** Returns for how many consecutive ticks of this upgrade the job has lacked workers. */
+  int countShortageTick(boolean needsWorkers) {
+    shortageTickCount = needsWorkers ? shortageTickCount + 1 : 0;
+    return shortageTickCount;
   }
 
   void advanceStep(AttemptController attempt) {

@@ -1,0 +1,55 @@
+package dev.weir.testkit.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobSubmission;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An upgrade is answered although its job waits for workers. */
+final class WaitingJobUpgradeTest {
+  private final CopyingCluster run = new CopyingCluster(2);
+
+  /** With {@code isSaving}, the worker is lost while the upgrade waits for its savepoint. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesUpgradeDuringLastingWorkerShortage(boolean isSaving) {
+    run.runScript(
+        () -> {
+          run.addNumbers(1000, Duration.ofMinutes(3));
+          run.sendRequest(control -> control.submitJob(createSubmission(2)));
+          run.waitForStatus(status -> status.publishedCheckpoint() > 1);
+          if (isSaving) run.cluster.getService("objects").startWriteOutage("worker1");
+          else run.cluster.restartNode("worker1", Duration.ofMinutes(2));
+          CompletableFuture<Void> upgrade = run.getLeader().upgradeJob(createSubmission(1));
+          if (isSaving) {
+            run.sleepFor(Duration.ofSeconds(8));
+            assertThat(upgrade).isNotDone();
+            run.cluster.restartNode("worker1", Duration.ofMinutes(2));
+            run.cluster.getService("objects").endOutage("worker1");
+          }
+          run.sleepFor(Duration.ofMinutes(1));
+
+          assertThat(upgrade).isCompletedExceptionally();
+          assertThatThrownBy(upgrade::join)
+              .hasMessageContainingAll("waits for workers", "weir resume");
+          run.sleepFor(Duration.ofMinutes(2));
+          run.waitForRows(1000);
+          assertThat(run.getStatus().savepoints()).isEmpty();
+          assertThat(run.getStatus().settings().minWorkerCount()).isEqualTo(2);
+          run.sendRequest(control -> control.upgradeJob(createSubmission(1)));
+          assertThat(run.getStatus().settings().minWorkerCount()).isEqualTo(1);
+        });
+  }
+
+  private static JobSubmission createSubmission(int minWorkerCount) {
+    JobSubmission base = CopyingCluster.createSubmission(2, Map.of());
+    JobSettings settings = new JobSettings(2, 1000, minWorkerCount, Map.of());
+    return new JobSubmission(base.name(), base.definition(), settings, false, null);
+  }
+}
