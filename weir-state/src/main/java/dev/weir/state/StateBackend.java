@@ -19,6 +19,11 @@ public interface StateBackend extends AutoCloseable {
    */
   default void reportSuspectObjects(List<String> names) {}
 
+  /** Returns how many suspect tables the snapshots of {@code jobId} have found intact. */
+  default long getVerifiedTableCount(String jobId) {
+    return 0;
+  }
+
   /** Deletes the local files of a job that no longer runs. Blocks. */
   void deleteLocalFiles(String jobId);
 

@@ -82,6 +82,11 @@ public final class TieredStateBackend implements StateBackend {
   }
 
   @Override
+  public long getVerifiedTableCount(String jobId) {
+    return resources.suspectObjects().getVerifiedTableCount(jobId);
+  }
+
+  @Override
   public void deleteLocalFiles(String jobId) {
     resources.diskCache().getJobFiles(jobId).deleteAllFiles();
     for (SnapshotRoot root : resources.rootCache().removeRoots(jobId)) {

@@ -72,6 +72,31 @@ class LostTableTest {
     }
   }
 
+  @Test
+  void verifiesAnIntactTableOnceForEachReport() throws IOException {
+    try (TestStores stores = new TestStores(null, MEMORY_BYTES, 0)) {
+      TestTask task = stores.restoreTask();
+      task.writeHistory(10, 1);
+      String tableObject = stores.takeCheckpoint().rootObject();
+      task.store().registerTimer(5); // The next root is in another object than that table.
+      stores.takeCheckpoint();
+      stores.backend.reportSuspectObjects(List.of(tableObject));
+      assertThat(measureSnapshotReadBytes(stores)).isPositive();
+      assertThat(stores.backend.getVerifiedTableCount("job")).isPositive();
+      assertThat(stores.backend.getVerifiedTableCount("other")).isZero();
+
+      stores.restoreTask();
+      assertThat(measureSnapshotReadBytes(stores)).isZero();
+
+      stores.objects.objects.remove(tableObject);
+      stores.backend.reportSuspectObjects(List.of(tableObject));
+      stores.restoreTask();
+      assertThatThrownBy(stores::takeCheckpoint)
+          .isInstanceOf(ObjectNotFoundException.class)
+          .hasMessageContaining(tableObject);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 10_000})
   void verifiesEachPartOfALargeTableWithBoundedReads(int valueCount) throws IOException {
@@ -129,5 +154,15 @@ class LostTableTest {
           .isEqualTo(Snapshots.verifySnapshot(stores.objects, handle));
       assertThat(readOffsets).hasSizeGreaterThan(1);
     }
+  }
+
+  /** Saves a snapshot, and returns the bytes that its upload has read, without background jobs. */
+  private static long measureSnapshotReadBytes(TestStores stores) throws IOException {
+    PendingSnapshot snapshot = stores.copySnapshot();
+    stores.objects.readBytes.set(0);
+    snapshot.uploadSnapshot();
+    long readBytes = stores.objects.readBytes.get();
+    stores.saveSnapshot(snapshot);
+    return readBytes;
   }
 }

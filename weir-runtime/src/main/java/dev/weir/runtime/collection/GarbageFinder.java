@@ -39,6 +39,12 @@ public final class GarbageFinder {
   /** The workers that reference each name in {@link #applied}. A restore shares objects. */
   private final Map<String, Integer> referenceCounts = new HashMap<>();
 
+  /** The names in {@link #referenceCounts} that a compaction has reserved and not yet written. */
+  private final Set<String> unwrittenNames = new HashSet<>();
+
+  /** The written names of checkpoints after {@link #applied}, such as those of spilled state. */
+  private final Set<String> earlyWrittenNames = new HashSet<>();
+
   private final SavepointReferences savepoints;
   private @Nullable SavedChanges applied;
   private volatile boolean isIndependent;
@@ -60,6 +66,7 @@ public final class GarbageFinder {
       }
     }
     applied = saved;
+    updateUnwrittenNames(saved);
     for (ObjectChanges changes : saved.changes()) {
       candidates.addAll(changes.writtenNames());
       candidates.addAll(changes.releasedNames());
@@ -69,9 +76,23 @@ public final class GarbageFinder {
     }
   }
 
+  private void updateUnwrittenNames(SavedChanges saved) {
+    long checkpoint = saved.ref().checkpoint();
+    unwrittenNames.retainAll(referenceCounts.keySet());
+    for (ObjectChanges changes : saved.changes()) {
+      earlyWrittenNames.addAll(changes.writtenNames());
+      // A restored name belongs to an earlier checkpoint or to another job.
+      for (String name : changes.addedNames()) {
+        if (ObjectNames.parseCheckpoint(name).orElse(-1) == checkpoint) unwrittenNames.add(name);
+      }
+    }
+    unwrittenNames.removeAll(earlyWrittenNames);
+    earlyWrittenNames.removeIf(name -> ObjectNames.parseCheckpoint(name).orElse(-1) <= checkpoint);
+  }
+
   /**
    * Makes every stored object a candidate, to find what no acknowledgement has reported. Returns
-   * the names that the applied checkpoint references or has reserved, and that are not listed.
+   * the names that the applied checkpoint references, and that were written but are not listed.
    * Blocks.
    */
   public List<String> listCandidates(ObjectAudit audit) throws IOException {
@@ -80,7 +101,7 @@ public final class GarbageFinder {
         .forEach(candidates::add);
     List<String> unlistedNames = new ArrayList<>();
     for (String name : new TreeSet<>(referenceCounts.keySet())) {
-      if (audit.getListedSize(name) < 0) unlistedNames.add(name);
+      if (!unwrittenNames.contains(name) && audit.getListedSize(name) < 0) unlistedNames.add(name);
     }
     return unlistedNames;
   }

@@ -428,7 +428,10 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             outage.orElse(null),
             current.publisher().findWarning().orElse(null),
             gate.awaitsCheckpoint(),
-            phase == Phase.RESTORING ? restoreMeter.getProgress() : objects.getStoredObjectCount());
+            phase == Phase.RESTORING
+                ? restoreMeter.getProgress()
+                : objects.getStoredObjectCount()
+                    + context.stateBackend().getVerifiedTableCount(getId().jobId()));
   }
 
   void cancel() {

@@ -268,7 +268,8 @@ public final class SnapshotWriter {
       if (reportCount == checkedReportCount) return;
       Predicate<String> isSuspect = name -> suspects.isReportedAfter(name, checkedReportCount);
       Map<Run, Run> replacements =
-          new TableRepair(getReader(), objects, createName("repair-")).repairRuns(runs, isSuspect);
+          new TableRepair(spec.jobId(), suspects, getReader(), objects, createName("repair-"))
+              .repairRuns(runs, checkedReportCount);
       runs.replaceAll(run -> replacements.getOrDefault(run, run));
       compactions.replaceRuns(replacements);
       // A root is also reported if its nested root is lost.

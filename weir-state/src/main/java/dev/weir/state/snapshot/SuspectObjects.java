@@ -1,8 +1,13 @@
 package dev.weir.state.snapshot;
 
+import dev.weir.state.table.TableLocation;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * The objects that a read or a listing has found missing or damaged. It belongs to the worker, so
@@ -12,14 +17,21 @@ public final class SuspectObjects {
   /** A name that is evicted, and is still referenced, is reported again by the next listing. */
   private static final int MAX_NAME_COUNT = 50_000;
 
-  private final SequencedMap<String, Long> reportNumbersByName = new LinkedHashMap<>();
+  /** Object names are relative to a job, and a bundle has the tables of several stores. */
+  private record TableId(String jobId, int offset) {}
+
+  /** The latest report of an object, and its tables that were found intact after that report. */
+  private record Report(long number, Set<TableId> verifiedTables) {}
+
+  private final SequencedMap<String, Report> reportsByName = new LinkedHashMap<>();
+  private final Map<String, Long> verifiedTableCountsByJobId = new HashMap<>();
   private long reportCount;
 
   public synchronized void reportNames(Collection<String> names) {
     reportCount++;
     for (String name : names) {
-      reportNumbersByName.putLast(name, reportCount);
-      if (reportNumbersByName.size() > MAX_NAME_COUNT) reportNumbersByName.pollFirstEntry();
+      reportsByName.putLast(name, new Report(reportCount, new HashSet<>()));
+      if (reportsByName.size() > MAX_NAME_COUNT) reportsByName.pollFirstEntry();
     }
   }
 
@@ -29,6 +41,27 @@ public final class SuspectObjects {
 
   /** Returns whether a report after the first {@code checkedCount} ones has {@code name}. */
   synchronized boolean isReportedAfter(String name, long checkedCount) {
-    return reportNumbersByName.getOrDefault(name, 0L) > checkedCount;
+    Report report = reportsByName.get(name);
+    return report != null && report.number() > checkedCount;
+  }
+
+  /** Is like {@link #isReportedAfter}, but false if the table was verified after that report. */
+  synchronized boolean needsVerification(String jobId, TableLocation location, long checkedCount) {
+    Report report = reportsByName.get(location.objectName());
+    return report != null
+        && report.number() > checkedCount
+        && !report.verifiedTables().contains(new TableId(jobId, location.offset()));
+  }
+
+  /** Records an intact table. {@code startCount} is {@link #getReportCount} before its read. */
+  synchronized void recordVerification(String jobId, TableLocation location, long startCount) {
+    verifiedTableCountsByJobId.merge(jobId, 1L, Long::sum);
+    Report report = reportsByName.get(location.objectName());
+    if (report != null && report.number() <= startCount)
+      report.verifiedTables().add(new TableId(jobId, location.offset()));
+  }
+
+  public synchronized long getVerifiedTableCount(String jobId) {
+    return verifiedTableCountsByJobId.getOrDefault(jobId, 0L);
   }
 }

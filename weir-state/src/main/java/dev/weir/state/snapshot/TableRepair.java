@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,26 +18,34 @@ import org.slf4j.LoggerFactory;
  *
  * @param namePrefix starts the name of each table that is uploaded again
  */
-record TableRepair(TableReader reader, SnapshotObjects objects, String namePrefix) {
+record TableRepair(
+    String jobId,
+    SuspectObjects suspects,
+    TableReader reader,
+    SnapshotObjects objects,
+    String namePrefix) {
   private static final Logger LOG = LoggerFactory.getLogger(TableRepair.class);
 
   /**
    * Verifies the tables in suspect objects, uploads the local copy of each one that is missing or
    * damaged, and returns the replacement of each affected run. It may be repeated after a failure.
    *
+   * @param checkedReportCount the reports that {@code runs} have already been checked against
    * @throws ObjectNotFoundException if a missing table has no intact local copy
    * @throws CorruptObjectException if a damaged table has no intact local copy
    */
-  Map<Run, Run> repairRuns(List<Run> runs, Predicate<String> isSuspect) throws IOException {
+  Map<Run, Run> repairRuns(List<Run> runs, long checkedReportCount) throws IOException {
     Map<Run, Run> replacements = new HashMap<>();
     int tableIndex = 0;
     for (Run run : runs) {
       Map<TableLocation, TableLocation> newLocations = new HashMap<>();
       for (Table table : run.getTables()) {
         tableIndex++;
-        if (!isSuspect.test(table.getObjectName())) continue;
+        if (!suspects.needsVerification(jobId, table.getLocation(), checkedReportCount)) continue;
+        long reportCount = suspects.getReportCount();
         try {
           reader.verifyRemoteTable(table);
+          suspects.recordVerification(jobId, table.getLocation(), reportCount);
         } catch (ObjectNotFoundException | CorruptObjectException loss) {
           byte[] copy = reader.readLocalTable(table);
           if (copy == null) throw loss;

@@ -25,6 +25,7 @@ public final class MemoryObjectStore implements ObjectStore {
   private final Map<String, Integer> requestCounts = new TreeMap<>();
   private long rangeReadCount;
   private boolean refusesDeletions;
+  private boolean returnsEmptyListings;
 
   /** Adds one who is told the name of each object that a deletion removes. */
   public void addDeletionObserver(Consumer<String> observer) {
@@ -38,6 +39,11 @@ public final class MemoryObjectStore implements ObjectStore {
 
   boolean refusesDeletions() {
     return refusesDeletions;
+  }
+
+  /** While this is set, each listing is empty. The objects stay readable. */
+  public void setReturnsEmptyListings(boolean returnsEmptyListings) {
+    this.returnsEmptyListings = returnsEmptyListings;
   }
 
   MemoryObjectStore createCopy() {
@@ -106,6 +112,7 @@ public final class MemoryObjectStore implements ObjectStore {
 
   @Override
   public List<ObjectInfo> listObjects(String prefix) {
+    if (returnsEmptyListings) return List.of();
     return objects.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream()
         .map(entry -> new ObjectInfo(entry.getKey(), entry.getValue().length))
         .toList();

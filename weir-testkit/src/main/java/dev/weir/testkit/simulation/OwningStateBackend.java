@@ -64,6 +64,11 @@ final class OwningStateBackend implements StateBackend {
   }
 
   @Override
+  public long getVerifiedTableCount(String jobId) {
+    return backend.getVerifiedTableCount(jobId);
+  }
+
+  @Override
   public void deleteLocalFiles(String jobId) {
     backend.deleteLocalFiles(jobId);
   }

@@ -97,6 +97,27 @@ final class SavedStateTest {
   }
 
   @Test
+  void countsVerificationOfSuspectTablesAsCheckpointProgress() {
+    runScript(
+        DISK_BYTES,
+        _ -> {
+          run.addNumbers(KEY_COUNT, KEY_COUNT + 10, Duration.ofMillis(1));
+          run.waitForRows(run.getSink(), KEY_COUNT + 10);
+          long epoch = run.readRecord().epoch();
+          run.cluster.getService("objects").setReadDelay("worker0", Duration.ofMinutes(6));
+          run.cluster.getStoredObjects().setReturnsEmptyListings(true);
+          run.sleepFor(Duration.ofMinutes(1));
+          run.cluster.getStoredObjects().setReturnsEmptyListings(false);
+          long published = run.readRecord().checkpoints().getPublishedNumber();
+
+          run.sleepFor(Duration.ofSeconds(630));
+          assertThat(run.readRecord().checkpoints().getPublishedNumber()).isEqualTo(published);
+          assertThat(run.readRecord().epoch()).isEqualTo(epoch);
+          run.waitForStatus(status -> status.publishedCheckpoint() > published);
+        });
+  }
+
+  @Test
   void refusesSavepointAndHaltsIfLostTableHasNoLocalCopy() {
     runScript(
         0,
