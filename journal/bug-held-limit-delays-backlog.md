@@ -8,6 +8,6 @@
 
 **Fix.** It begins only if a write gives up after a timeout.
 
-**Cost.** None.
+**Cost.** None. A [longer pause](bug-held-limit-after-long-pause.md) needed a further fix.
 
 **Test.** `BatchSizeLimitTest.recoversAlthoughEachRowExceedsLimit`, which the earlier change had loosened, is restored.

@@ -24,20 +24,38 @@ public final class BatchSizeLimit {
   private int heldTransactionCount;
 
   private boolean hasTimeout;
+  private boolean hasResponseAfterTimeout;
+  private boolean hasFailedAfterTimeout;
+
+  /** Whether the previous transaction failed after a timeout. */
+  private boolean isRepetition;
 
   /** Each transaction has its own producer epoch. */
   synchronized void recordTransaction(ProducerIdentity transactionProducer) {
     if (transactionProducer.equals(producer)) return;
     producer = transactionProducer;
+    isRepetition = hasFailedAfterTimeout;
     hasTimeout = false;
+    hasResponseAfterTimeout = false;
+    hasFailedAfterTimeout = false;
     if (heldTransactionCount > 0) heldTransactionCount--;
   }
 
-  /** After a timeout, keeps the minimum until the repetition of this transaction has ended. */
+  /** Records that a broker has answered a write or a metadata request. */
+  synchronized void recordResponse() {
+    hasResponseAfterTimeout = hasTimeout;
+  }
+
+  /**
+   * After a timeout, keeps the minimum until the repetition of this transaction has ended. If no
+   * response followed the timeout, the cause may be an outage, so the first repetition may raise
+   * the limit.
+   */
   synchronized void recordFailedTransaction() {
     if (!hasTimeout) return;
     limitBytes = MIN_BYTES;
-    heldTransactionCount = 2;
+    hasFailedAfterTimeout = true;
+    if (hasResponseAfterTimeout || isRepetition) heldTransactionCount = 2;
   }
 
   /** Returns whether a transaction, which need not be recorded yet, must keep the minimum. */
@@ -54,6 +72,7 @@ public final class BatchSizeLimit {
    * it. A timeout does not show how slow the link is, so the limit then starts at its minimum.
    */
   synchronized void recordRequest(int largestBatchBytes, Duration duration, boolean hasResponse) {
+    if (hasResponse) recordResponse();
     if (duration.compareTo(SLOW_REQUEST_TIME) > 0 && !hasResponse) hasTimeout = true;
     if (duration.compareTo(SLOW_REQUEST_TIME) > 0 && largestBatchBytes > MIN_BYTES) {
       limitBytes =

@@ -51,6 +51,7 @@ final class ProducePipeline {
   private final Map<TopicPartition, PartitionQueue> queues = new LinkedHashMap<>();
   private final BatchSizeLimit sizeLimit;
   private final ArrayDeque<SentRequest> requests = new ArrayDeque<>();
+  private boolean isRetry;
 
   private record SentRequest(
       PendingResponse<ProduceResponse> pending, int largestBatchBytes, long startNanos) {}
@@ -141,6 +142,9 @@ final class ProducePipeline {
   private ProduceResponse awaitOldestRequest() throws IOException {
     try {
       sendBatches();
+      // A retry has had a response: the leaders' metadata, or an error code.
+      if (isRetry) sizeLimit.recordResponse();
+      isRetry = false;
       ProduceResponse response = awaitResponse(requests.remove());
       PartitionProduceResponse refusal = null;
       for (var topic : response.data().responses()) {
@@ -157,6 +161,7 @@ final class ProducePipeline {
       return response;
     } catch (IOException | KafkaException exception) {
       // The next attempt sends all unacknowledged batches again.
+      isRetry = true;
       requests.clear();
       queues.values().forEach(queue -> queue.sentCount = 0);
       throw exception;

@@ -49,6 +49,35 @@ final class BatchSizeLimitTest {
     assertThat(limit.getLimitBytes()).isEqualTo(32 << 10);
   }
 
+  @Test
+  void risesInRepetitionAfterEachBrokerOutage() {
+    for (int epoch = 0; epoch < 4; epoch += 2) {
+      failWithoutResponse(epoch);
+      assertThat(limit.isHeldAtMinimum(createProducer(epoch + 1))).isFalse();
+      limit.recordTransaction(createProducer(epoch + 1));
+      limit.recordRequest(16 << 10, Duration.ZERO, true);
+      assertThat(limit.getLimitBytes()).isEqualTo(32 << 10);
+    }
+  }
+
+  /** A congested link may deliver no response either. */
+  @Test
+  void staysAtMinimumAfterTwoFailuresWithoutResponse() {
+    failWithoutResponse(0);
+    failWithoutResponse(1);
+
+    assertThat(limit.isHeldAtMinimum(createProducer(2))).isTrue();
+  }
+
+  private void failWithoutResponse(int epoch) {
+    limit.recordTransaction(createProducer(epoch));
+    limit.recordRequest(MAX_BATCH_BYTES, Duration.ZERO, true);
+    for (int connectionIndex = 0; connectionIndex < 2; connectionIndex++) {
+      limit.recordRequest(MAX_BATCH_BYTES, RetryingClient.REQUEST_TIMEOUT, false);
+      limit.recordFailedTransaction();
+    }
+  }
+
   private static ProducerIdentity createProducer(int epoch) {
     return new ProducerIdentity(7, (short) epoch);
   }
