@@ -12,6 +12,7 @@ import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.NativeCodecs;
 import dev.weir.connectors.kafka.sink.chunk.EncoderWarmUp;
 import dev.weir.connectors.kafka.sink.chunk.StagedRowWriter;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
@@ -127,7 +128,7 @@ public final class KafkaSink implements Sink {
     return true;
   }
 
-  /** Asks each partition's leader and the transaction coordinator. */
+  /** Asks each partition's leader and the transaction coordinator, and loads the codecs. */
   @Override
   public void checkReachable(List<OutputSchema<?>> streams) throws IOException {
     try (RetryingClient client = createClient()) {
@@ -143,6 +144,8 @@ public final class KafkaSink implements Sink {
                   new MetadataRequest.Builder(List.of(), false),
                   MetadataResponse.class));
     }
+    NativeCodecs.PROCESS.loadCodec(settings.compression().type().id);
+    NativeCodecs.PROCESS.loadAwaitedCodecs();
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.LoginFailures;
 import dev.weir.connectors.kafka.MonotonicTime;
+import dev.weir.connectors.kafka.NativeCodecs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.source;
 
+import dev.weir.connectors.kafka.NativeCodecs;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;

@@ -1,7 +1,7 @@
 package dev.weir.connectors.kafka.source;
 
 import dev.weir.api.internal.HeapBudget;
-import java.io.File;
+import dev.weir.connectors.kafka.NativeCodecs;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -25,7 +25,7 @@ final class InputMemory {
   final NativeCodecs codecs;
 
   InputMemory(int maxBatchBytes) {
-    this(maxBatchBytes, new NativeCodecs(File::getUsableSpace));
+    this(maxBatchBytes, NativeCodecs.PROCESS);
   }
 
   InputMemory(int maxBatchBytes, NativeCodecs codecs) {

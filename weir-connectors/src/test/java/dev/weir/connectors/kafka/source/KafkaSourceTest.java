@@ -12,6 +12,7 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.Source;
 import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.NativeCodecs;
 import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;

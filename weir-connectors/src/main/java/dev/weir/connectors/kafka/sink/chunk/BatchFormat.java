@@ -1,6 +1,8 @@
 package dev.weir.connectors.kafka.sink.chunk;
 
+import dev.weir.connectors.kafka.NativeCodecs;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -79,7 +81,10 @@ public final class BatchFormat {
     return chunk[0] == CHUNK_VERSION;
   }
 
-  static Iterable<Record> readChunkRecords(byte[] chunk) {
-    return viewRecords(ByteBuffer.wrap(chunk).position(CHUNK_HEADER_BYTES).slice()).records();
+  static Iterable<Record> readChunkRecords(byte[] chunk) throws IOException {
+    MemoryRecords records =
+        viewRecords(ByteBuffer.wrap(chunk).position(CHUNK_HEADER_BYTES).slice());
+    NativeCodecs.PROCESS.loadCodecs(records.batches());
+    return records.records();
   }
 }

@@ -1,6 +1,7 @@
 package dev.weir.connectors.kafka.sink.chunk;
 
 import dev.weir.api.sink.ChunkIterator;
+import dev.weir.connectors.kafka.NativeCodecs;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -48,6 +49,7 @@ public final class BatchIterator {
   /** Returns the next batch, which is not sealed yet, or null after the last one. */
   public @Nullable ByteBuffer readBatch() throws IOException {
     if (readyBatches.isEmpty() && hasInput()) {
+      NativeCodecs.PROCESS.loadCodec(compression.type().id);
       try (BatchBuilder builder = createBuilder()) {
         // A lowered limit rises only after batches near it, so it needs their exact size.
         boolean isLimited = maxBatchBytes.getAsInt() < MAX_BATCH_BYTES;
@@ -69,7 +71,7 @@ public final class BatchIterator {
     return !isInputFinished;
   }
 
-  private void appendInput(BatchBuilder builder) {
+  private void appendInput(BatchBuilder builder) throws IOException {
     byte[] chunk = nextChunk;
     nextChunk = null;
     if (chunk != null && BatchFormat.isBatchChunk(chunk)) {

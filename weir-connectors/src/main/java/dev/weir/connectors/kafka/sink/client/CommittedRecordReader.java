@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.sink.client;
 
+import dev.weir.connectors.kafka.NativeCodecs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -317,30 +318,36 @@ public final class CommittedRecordReader {
   private Map<TopicPartition, FetchResponseData.PartitionData> fetchBatches(
       Map<TopicPartition, Long> offsets, IsolationLevel isolation) throws IOException {
     Map.Entry<TopicPartition, Long> first = offsets.entrySet().iterator().next();
-    return client.executeWithRetries(
-        "read %s at offset %d".formatted(first.getKey(), first.getValue()),
-        () -> {
-          Map<TopicPartition, FetchResponseData.PartitionData> results = new HashMap<>();
-          for (FetchResponse response :
-              client.executeOnLeaders(
-                  offsets.keySet(),
-                  group ->
-                      FetchRequest.Builder.forConsumer(
-                              MAX_FETCH_VERSION,
-                              MAX_FETCH_WAIT_MILLIS,
-                              1,
-                              createPositions(group, offsets, MAX_FETCH_BYTES))
-                          .isolationLevel(isolation),
-                  FetchResponse.class)) {
-            KafkaErrors.checkResponse(response);
-            results.putAll(response.responseData(Map.of(), MAX_FETCH_VERSION));
-          }
-          results
-              .values()
-              .removeIf(fetched -> !FetchResponse.recordsOrFail(fetched).batchIterator().hasNext());
-          if (results.isEmpty()) throw new IOException("a transaction is open there");
-          return results;
-        });
+    Map<TopicPartition, FetchResponseData.PartitionData> fetchedByPartition =
+        client.executeWithRetries(
+            "read %s at offset %d".formatted(first.getKey(), first.getValue()),
+            () -> {
+              Map<TopicPartition, FetchResponseData.PartitionData> results = new HashMap<>();
+              for (FetchResponse response :
+                  client.executeOnLeaders(
+                      offsets.keySet(),
+                      group ->
+                          FetchRequest.Builder.forConsumer(
+                                  MAX_FETCH_VERSION,
+                                  MAX_FETCH_WAIT_MILLIS,
+                                  1,
+                                  createPositions(group, offsets, MAX_FETCH_BYTES))
+                              .isolationLevel(isolation),
+                      FetchResponse.class)) {
+                KafkaErrors.checkResponse(response);
+                results.putAll(response.responseData(Map.of(), MAX_FETCH_VERSION));
+              }
+              results
+                  .values()
+                  .removeIf(
+                      fetched -> !FetchResponse.recordsOrFail(fetched).batchIterator().hasNext());
+              if (results.isEmpty()) throw new IOException("a transaction is open there");
+              return results;
+            });
+    for (FetchResponseData.PartitionData fetched : fetchedByPartition.values()) {
+      NativeCodecs.PROCESS.loadCodecs(FetchResponse.recordsOrFail(fetched).batches());
+    }
+    return fetchedByPartition;
   }
 
   private Map<TopicPartition, FetchRequest.PartitionData> createPositions(

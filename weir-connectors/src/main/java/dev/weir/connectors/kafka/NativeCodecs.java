@@ -1,4 +1,4 @@
-package dev.weir.connectors.kafka.source;
+package dev.weir.connectors.kafka;
 
 import java.io.File;
 import java.io.IOException;
@@ -9,6 +9,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /**
@@ -16,19 +17,21 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
  * a static initializer, which the JVM never runs again after a failure. So a library is not touched
  * until that directory has space. Thread-safe.
  */
-final class NativeCodecs {
+public final class NativeCodecs {
+  public static final NativeCodecs PROCESS = new NativeCodecs(File::getUsableSpace);
+
   private static final long MIN_FREE_BYTES = 4 << 20;
 
   private final ToLongFunction<File> freeBytes;
   private final Set<CompressionType> loadedTypes = ConcurrentHashMap.newKeySet();
   private final Set<CompressionType> awaitedTypes = ConcurrentHashMap.newKeySet();
 
-  NativeCodecs(ToLongFunction<File> freeBytes) {
+  public NativeCodecs(ToLongFunction<File> freeBytes) {
     this.freeBytes = freeBytes;
   }
 
   /** Loads the library that batches with {@code compressionId} need, if there is one. */
-  void loadCodec(int compressionId) throws IOException {
+  public void loadCodec(int compressionId) throws IOException {
     if (compressionId == CompressionType.ZSTD.id) {
       loadLibrary(CompressionType.ZSTD, "ZstdTempFolder");
     } else if (compressionId == CompressionType.SNAPPY.id) {
@@ -36,8 +39,13 @@ final class NativeCodecs {
     }
   }
 
-  /** Throws if a library that a reader of this process has needed still cannot be loaded. */
-  void loadAwaitedCodecs() throws IOException {
+  /** Loads the libraries that reading the records of {@code batches} needs. */
+  public void loadCodecs(Iterable<? extends RecordBatch> batches) throws IOException {
+    for (RecordBatch batch : batches) loadCodec(batch.compressionType().id);
+  }
+
+  /** Throws if a library that this process has needed still cannot be loaded. */
+  public void loadAwaitedCodecs() throws IOException {
     for (CompressionType type : awaitedTypes) loadCodec(type.id);
   }
 
