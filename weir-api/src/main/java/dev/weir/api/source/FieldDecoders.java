@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,22 @@ final class FieldDecoders {
 
   static boolean isPresent(FieldValues values, int index) {
     return values.isPresent(index);
+  }
+
+  /**
+   * Returns whether the writer's name selects the record {@code typeName}. One writer schema may
+   * serve several records by omitting required fields, unless its union has one of {@code
+   * otherNames}.
+   */
+  static boolean isSelectedByName(
+      FieldValues values, String typeName, List<String> otherNames, int[] requiredIndexes) {
+    return values.hasTypeName(typeName)
+        && (Arrays.stream(requiredIndexes).allMatch(values::isPresent)
+            || otherNames.stream().anyMatch(values::hasOtherBranch));
+  }
+
+  static boolean hasOtherBranch(FieldValues values, String typeName) {
+    return values.hasOtherBranch(typeName);
   }
 
   static boolean hasValue(FieldValues values, int index) {

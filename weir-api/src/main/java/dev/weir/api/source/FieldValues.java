@@ -34,6 +34,16 @@ public interface FieldValues {
     return false;
   }
 
+  /** Returns whether the writer's Avro record has the unqualified name {@code typeName}. */
+  default boolean hasTypeName(String typeName) {
+    return false;
+  }
+
+  /** Returns whether only another branch of the record's Avro union has {@code typeName}. */
+  default boolean hasOtherBranch(String typeName) {
+    return false;
+  }
+
   /** Returns an integer, which may be quoted or have a zero fraction, as {@code 24690.0} does. */
   long getLong(int index) throws InvalidRecordException;
 

@@ -104,11 +104,37 @@ final class RecordDerivation {
         decoder = guardWithTest(isPresent, otherDecoder, decoder);
       }
     }
+    for (Class<?> record : records) decoder = addSelectionByName(record, decoder);
     return ClassCopies.createInstance(
         ClassCopies.defineCopy(MethodHandles.lookup(), DerivedInputFormat.class, decoder),
         fieldNames,
         listIntegerIndexes(),
         records);
+  }
+
+  private MethodHandle addSelectionByName(Class<?> record, MethodHandle otherDecoder) {
+    String name = record.getSimpleName();
+    List<String> otherNames =
+        records.stream().filter(other -> !other.equals(record)).map(Class::getSimpleName).toList();
+    if (otherNames.isEmpty() || otherNames.contains(name)) return otherDecoder;
+    int[] requiredIndexes =
+        RecordReflection.listComponents(record).stream()
+            .filter(component -> !RecordReflection.isNullable(component))
+            .map(RecordReflection::formatFieldName)
+            .mapToInt(fieldNames::indexOf)
+            .toArray();
+    return guardWithTest(
+        insertArguments(findDecoder("isSelectedByName"), 1, name, otherNames, requiredIndexes),
+        deriveRecord(record, fieldNames, List.of()),
+        otherDecoder);
+  }
+
+  private static MethodHandle rejectOtherBranches(String typeName, MethodHandle decoder) {
+    return guardWithTest(
+        insertArguments(findDecoder("hasOtherBranch"), 1, typeName),
+        findDecoder("rejectFields")
+            .bindTo("the value is another branch of its Avro union than " + typeName),
+        decoder);
   }
 
   private void checkDistinctFields() {
@@ -218,7 +244,8 @@ final class RecordDerivation {
       if (rawType.isRecord() && !records.contains(rawType)) {
         List<String> names = listFieldNames(rawType);
         return findDecoder("decodeRecord")
-            .bindTo(deriveRecord(rawType, names, records))
+            .bindTo(
+                rejectOtherBranches(rawType.getSimpleName(), deriveRecord(rawType, names, records)))
             .bindTo(names);
       }
       String decoderName = DECODER_NAMES.get(methodType(rawType).unwrap().returnType());

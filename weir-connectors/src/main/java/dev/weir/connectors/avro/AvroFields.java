@@ -35,10 +35,17 @@ final class AvroFields implements FieldValues {
 
   private final byte[][] contents;
 
+  /** The declared type of each field that holds a record, which may be a union. */
+  private final @Nullable Schema[] declaredSchemas;
+
+  private @Nullable String recordName;
+  private @Nullable Schema declaredSchema;
+
   AvroFields(List<String> names, AvroReader reader) {
     this.reader = reader;
     this.names = names;
     schemas = new Schema[names.size()];
+    declaredSchemas = new Schema[names.size()];
     numbers = new long[names.size()];
     contents = new byte[names.size()][];
   }
@@ -50,6 +57,18 @@ final class AvroFields implements FieldValues {
   void clearFields() {
     Arrays.fill(schemas, null);
     Arrays.fill(contents, NO_BYTES);
+    recordName = null;
+    declaredSchema = null;
+  }
+
+  /** {@code declared} is {@code record}, or the union of which it is a branch. */
+  void setRecordSchema(Schema record, @Nullable Schema declared) {
+    recordName = record.getName();
+    declaredSchema = declared;
+  }
+
+  void setDeclaredSchema(int index, Schema declared) {
+    declaredSchemas[index] = declared;
   }
 
   void setNumber(int index, Schema schema, long number) {
@@ -67,6 +86,20 @@ final class AvroFields implements FieldValues {
   public boolean isPresent(int index) {
     Schema schema = schemas[index];
     return schema != null && schema.getType() != Schema.Type.NULL;
+  }
+
+  @Override
+  public boolean hasTypeName(String typeName) {
+    return typeName.equals(recordName);
+  }
+
+  @Override
+  public boolean hasOtherBranch(String typeName) {
+    if (declaredSchema == null || !declaredSchema.isUnion() || hasTypeName(typeName)) return false;
+    for (Schema branch : declaredSchema.getTypes()) {
+      if (branch.getType() == Schema.Type.RECORD && branch.getName().equals(typeName)) return true;
+    }
+    return false;
   }
 
   @Override
@@ -131,7 +164,10 @@ final class AvroFields implements FieldValues {
   @Override
   public FieldValues getRecord(int index, List<String> fieldNames) throws InvalidRecordException {
     return reader.readRecord(
-        getSchema(index, Schema.Type.RECORD, "a record"), contents[index], fieldNames);
+        getSchema(index, Schema.Type.RECORD, "a record"),
+        declaredSchemas[index],
+        contents[index],
+        fieldNames);
   }
 
   @Override

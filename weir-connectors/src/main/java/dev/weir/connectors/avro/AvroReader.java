@@ -16,6 +16,7 @@ import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the data of one writer schema into {@link AvroFields}, one level at a time. A record, array
@@ -74,15 +75,16 @@ final class AvroReader {
             check.checkBranch(schema);
             checkedBranches.add(schema);
           }
-          if (schema.getType() == Schema.Type.RECORD) readFields(schema, fields);
+          if (schema.getType() == Schema.Type.RECORD) readFields(schema, writerSchema, fields);
           else readField(schema, fields, fields.getNames().size() == 1 ? 0 : NOT_READ);
         });
   }
 
-  AvroFields readRecord(Schema schema, byte[] content, List<String> names)
+  AvroFields readRecord(
+      Schema schema, @Nullable Schema declared, byte[] content, List<String> names)
       throws InvalidRecordException {
     AvroFields fields = new AvroFields(names, this);
-    readContent(content, () -> readFields(schema, fields));
+    readContent(content, () -> readFields(schema, declared, fields));
     return fields;
   }
 
@@ -134,8 +136,9 @@ final class AvroReader {
     }
   }
 
-  private void readFields(Schema record, AvroFields fields)
+  private void readFields(Schema record, @Nullable Schema declared, AvroFields fields)
       throws IOException, InvalidRecordException {
+    fields.setRecordSchema(record, declared);
     List<String> names = fields.getNames();
     int[] fieldIndexes =
         indexes
@@ -197,6 +200,7 @@ final class AvroReader {
       case RECORD, ARRAY, MAP, UNION -> {
         int start = getPosition();
         skipValue(schema, 1);
+        fields.setDeclaredSchema(index, declared);
         fields.setBytes(index, schema, Arrays.copyOfRange(data, start, getPosition()));
       }
     }

@@ -264,6 +264,69 @@ final class AvroRecordDecoderTest {
         .hasSize(32768);
   }
 
+  sealed interface Payment permits Charge, Refund, Transfer {}
+
+  record Charge(long cents) implements Payment {}
+
+  record Refund(long cents, @Nullable String reason) implements Payment {}
+
+  record Transfer(long cents, String account) implements Payment {}
+
+  record Order(Charge charge) {}
+
+  record Invoice(List<Charge> charges) {}
+
+  @Test
+  void selectsPermittedRecordByWriterName() throws Exception {
+    String charge = formatPaymentSchema("Charge", "reason");
+    String refund = formatPaymentSchema("Refund", "reason");
+    String union =
+        "[%s,%s,%s]".formatted(charge, refund, formatPaymentSchema("Transfer", "account"));
+    assertThat(decodePayment(refund, "0200")).isEqualTo(new Refund(1, null));
+    assertThat(decodePayment(union, "020200")).isEqualTo(new Refund(1, null));
+    assertThat(decodePayment(charge, "02020261")).isEqualTo(new Charge(1));
+    assertThatThrownBy(() -> decodePayment(union, "040200"))
+        .isInstanceOf(InvalidRecordException.class)
+        .hasMessageContaining("account is null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Payment", "Transfer"})
+  void selectsPermittedRecordByFieldsOfSharedSchema(String name) throws Exception {
+    String schema = formatPaymentSchema(name, "account");
+    assertThat(decodePayment(schema, "0200")).isEqualTo(new Charge(1));
+    assertThat(decodePayment(schema, "02020261")).isEqualTo(new Transfer(1, "a"));
+  }
+
+  @Test
+  void rejectsOtherBranchOfNestedUnion() throws Exception {
+    String refund = formatPaymentSchema("Refund", "reason");
+    String union = "[%s,%s]".formatted(formatPaymentSchema("Charge", "reason"), refund);
+    String order = "{'type':'record','name':'Order','fields':[{'name':'charge','type':%s}]}";
+    Order expected = new Order(new Charge(1));
+    assertThat(decodeHex(Order.class, order.formatted(union), "000200")).isEqualTo(expected);
+    assertThat(decodeHex(Order.class, order.formatted("['null'," + refund + "]"), "020200"))
+        .as("no branch has the name of the component's class")
+        .isEqualTo(expected);
+    assertThatThrownBy(() -> decodeHex(Order.class, order.formatted(union), "020200"))
+        .isInstanceOf(InvalidRecordException.class)
+        .hasMessageContaining("another branch");
+    assertThatThrownBy(
+            () -> decodeHex(Invoice.class, "{'type':'array','items':" + union + "}", "0202020000"))
+        .hasMessageContaining("another branch");
+  }
+
+  private static String formatPaymentSchema(String name, String optionalFieldName) {
+    return """
+        {'type': 'record', 'name': 'acme.%s', 'fields': [
+          {'name': 'cents', 'type': 'long'}, {'name': '%s', 'type': ['null', 'string']}]}"""
+        .formatted(name, optionalFieldName);
+  }
+
+  private static Payment decodePayment(String schema, String hex) throws InvalidRecordException {
+    return decodeHex(InputFormat.forSealedInterface(Payment.class), schema, hex);
+  }
+
   record Price(double price) {}
 
   @Test
@@ -280,8 +343,13 @@ final class AvroRecordDecoderTest {
 
   private static <T extends Record> T decodeHex(Class<T> type, String schema, String hex)
       throws InvalidRecordException {
+    return decodeHex(InputFormat.forRecord(type), schema, hex);
+  }
+
+  private static <T> T decodeHex(InputFormat<T> format, String schema, String hex)
+      throws InvalidRecordException {
     byte[] bytes = HexFormat.of().parseHex(hex);
-    return new AvroRecordDecoder<>(InputFormat.forRecord(type), parseSchema(schema))
+    return new AvroRecordDecoder<>(format, parseSchema(schema))
         .decodeRecord(bytes, 0, bytes.length);
   }
 
