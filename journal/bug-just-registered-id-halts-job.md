@@ -6,8 +6,8 @@
 
 **Cause.** An absence holds for 5 s after the last look-up.
 
-**Fix.** An absent id is [looked up again](bug-absent-ids-expire-in-turn.md) while branches are checked. The reproduction then passed in three of three runs. By reading, a value that arrives before the next look-up has ended can still halt the job; a resume continues it.
+**Fix.** An absent id is [looked up again](bug-absent-ids-expire-in-turn.md) while branches are checked. That alone failed for a value that arrived before the next look-up had ended, so a halt now [awaits a later look-up](bug-refreshed-absence-halts-job.md).
 
 **Cost.** Up to two look-ups a second for each absent id.
 
-**Test.** `FramingTest.keepsLookingUpAbsentIdWhileBranchIsUndecided`.
+**Test.** `FramingTest.keepsLookingUpAbsentIdWhileBranchIsUndecided` and `looksUpAbsentIdAgainBeforeHalt`.

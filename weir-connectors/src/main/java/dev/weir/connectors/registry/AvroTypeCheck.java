@@ -38,12 +38,17 @@ record AvroTypeCheck(
       throw new UnknownSchemaException(schemaId, optionName);
     }
     if (isVersionOfAny(branch, knownIds)) return;
+    long firstCheckNanos = registry.recordBranchCheck(schemaId, branch.getFullName());
     invalidIds.forEach(registry::refreshAbsence);
     Set<Integer> resolvableIds =
         invalidIds.stream().filter(id -> !registry.isNotFound(id)).collect(Collectors.toSet());
     boolean isInvalid = isVersionOfAny(branch, resolvableIds);
+    List<Integer> absentIds =
+        invalidIds.stream().filter(id -> !resolvableIds.contains(id)).sorted().toList();
+    // An absent id may have been registered just before this branch's first value was written.
+    if (!isInvalid) absentIds.forEach(id -> registry.confirmAbsence(id, firstCheckNanos));
     // An invalid id may be a bad version of the job's type, or another type with its name.
-    if (hasTypeName(branch) && (isInvalid || !resolvableIds.equals(invalidIds)))
+    if (hasTypeName(branch) && (isInvalid || !absentIds.isEmpty()))
       throw UnknownSchemaException.createForAmbiguousBranch(
           schemaId, branch.getFullName(), optionName);
     if (isInvalid)
@@ -51,11 +56,7 @@ record AvroTypeCheck(
           "the branch %s of schema id %d is a type of invalid-schema-ids"
               .formatted(branch.getFullName(), schemaId));
     if (!hasTypeName(branch))
-      throw new UnknownSchemaException(
-          schemaId,
-          branch.getFullName(),
-          optionName,
-          invalidIds.stream().filter(registry::isNotFound).sorted().toList());
+      throw new UnknownSchemaException(schemaId, branch.getFullName(), optionName, absentIds);
   }
 
   private boolean hasTypeName(Schema record) {

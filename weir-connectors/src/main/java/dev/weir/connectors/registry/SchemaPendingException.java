@@ -9,11 +9,17 @@ import java.util.concurrent.CompletableFuture;
 public final class SchemaPendingException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  private final int schemaId;
   private final transient CompletableFuture<?> lookup;
 
-  SchemaPendingException(CompletableFuture<?> lookup) {
+  SchemaPendingException(int schemaId, CompletableFuture<?> lookup) {
     super("The record's schema is being looked up", null, false, false);
+    this.schemaId = schemaId;
     this.lookup = lookup;
+  }
+
+  public int getSchemaId() {
+    return schemaId;
   }
 
   public CompletableFuture<?> getLookup() {

@@ -28,11 +28,14 @@ public final class SchemaRegistry {
   private static final Duration FAILURE_EXPIRY = Duration.ofSeconds(5);
 
   /** {@code firstNotFoundNanos} starts an unbroken series of "not found" that this one ends. */
-  private record Failure(String message, long timeNanos, @Nullable Long firstNotFoundNanos) {
+  private record Failure(
+      String message, long startNanos, long timeNanos, @Nullable Long firstNotFoundNanos) {
     boolean isExpired() {
       return System.nanoTime() - timeNanos >= FAILURE_EXPIRY.toNanos();
     }
   }
+
+  private record Branch(int schemaId, String name) {}
 
   /** Loads the client properties anew for each try, so that credentials can be replaced. */
   @FunctionalInterface
@@ -46,6 +49,7 @@ public final class SchemaRegistry {
   private final Map<Integer, Optional<Schema>> schemasById = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<Void>> lookupsById = new ConcurrentHashMap<>();
   private final Map<Integer, Failure> failuresById = new ConcurrentHashMap<>();
+  private final Map<Branch, Long> firstCheckNanosByBranch = new ConcurrentHashMap<>();
 
   public SchemaRegistry(URI url, PropertyLoader propertyLoader) {
     this(url, propertyLoader, Duration.ofSeconds(15));
@@ -58,12 +62,11 @@ public final class SchemaRegistry {
     this.propertyLoader = propertyLoader;
   }
 
-  /** Returns why the last try to look up a schema that is still awaited has failed. */
-  public Optional<String> findOutage() {
-    return failuresById.entrySet().stream()
-        .filter(entry -> isAwaited(entry.getKey(), entry.getValue()))
-        .map(entry -> entry.getValue().message())
-        .findFirst();
+  /** Returns why the last try to look up {@code id} has failed, if it is still being tried. */
+  public Optional<String> findOutage(int id) {
+    return Optional.ofNullable(failuresById.get(id))
+        .filter(failure -> isAwaited(id, failure))
+        .map(Failure::message);
   }
 
   private boolean isAwaited(int id, Failure failure) {
@@ -85,7 +88,7 @@ public final class SchemaRegistry {
   /** Returns the schema, or starts one try to look it up and throws SchemaPendingException. */
   Schema getAvroSchema(int id) throws InvalidRecordException {
     Optional<Schema> schema = schemasById.get(id);
-    if (schema == null) throw new SchemaPendingException(startLookup(id));
+    if (schema == null) throw new SchemaPendingException(id, startLookup(id));
     return schema.orElseThrow(
         () -> new InvalidRecordException("schema id %d is not an Avro schema".formatted(id)));
   }
@@ -105,6 +108,22 @@ public final class SchemaRegistry {
     }
   }
 
+  /** Returns the {@link System#nanoTime} of the first call with these arguments. */
+  long recordBranchCheck(int schemaId, String branchName) {
+    return firstCheckNanosByBranch.computeIfAbsent(
+        new Branch(schemaId, branchName), _ -> System.nanoTime());
+  }
+
+  /**
+   * Throws SchemaPendingException unless {@code id} is absent by a look-up that started at or after
+   * {@code minStartNanos}.
+   */
+  void confirmAbsence(int id, long minStartNanos) {
+    Failure failure = failuresById.get(id);
+    if (failure == null || failure.startNanos() - minStartNanos < 0 || !isNotFound(id))
+      throw new SchemaPendingException(id, startLookup(id));
+  }
+
   private CompletableFuture<Void> startLookup(int id) {
     return lookupsById.compute(
         id,
@@ -117,6 +136,8 @@ public final class SchemaRegistry {
   }
 
   private void fetchSchema(int id) {
+    if (schemasById.containsKey(id)) return;
+    long startNanos = System.nanoTime();
     Failure previous = failuresById.get(id);
     Long earlierNanos =
         previous == null || previous.isExpired() ? null : previous.firstNotFoundNanos();
@@ -135,7 +156,7 @@ public final class SchemaRegistry {
           "Cannot get schema id %d from the Schema Registry at %s: %s"
               .formatted(
                   id, url, isMessageSafe ? exception.getMessage() : exception.getClass().getName());
-      failuresById.put(id, new Failure(message, nowNanos, firstNanos));
+      failuresById.put(id, new Failure(message, startNanos, nowNanos, firstNanos));
       LockSupport.parkNanos(RETRY_DELAY.toNanos());
     }
   }

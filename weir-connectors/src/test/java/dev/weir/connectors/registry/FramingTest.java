@@ -198,7 +198,7 @@ final class FramingTest {
             InputFormat.forRecord(Row.class), registry, Set.of(), Set.of(), "schema-ids");
     awaitLookup(decoder, "000000000702");
     awaitLookup(decoder, "000000000702");
-    assertThat(registry.findOutage().orElseThrow()).contains("Cannot get schema id 7");
+    assertThat(registry.findOutage(7).orElseThrow()).contains("Cannot get schema id 7");
   }
 
   @Test
@@ -212,7 +212,9 @@ final class FramingTest {
               SchemaPendingException.class, pending -> pending.getLookup().join());
       assertThat(registry.isNotFound(9)).as("one response does not show an id's absence").isFalse();
 
-      assertThat(Polling.waitUntil(registry::findOutage, Optional::isEmpty, Duration.ofSeconds(30)))
+      assertThat(
+              Polling.waitUntil(
+                  () -> registry.findOutage(9), Optional::isEmpty, Duration.ofSeconds(30)))
           .isEmpty();
 
       assertThatThrownBy(() -> registry.getAvroSchema(9))
@@ -270,6 +272,27 @@ final class FramingTest {
     }
   }
 
+  @Test
+  void looksUpAbsentIdAgainBeforeHalt() throws Exception {
+    String template = "{\"type\":\"record\",\"name\":\"%s\",\"fields\":[]}";
+    try (MockRegistry server = new MockRegistry("a:b")) {
+      server.addDocument(
+          "/schemas/ids/3",
+          Map.of("schema", "[%s,%s]".formatted(template.formatted("A"), template.formatted("B"))));
+      SchemaRegistry registry =
+          new SchemaRegistry(
+              server.getUrl(), () -> Map.of("basic.auth.user.info", "a:b"), Duration.ZERO);
+      RecordDecoder<Row> decoder =
+          Framing.createAvroDecoder(
+              InputFormat.forRecord(Row.class), registry, Set.of(), Set.of(9), "schema-ids");
+      awaitLookup(decoder, "000000000300");
+      awaitLookup(decoder, "0000000009");
+      server.addDocument("/schemas/ids/9", Map.of("schema", template.formatted("A")));
+
+      assertThat(decodeOutcome(decoder, "000000000300")).isEqualTo("I");
+    }
+  }
+
   /** Each look-up pauses for longer than the absence time. */
   @Test
   void countsAbsenceFromTheLastOtherFailure() throws Exception {
@@ -309,11 +332,11 @@ final class FramingTest {
               InputFormat.forRecord(Row.class), registry, Set.of(), Set.of(), "schema-ids");
 
       awaitLookup(decoder, "00000000070261");
-      assertThat(registry.findOutage().orElseThrow()).contains("SSLHandshakeException");
+      assertThat(registry.findOutage(7).orElseThrow()).contains("SSLHandshakeException");
       properties.put("schema.registry.ssl.truststore.location", keyFile.toString());
       properties.put("schema.registry.ssl.truststore.password", "hunter3");
       awaitLookup(decoder, "00000000070261");
-      assertThat(registry.findOutage().orElseThrow()).contains("stores").doesNotContain("hunter");
+      assertThat(registry.findOutage(7).orElseThrow()).contains("stores").doesNotContain("hunter");
       properties.put("schema.registry.ssl.truststore.password", "hunter2");
       awaitLookup(decoder, "00000000070261");
       assertThat(decodeHex(decoder, "00000000070261")).isEqualTo(new Row("a"));

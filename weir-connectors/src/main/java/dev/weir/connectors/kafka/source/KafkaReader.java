@@ -7,8 +7,10 @@ import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.SourceReader;
 import dev.weir.connectors.kafka.MonotonicTime;
+import dev.weir.connectors.registry.SchemaPendingException;
 import dev.weir.connectors.registry.UnknownSchemaException;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The task thread's side of a reader. It decodes what a {@link Fetcher} has queued. */
@@ -27,8 +29,11 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   private final Fetcher fetcher;
   private final RecordGroup<T> group;
-  private final Supplier<Optional<String>> registryOutage;
+  private final IntFunction<Optional<String>> registryOutage;
   private final @Nullable PartitionQueue[] queuesByPartition;
+
+  /** The schema id at whose look-up each partition's last read has stopped, or 0. */
+  private final int[] awaitedIdsByPartition;
 
   /**
    * The partitions that the fetcher could refill, but was not woken for. It is woken when one of
@@ -41,7 +46,7 @@ final class KafkaReader<T> implements SourceReader<T> {
   /** The last schema look-up whose end notifies the listener. */
   private @Nullable CompletableFuture<?> observedLookup;
 
-  KafkaReader(Fetcher fetcher, RecordGroup<T> group, Supplier<Optional<String>> registryOutage) {
+  KafkaReader(Fetcher fetcher, RecordGroup<T> group, IntFunction<Optional<String>> registryOutage) {
     this.registryOutage = registryOutage;
     this.fetcher = fetcher;
     this.group = group;
@@ -51,6 +56,7 @@ final class KafkaReader<T> implements SourceReader<T> {
             .max()
             .orElse(-1);
     queuesByPartition = new PartitionQueue[maxPartition + 1];
+    awaitedIdsByPartition = new int[maxPartition + 1];
     for (PartitionQueue queue : fetcher.queues) {
       queuesByPartition[queue.getReadPosition().getPartition()] = queue;
     }
@@ -89,7 +95,7 @@ final class KafkaReader<T> implements SourceReader<T> {
         refillablePartitions.set(partition);
       }
     }
-    ReadStatus status = observeLookup() ? ReadStatus.FETCHING : queue.getStatus();
+    ReadStatus status = observeLookup(partition) ? ReadStatus.FETCHING : queue.getStatus();
     if (queue.isWaitingForMemory() && isMemoryPollScheduled.compareAndSet(false, true)) {
       MEMORY_POLL_EXECUTOR.execute(
           () -> {
@@ -123,8 +129,11 @@ final class KafkaReader<T> implements SourceReader<T> {
         return outage;
       }
     }
-    return registryOutage
-        .get()
+    return Arrays.stream(awaitedIdsByPartition)
+        .filter(schemaId -> schemaId != 0)
+        .mapToObj(registryOutage)
+        .flatMap(Optional::stream)
+        .findFirst()
         .or(() -> fetcher.confirmation.findOutage(MonotonicTime.INSTANCE.milliseconds()));
   }
 
@@ -151,9 +160,11 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   /** Returns whether the last read has stopped at a record whose schema is being looked up. */
   @SuppressWarnings("ReferenceEquality")
-  private boolean observeLookup() {
-    CompletableFuture<?> lookup = group.pollAwaitedLookup();
-    if (lookup == null) return false;
+  private boolean observeLookup(int partition) {
+    SchemaPendingException pending = group.pollAwaitedLookup();
+    awaitedIdsByPartition[partition] = pending == null ? 0 : pending.getSchemaId();
+    if (pending == null) return false;
+    CompletableFuture<?> lookup = pending.getLookup();
     if (lookup.isDone() || lookup != observedLookup) {
       observedLookup = lookup;
       var _ = lookup.whenComplete((_, _) -> fetcher.notifyListener());

@@ -99,8 +99,8 @@ final class RecordDecoding<T> {
         .formatted(detail, schemaId, FRAMED_PROTOBUF, FRAMED_JSON, FRAMED_AVRO);
   }
 
-  Optional<String> findRegistryOutage() {
-    return Optional.ofNullable(registry).flatMap(SchemaRegistry::findOutage);
+  Optional<String> findRegistryOutage(int schemaId) {
+    return registry == null ? Optional.empty() : registry.findOutage(schemaId);
   }
 
   void checkRegistryReachable() throws IOException {

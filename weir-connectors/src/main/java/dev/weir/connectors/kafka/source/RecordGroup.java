@@ -6,7 +6,6 @@ import dev.weir.api.source.RecordConsumer;
 import dev.weir.connectors.registry.SchemaPendingException;
 import dev.weir.connectors.text.RecordDecoder;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +43,7 @@ final class RecordGroup<T> {
   private final @Nullable Object[] records = new Object[MAX_RECORD_COUNT];
   private final String[] failures = new String[MAX_RECORD_COUNT];
 
-  private @Nullable CompletableFuture<?> awaitedLookup;
+  private @Nullable SchemaPendingException awaitedLookup;
 
   /** What the decoder threw for the record at which {@link #decodeRecords} has stopped. */
   private @Nullable RuntimeException decoderFailure;
@@ -88,8 +87,8 @@ final class RecordGroup<T> {
   }
 
   /** Returns, once, the schema look-up for which {@link #emitRecords} has stopped early. */
-  @Nullable CompletableFuture<?> pollAwaitedLookup() {
-    CompletableFuture<?> lookup = awaitedLookup;
+  @Nullable SchemaPendingException pollAwaitedLookup() {
+    SchemaPendingException lookup = awaitedLookup;
     if (lookup != null) awaitedLookup = null;
     return lookup;
   }
@@ -147,7 +146,7 @@ final class RecordGroup<T> {
         records[index] = null;
         failures[index] = describeFailure(exception, bytes, index);
       } catch (SchemaPendingException pending) {
-        awaitedLookup = pending.getLookup();
+        awaitedLookup = pending;
         return index;
       } catch (RuntimeException exception) {
         decoderFailure = exception;

@@ -23,6 +23,7 @@ import dev.weir.api.source.Source;
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
 import dev.weir.connectors.registry.MockRegistry;
 import dev.weir.servers.KafkaCluster;
+import dev.weir.servers.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -497,6 +498,40 @@ final class KafkaInputOptionsTest {
                 record -> assertThat(record).isEqualTo("1=abk"),
                 record -> assertThat(record).startsWith("2!schema id 9"));
         assertThat(driver.reader.findOutage()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void reportsOnlyTheSchemaIdThatBlocksPartition(@TempDir Path directory) throws Exception {
+    topic.createTopic(1);
+    try (var producer = topic.createProducer(Map.of())) {
+      sendRecords(producer, "k", "\0\0\0\0\3\0", "k", "\0\0\0\0\11x");
+    }
+    Path configFile = Files.writeString(directory.resolve("config"), "basic.auth.user.info=a:b");
+    try (MockRegistry registry = new MockRegistry("a:b")) {
+      String otherSchema = TEXT_SCHEMA.replace("Row", "Forecast");
+      registry.addDocument("/schemas/ids/2", Map.of("schema", otherSchema));
+      registry.addDocument(
+          "/schemas/ids/3", Map.of("schema", "[%s,%s]".formatted(otherSchema, TEXT_SCHEMA)));
+      Source<String> source =
+          new KafkaConnectorFactory()
+              .createSource(
+                  topic.getLocation()
+                      + "?format=confluent-avro&invalid-schema-ids=2,4&registry="
+                      + registry.getUrl(),
+                  new TextFormat(),
+                  new JobArguments(Map.of("kafka-config", configFile.toString())));
+      try (ReaderDriver driver = new ReaderDriver(source)) {
+        driver.readRecords(0, 1);
+        waitForOutage(driver, "HTTP status 404");
+        assertThat(
+                Polling.waitUntil(
+                    () -> driver.reader.findOutage().orElse(""),
+                    outage -> !outage.contains("schema id 9"),
+                    Duration.ofSeconds(30)))
+            .as("the outage of id 9 expires without further reads, and id 4 is never reported")
+            .isEmpty();
       }
     }
   }
