@@ -4,6 +4,7 @@ import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.console.Failures;
 import dev.weir.cli.console.Ranges;
+import dev.weir.runtime.concurrent.ReadMonitor;
 import dev.weir.runtime.concurrent.WriteMonitor;
 import dev.weir.runtime.metadata.ZooKeeperMetadataStore;
 import dev.weir.runtime.network.Hosts;
@@ -116,7 +117,7 @@ public final class NodeOptions {
         scheduler,
         transport,
         metadata,
-        new WriteMonitor(objects, scheduler),
+        new ReadMonitor(new WriteMonitor(objects, scheduler), scheduler),
         FaultTrigger.createObserver(faultTrigger));
   }
 

@@ -6,6 +6,10 @@ import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The requests that show whether a process can use the snapshot store. */
 public final class StoreProbe {
@@ -16,22 +20,47 @@ public final class StoreProbe {
   /** Many packets, because a path may drop only those of full size. */
   private static final int WRITE_BYTES = 64 << 10;
 
+  /** Far above the duration of a probe, so that no probe deletes an object that another reads. */
+  private static final Duration OBJECT_RETENTION = Duration.ofMinutes(10);
+
+  private static final Pattern TIMESTAMPED_NAME = Pattern.compile(WRITE_PREFIX + "(\\d{1,18})-.*");
+
   private StoreProbe() {}
 
-  /** Reads and writes, as a job does, and then deletes what any probe has written. Blocks. */
+  /** Writes an object, reads it back as a task does, and deletes it. Blocks. */
   public static boolean probeWrites(Platform platform) throws IOException {
     ObjectStore objects = platform.objects();
     var _ = probeStore(objects);
-    objects.uploadObject(
-        new UploadNames(WRITE_PREFIX + platform.scheduler().createUniqueId()),
-        new byte[WRITE_BYTES]);
+    long epochMillis = platform.scheduler().getEpochMillis();
+    String firstName = WRITE_PREFIX + epochMillis + "-" + platform.scheduler().createUniqueId();
+    String name = objects.uploadObject(new UploadNames(firstName), new byte[WRITE_BYTES]);
+    try {
+      var _ = objects.getRange(name, 0, WRITE_BYTES);
+    } catch (ObjectNotFoundException _) {
+      // A process whose clock is ahead may have deleted the object, which is no fault of the store.
+    } catch (IOException failure) {
+      objects.deleteObjects(List.of(name)); // The response to a listing may be lost too.
+      throw failure;
+    }
     try {
       objects.deleteObjects(
-          objects.listObjects(WRITE_PREFIX).stream().map(ObjectInfo::name).toList());
+          objects.listObjects(WRITE_PREFIX).stream()
+              .map(ObjectInfo::name)
+              .filter(
+                  listed ->
+                      UploadNames.getFirstName(listed).equals(firstName)
+                          || isExpired(listed, epochMillis))
+              .toList());
     } catch (IOException _) {
       // A job continues without garbage collection.
     }
     return true;
+  }
+
+  private static boolean isExpired(String name, long epochMillis) {
+    Matcher matcher = TIMESTAMPED_NAME.matcher(name);
+    return !matcher.matches()
+        || epochMillis - Long.parseLong(matcher.group(1)) > OBJECT_RETENTION.toMillis();
   }
 
   /** Reads an absent object, which is the cheapest request. Blocks, and returns true or throws. */

@@ -67,6 +67,13 @@ public interface ObjectStore extends AutoCloseable {
     return Optional.empty();
   }
 
+  /**
+   * Returns whether a read is slow or has recently failed, which justifies a probe. Never blocks.
+   */
+  default boolean hasOverdueRead() {
+    return false;
+  }
+
   /** Returns a view whose names are relative to {@code prefix}, which ends in '/'. */
   default ObjectStore withPrefix(String prefix) {
     return new PrefixedObjectStore(this, prefix);

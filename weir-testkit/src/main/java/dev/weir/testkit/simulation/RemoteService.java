@@ -28,6 +28,7 @@ public final class RemoteService {
   private final EventLoop loop;
   private final Map<String, Long> outageEndNanosByNode = new HashMap<>();
   private final Set<String> nodesWithoutWrites = new HashSet<>();
+  private final Set<String> nodesWithoutReads = new HashSet<>();
   private Consumer<String> callObserver = _ -> {};
   private final Map<String, Long> readDelayNanosByNode = new HashMap<>();
   private double faultProbability;
@@ -77,6 +78,17 @@ public final class RemoteService {
     throw new IOException("Simulated timeout of an upload");
   }
 
+  /** Makes the node's reads of existing objects time out, until {@link #endOutage}. */
+  public void startReadOutage(String nodeName) {
+    nodesWithoutReads.add(nodeName);
+  }
+
+  void checkReadable() throws IOException {
+    if (!nodesWithoutReads.contains(loop.getCurrentProcess().getNodeName())) return;
+    loop.sleepFor(Duration.ofMinutes(2).toNanos());
+    throw new IOException("Simulated timeout of a response body");
+  }
+
   /** Delays each of the node's reads of a range. Its other requests are unaffected. */
   public void setReadDelay(String nodeName, Duration delay) {
     readDelayNanosByNode.put(nodeName, delay.toNanos());
@@ -101,6 +113,7 @@ public final class RemoteService {
   public void endOutage(String nodeName) {
     outageEndNanosByNode.remove(nodeName);
     nodesWithoutWrites.remove(nodeName);
+    nodesWithoutReads.remove(nodeName);
   }
 
   long getRemainingOutageNanos(SimulatedProcess process) {

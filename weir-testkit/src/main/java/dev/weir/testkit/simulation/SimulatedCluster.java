@@ -1,5 +1,6 @@
 package dev.weir.testkit.simulation;
 
+import dev.weir.runtime.concurrent.ReadMonitor;
 import dev.weir.runtime.concurrent.WriteMonitor;
 import dev.weir.runtime.control.JobLoader;
 import dev.weir.runtime.coordinator.Coordinator;
@@ -280,7 +281,7 @@ public final class SimulatedCluster implements AutoCloseable {
             process,
             network.createTransport(process, address),
             metadata,
-            new WriteMonitor(objects, process),
+            new ReadMonitor(new WriteMonitor(objects, process), process),
             step -> {
               loop.getTrace().logEvent("reaches %s", step);
               observers.forEach(observer -> observer.observeStep(step));

@@ -44,13 +44,16 @@ record SimulatedObjectStore(RemoteService service, MemoryObjectStore content)
   }
 
   private byte[] readBytes(String name, RemoteService.Effect<byte[]> read) throws IOException {
-    return callServer(
-        "get",
-        name,
-        () -> {
-          if (service.drawFault("false 404")) throw new ObjectNotFoundException(name);
-          return read.applyEffect();
-        });
+    byte[] bytes =
+        callServer(
+            "get",
+            name,
+            () -> {
+              if (service.drawFault("false 404")) throw new ObjectNotFoundException(name);
+              return read.applyEffect();
+            });
+    service.checkReadable();
+    return bytes;
   }
 
   @Override

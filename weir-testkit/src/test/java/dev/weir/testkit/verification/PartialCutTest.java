@@ -237,6 +237,62 @@ final class PartialCutTest {
   }
 
   @Test
+  void movesTasksOffWorkerWhoseLargeReadsAloneFail() {
+    runSeeds(
+        1,
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          run.cluster.getService("objects").startReadOutage("worker1");
+          run.cluster.resetConnections("worker0", "worker1");
+          run.loop.sleepFor(Duration.ofSeconds(45).toNanos());
+          run.assertExcluded("worker1");
+          run.waitForOutputAfterEpoch(epoch);
+          assertThat(run.loop.waitUntil(() -> run.countTasks("worker1") > 0, OBSERVATION_TIME))
+              .isFalse();
+
+          run.cluster.getService("objects").endOutage("worker1");
+          run.waitForOutputOfAllWorkers();
+        });
+  }
+
+  @Test
+  void replacesLeaderWhoseLargeReadsAloneFail() {
+    runSeeds(
+        1,
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          String leader = electLeaderWithoutLargeReads(run);
+          COORDINATORS.stream()
+              .filter(name -> !name.equals(leader))
+              .forEach(run.cluster.getService("objects")::endOutage);
+          run.loop.sleepFor(Duration.ofSeconds(30).toNanos());
+          run.waitForOutputAfterEpoch(epoch);
+        });
+  }
+
+  @Test
+  void keepsLeaderWhileLargeReadsFailForAll() {
+    runSeeds(
+        1,
+        run -> {
+          WORKERS.forEach(run.cluster.getService("objects")::startReadOutage);
+          String leader = electLeaderWithoutLargeReads(run);
+          assertThat(run.getJobStatus().message()).contains("leader").doesNotContain("worker");
+          assertThat(
+                  run.loop.waitUntil(() -> !run.getLeaderName().equals(leader), OBSERVATION_TIME))
+              .isFalse();
+        });
+  }
+
+  /** Returns the name of a new leader, which cannot read the saved checkpoint's manifest. */
+  private static String electLeaderWithoutLargeReads(ScriptedRun run) {
+    COORDINATORS.forEach(run.cluster.getService("objects")::startReadOutage);
+    run.cluster.crashNode(run.getLeaderName(), PERMANENT_NANOS);
+    run.loop.sleepFor(Duration.ofSeconds(9).toNanos());
+    return run.getLeaderName();
+  }
+
+  @Test
   void keepsLeaderWhileAllWorkersAreDown() {
     runSeeds(
         1,

@@ -114,6 +114,10 @@ public final class AttemptController {
     return workers;
   }
 
+  public boolean isDeployed() {
+    return savedManifest != null;
+  }
+
   public boolean isRunning() {
     return restoredWorkers.cardinality() == workers.size();
   }

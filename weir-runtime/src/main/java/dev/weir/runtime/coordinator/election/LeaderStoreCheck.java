@@ -59,7 +59,10 @@ public final class LeaderStoreCheck {
     Command probe = new Command.ProbeStore(++roundNumber);
     controls.forEach(worker -> worker.sendCommand(probe));
     // A write costs more, so it is probed only while the leader's own requests do not succeed.
-    boolean probesWrites = !hasPassed || context.platform().objects().findOutage().isPresent();
+    boolean probesWrites =
+        !hasPassed
+            || context.platform().objects().findOutage().isPresent()
+            || context.platform().objects().hasOverdueRead();
     hasPassed = false;
     if (activeProbeCount >= MAX_ACTIVE_PROBE_COUNT) return;
     activeProbeCount++;

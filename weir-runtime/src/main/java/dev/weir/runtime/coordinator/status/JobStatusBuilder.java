@@ -101,6 +101,14 @@ public record JobStatusBuilder(
   /** Returns why the job is not healthy, with the most specific cause first. */
   private Optional<String> findWarning(
       AttemptController current, long lagMillis, List<WatermarkStatus> watermarks) {
+    if (!current.isDeployed()) {
+      return current
+          .findOutage()
+          .or(
+              () ->
+                  Optional.of(
+                      "The leader is reading the saved checkpoint's manifest from the snapshot store."));
+    }
     if (!current.isRunning()) {
       String workerName = current.listRestoringWorkers().getFirst().getName();
       return current
