@@ -2,7 +2,12 @@ package dev.weir.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.cli.cluster.ClusterDirectory;
 import dev.weir.cli.testing.ProcessTest;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.metadata.EmbeddedZooKeeper;
+import dev.weir.runtime.platform.MetadataStore;
+import dev.weir.runtime.security.ClusterCredentials;
 import dev.weir.servers.PostgresServer;
 import java.nio.file.Files;
 import java.sql.Connection;
@@ -27,6 +32,25 @@ class ResumeCheckTest extends ProcessTest {
         1,1,1700000025000,1700000040000,5
         1,1,1600000005000,1600000020000,5
         """);
+  }
+
+  @Test
+  void inspectsStateWithoutRewritingTheJobRecord() throws Exception {
+    assertThat(weir.tryCommand(RUN + "bills").exitCode()).isEqualTo(6);
+    byte[] expectedRecord = readJobRecord();
+
+    weir.runCommand("state inspect meter --directory state");
+    assertThat(readJobRecord()).isEqualTo(expectedRecord);
+  }
+
+  private byte[] readJobRecord() throws Exception {
+    try (EmbeddedZooKeeper server =
+            EmbeddedZooKeeper.startServer(
+                new ClusterDirectory(directory.resolve("state")).getZooKeeperDirectory(),
+                ClusterCredentials.createInMemory());
+        MetadataStore metadata = server.openStore()) {
+      return metadata.readEntry(JobRecord.getKey("meter")).orElseThrow().value();
+    }
   }
 
   @Test

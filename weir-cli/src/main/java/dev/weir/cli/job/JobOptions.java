@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ public final class JobOptions {
       docs/meter-job.md lists the flags of the built-in job meter.""";
 
   private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(10);
-  private static final Pattern DECISION_PATTERN = Pattern.compile("(.+)=(accept|reject)");
+  private static final Pattern DECISION_PATTERN = Pattern.compile("(.+)=(accept|reject|unset)");
 
   @Option(names = "--jar", paramLabel = "FILE", description = "The jar that holds the job.")
   private @Nullable Path jarFile;
@@ -70,7 +71,7 @@ public final class JobOptions {
       names = "--on-clock-jump",
       paramLabel = "RECORDS=accept|reject",
       description =
-          "What to do with records at which the job halts: PARTITION:OFFSET, or FROM..TO for a range of clock values in all partitions. May be repeated.")
+          "What to do with records at which the job halts: PARTITION:OFFSET, or FROM..TO for a range of clock values in all partitions. RECORDS=unset removes a saved decision. May be repeated.")
   private List<String> clockJumpDecisions = new ArrayList<>();
 
   private final List<String> jobArguments = new ArrayList<>();
@@ -116,15 +117,26 @@ public final class JobOptions {
   /** Returns {@code defaults} with the settings that were given. */
   public JobSettings overrideSettings(JobSettings defaults) {
     Map<String, Boolean> decisions = new TreeMap<>(defaults.clockJumpDecisions());
+    Map<String, Set<String>> spellingsByKey = new TreeMap<>();
+    decisions.keySet().forEach(key -> addSpelling(spellingsByKey, key));
     for (String decision : clockJumpDecisions) {
       Matcher matcher = DECISION_PATTERN.matcher(decision);
       if (!matcher.matches()) {
         throw new ConfigurationException(
-            "Invalid --on-clock-jump=%s: expected PARTITION:OFFSET or FROM..TO, followed by =accept or =reject"
+            "Invalid --on-clock-jump=%s: expected PARTITION:OFFSET or FROM..TO, followed by =accept, =reject or =unset"
                 .formatted(decision));
       }
-      ClockJumpDecisions.checkKey(matcher.group(1));
-      decisions.put(matcher.group(1), matcher.group(2).equals("accept"));
+      String key = matcher.group(1);
+      ClockJumpDecisions.checkKey(key);
+      Boolean isAccepted =
+          matcher.group(2).equals("unset") ? null : matcher.group(2).equals("accept");
+      Set<String> spellings = addSpelling(spellingsByKey, key);
+      // A repeated decision keeps its saved spelling, so that it does not count as new.
+      for (String spelling : spellings) {
+        if (!Objects.equals(decisions.get(spelling), isAccepted)) decisions.remove(spelling);
+      }
+      if (isAccepted != null && spellings.stream().noneMatch(decisions::containsKey))
+        decisions.put(key, isAccepted);
     }
     return new JobSettings(
         Objects.requireNonNullElse(parallelism, defaults.parallelism()),
@@ -133,6 +145,14 @@ public final class JobOptions {
             : checkpointInterval.toMillis(),
         Objects.requireNonNullElse(minWorkerCount, defaults.minWorkerCount()),
         decisions);
+  }
+
+  /** Returns all spellings of {@code key} that were added. */
+  private static Set<String> addSpelling(Map<String, Set<String>> spellingsByKey, String key) {
+    Set<String> spellings =
+        spellingsByKey.computeIfAbsent(ClockJumpDecisions.normalizeKey(key), _ -> new TreeSet<>());
+    spellings.add(key);
+    return spellings;
   }
 
   /** Builds a new job's graph in this process, which checks its flags. */

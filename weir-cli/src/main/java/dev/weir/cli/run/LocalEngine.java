@@ -6,26 +6,18 @@ import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.http.ApiRoutes;
 import dev.weir.cli.http.ApiServer;
 import dev.weir.cli.http.ApiTokens;
-import dev.weir.cli.node.PidFile;
 import dev.weir.cli.node.WorkerOptions;
-import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.coordinator.Coordinator;
 import dev.weir.runtime.coordinator.CoordinatorSettings;
-import dev.weir.runtime.metadata.EmbeddedZooKeeper;
-import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.platform.ProtocolObserver;
 import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.platform.ThreadScheduler;
 import dev.weir.runtime.security.ClusterCredentials;
-import dev.weir.runtime.storage.ObjectStores;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
-import java.lang.ref.Reference;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +33,7 @@ public final class LocalEngine implements AutoCloseable {
 
   private final ClusterDirectory directory;
   private final ProtocolObserver observer;
-  private final PidFile pidFile;
-  private final EmbeddedZooKeeper zooKeeper;
-  private final MetadataStore metadata;
-  private final ObjectStore objects;
+  private final RunStores stores;
   private final Scheduler scheduler;
   private final InProcessNetwork network = new InProcessNetwork();
   private final Coordinator coordinator;
@@ -56,24 +45,12 @@ public final class LocalEngine implements AutoCloseable {
       @Nullable Integer httpPort,
       ProtocolObserver observer)
       throws IOException, InterruptedException {
-    if (Files.exists(directory.getSettingsFile())) {
-      throw new CommandException(
-          ExitCode.REFUSED,
-          "%s holds a cluster, not the state of weir run; pass it as --cluster"
-              .formatted(directory.root()));
-    }
     this.directory = directory;
     this.observer = observer;
-    pidFile =
-        PidFile.acquireFile(directory.getPidFile(ClusterDirectory.RUN_PROCESS), directory.root());
-    zooKeeper =
-        EmbeddedZooKeeper.startServer(
-            directory.getZooKeeperDirectory(), ClusterCredentials.createInMemory());
-    metadata = zooKeeper.openStore();
-    objects = openObjects(metadata, getSnapshotLocation());
+    stores = new RunStores(directory);
     scheduler = new ThreadScheduler(taskThreadCount);
 
-    ApiRoutes routes = httpPort == null ? null : new ApiRoutes(objects, getSnapshotLocation());
+    ApiRoutes routes = httpPort == null ? null : new ApiRoutes(getObjects(), getSnapshotLocation());
     String url = httpPort == null || routes == null ? "" : startServer(httpPort, routes);
     coordinator =
         new Coordinator(
@@ -84,24 +61,12 @@ public final class LocalEngine implements AutoCloseable {
     if (routes != null) routes.attachControl(coordinator);
   }
 
-  /** Creates a missing directory only while no job has objects in it. */
-  private static ObjectStore openObjects(MetadataStore metadata, String location)
-      throws IOException {
-    return Files.isDirectory(Path.of(location, JobRecord.PARENT_KEY)) || hasAcceptedJob(metadata)
-        ? ObjectStores.openExistingStore(location, JobRecord.PARENT_KEY)
-        : ObjectStores.openStore(location);
-  }
-
-  private static boolean hasAcceptedJob(MetadataStore metadata) throws IOException {
-    return JobRecord.readRecords(metadata).stream().anyMatch(job -> job.configuration() != null);
-  }
-
   public ClusterControl getControl() {
     return coordinator;
   }
 
   public ObjectStore getObjects() {
-    return objects;
+    return stores.getObjects();
   }
 
   public String getSnapshotLocation() {
@@ -136,12 +101,13 @@ public final class LocalEngine implements AutoCloseable {
         new ApiTokens(ClusterCredentials.loadOrCreate(directory.getCredentialsDirectory()));
     ApiServer.Binding binding = new ApiServer.Binding(LOOPBACK_HOST, LOOPBACK_HOST, port, null);
     String url = new ApiServer(binding, tokens, routes).getUrl();
-    pidFile.writeUrl(url);
+    stores.getPidFile().writeUrl(url);
     return url;
   }
 
   private Platform createPlatform(String address) {
-    return new Platform(scheduler, network.createTransport(address), metadata, objects, observer);
+    return new Platform(
+        scheduler, network.createTransport(address), stores.getMetadata(), getObjects(), observer);
   }
 
   /** Leaves the locks to the process's exit, so that no thread writes after their release. */
@@ -150,7 +116,7 @@ public final class LocalEngine implements AutoCloseable {
     try {
       coordinator.close();
     } finally {
-      Reference.reachabilityFence(zooKeeper);
+      stores.close();
     }
   }
 }

@@ -8,14 +8,12 @@ import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.http.ApiMessages.LatestCheckpoint;
-import dev.weir.cli.run.LocalEngine;
+import dev.weir.cli.run.RunStores;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.CheckpointLocation;
-import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.JobDefinition;
-import dev.weir.runtime.platform.ProtocolObserver;
 import dev.weir.runtime.platform.ThreadScheduler;
 import dev.weir.runtime.storage.ObjectStores;
 import dev.weir.state.storage.ObjectStore;
@@ -71,14 +69,19 @@ abstract class CheckpointCommand implements Callable<Integer> {
     if (!Files.isDirectory(directory.getZooKeeperDirectory())) {
       throw new CommandException(ExitCode.NOT_FOUND, root + " holds no state of weir run");
     }
-    try (LocalEngine engine =
-        new LocalEngine(directory, /* taskThreadCount= */ 1, null, ProtocolObserver.NONE)) {
-      engine.waitUntilLeader();
-      ClusterControl control = engine.getControl();
-      return readLocation(
-          control.getSubmission(jobName).join().definition(),
-          engine.getObjects(),
-          control.locateLatestCheckpoint(jobName).join());
+    // A coordinator would rewrite each job record, in a version that an earlier release refuses.
+    try (RunStores stores = new RunStores(directory)) {
+      for (JobRecord job : JobRecord.readRecords(stores.getMetadata())) {
+        JobRecord.Configuration configuration = job.configuration();
+        if (configuration == null || !job.name().equals(jobName)) continue;
+        CheckpointLocation location = job.locateLatestCheckpoint();
+        JobDefinition definition =
+            JobRecord.readDefinition(
+                stores.getObjects().withPrefix(location.jobPrefix()),
+                configuration.definitionObject());
+        return readLocation(definition, stores.getObjects(), location);
+      }
+      throw new CommandException(ExitCode.NOT_FOUND, "There is no job " + jobName);
     }
   }
 

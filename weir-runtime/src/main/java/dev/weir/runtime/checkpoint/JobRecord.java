@@ -1,5 +1,6 @@
 package dev.weir.runtime.checkpoint;
 
+import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
@@ -118,6 +119,16 @@ public record JobRecord(
   /** Returns the prefix of the job's objects in the snapshot store. */
   public static String getPrefix(String jobId) {
     return "jobs/" + jobId + "/";
+  }
+
+  /** Requires an accepted job, which has a saved manifest. */
+  public CheckpointLocation locateLatestCheckpoint() {
+    CheckpointRef saved = Objects.requireNonNull(checkpoints.saved());
+    return new CheckpointLocation(
+        getPrefix(id),
+        saved.checkpoint(),
+        saved.manifestObject(),
+        checkpoints.unpublished().stream().map(CheckpointRef::manifestObject).toList());
   }
 
   /** Returns whether tasks must run, to process input or to publish. */

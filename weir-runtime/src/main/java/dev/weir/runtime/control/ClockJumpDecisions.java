@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,6 +30,7 @@ public final class ClockJumpDecisions {
   private record Range(long fromMillis, long toMillis, boolean isAccepted) {}
 
   private final Map<String, NavigableMap<Long, Boolean>> decisionsByPartition = new HashMap<>();
+  private final Set<Integer> partitionNumbers = new HashSet<>();
   private final List<Range> ranges = new ArrayList<>();
 
   /** Ignores a malformed key, which names no record. */
@@ -36,6 +39,7 @@ public final class ClockJumpDecisions {
         (key, isAccepted) -> {
           Matcher matcher = RECORD_PATTERN.matcher(key);
           if (matcher.matches()) {
+            partitionNumbers.add(Integer.valueOf(matcher.group(2)));
             decisionsByPartition
                 .computeIfAbsent(matcher.group(1) + matcher.group(2), _ -> new TreeMap<>())
                 .put(Long.valueOf(matcher.group(3)), isAccepted);
@@ -54,6 +58,19 @@ public final class ClockJumpDecisions {
     throw new ConfigurationException(
         "Invalid --on-clock-jump for %s: expected PARTITION:OFFSET, or FROM..TO with FROM <= TO, such as 2027-01-04T10:00:00Z..2027-01-04T12:00:00Z"
             .formatted(key));
+  }
+
+  /** Returns {@code key} without leading zeros in its partition and offset. */
+  public static String normalizeKey(String key) {
+    Matcher matcher = RECORD_PATTERN.matcher(key);
+    return matcher.matches()
+        ? matcher.group(1) + matcher.group(2) + ":" + Long.parseLong(matcher.group(3))
+        : key;
+  }
+
+  /** Returns the partition numbers in the decisions on single records, of whichever source. */
+  public Set<Integer> getPartitionNumbers() {
+    return Collections.unmodifiableSet(partitionNumbers);
   }
 
   /** Returns the decisions on single records of one partition, by offset. */

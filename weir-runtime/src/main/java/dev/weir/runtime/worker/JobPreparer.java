@@ -208,7 +208,7 @@ final class JobPreparer {
       sources.add(callServer(() -> discoverPartitions(node, clocks)));
     checkInputSize(sources);
     checkNewRejections(sources, clocks);
-    checkRetainedRejections(sources);
+    checkRetainedDecisions(sources);
     EventTimeUpgrade upgrade = new EventTimeUpgrade(job.plan(), clocks, sources);
     List<OperatorSnapshot> operators = new ArrayList<>();
     Map<String, JobShape.OperatorShape> shapes = new TreeMap<>();
@@ -417,10 +417,14 @@ final class JobPreparer {
       savedTexts = loadPreviousJob().map(JobCatalog.LoadedJob::parameterTexts).orElse(null);
     Optional<String> change = DefinitionCheck.findChangedParameter(shape, savedTexts, job);
     if (change.isEmpty()) return;
-    // The parameters may return to those of the last checkpoint.
-    if (saved != null
-        && DefinitionCheck.findChangedParameter(saved.shape(), saved.shape().parameterTexts(), job)
-            .isEmpty()) return;
+    // The parameters may return to those of the last checkpoint. If it has no texts, those of the
+    // restore point stand in: they differ only if this checkpoint has allowed new parameters.
+    if (saved != null) {
+      Map<String, String> texts = saved.shape().parameterTexts();
+      if (DefinitionCheck.findChangedParameter(
+              saved.shape(), texts == null ? savedTexts : texts, job)
+          .isEmpty()) return;
+    }
     throw new ConfigurationException(
         change.get()
             + " Parameters change only through a savepoint: weir stop, then weir resume. Under weir run, add --upgrade after SIGTERM or a halt.");
@@ -534,41 +538,21 @@ final class JobPreparer {
     }
   }
 
-  /** A rejection names an offset, which at another location is that of another record. */
-  private void checkRetainedRejections(List<SourceSnapshot> sources) {
+  /** A decision names an offset, which at another location is that of another record. */
+  private void checkRetainedDecisions(List<SourceSnapshot> sources) {
     JobRecord.Configuration previous = command.job().configuration();
     if (previous == null || command.origin() != null) return;
-    Map<String, Boolean> retained =
-        new TreeMap<>(command.configuration().settings().clockJumpDecisions());
-    retained.entrySet().retainAll(previous.settings().clockJumpDecisions().entrySet());
-    ClockJumpDecisions decisions = new ClockJumpDecisions(retained);
+    DecisionCheck check =
+        new DecisionCheck(
+            new ClockJumpDecisions(previous.settings().clockJumpDecisions()),
+            new ClockJumpDecisions(command.configuration().settings().clockJumpDecisions()));
     for (int index = 0; index < sources.size(); index++) {
       SourceSnapshot source = sources.get(index);
       // The first source's decisions have no source name, and it cannot be removed.
       boolean isAdded = index > 0 && startPositions.isAdded(source.name());
       if (!isAdded && !startPositions.isRelocated(source)) continue;
-      ClockJumpDecisions earlier =
-          new ClockJumpDecisions(startPositions.getEarlierDecisions(source.name()));
-      for (PartitionPosition position : source.listPositions()) {
-        String partition = PartitionState.formatName(index, source.name(), position.partition());
-        for (Map.Entry<Long, Boolean> decision :
-            decisions.getRecordDecisions(partition).tailMap(position.offset()).entrySet()) {
-          boolean wasAccepted =
-              earlier.getRecordDecisions(partition).getOrDefault(decision.getKey(), true);
-          if (decision.getValue() == wasAccepted) continue;
-          if (isAdded)
-            throw new ConfigurationException(
-                "The source %1$s is new, so the saved decision %2$s:%3$d=reject may belong to another location. Add --on-clock-jump %2$s:%3$d=accept. To reject the record, give the source another name, and pass the decision with that name."
-                    .formatted(source.name(), partition, decision.getKey()));
-          if (decision.getValue())
-            throw new ConfigurationException(
-                "The source %1$s returns to a location where %2$s:%3$d was rejected, but the saved decision accepts that offset. Add --on-clock-jump %2$s:%3$d=reject."
-                    .formatted(source.name(), partition, decision.getKey()));
-          throw new ConfigurationException(
-              "The source %1$s has another location, where the saved decision %2$s:%3$d=reject would reject another record. Add --on-clock-jump %2$s:%3$d=accept, or give the source another name."
-                  .formatted(source.name(), partition, decision.getKey()));
-        }
-      }
+      check.checkSource(
+          index, source, new ClockJumpDecisions(startPositions.getEarlierDecisions(source.name())));
     }
   }
 

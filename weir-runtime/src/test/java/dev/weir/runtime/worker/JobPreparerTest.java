@@ -65,6 +65,7 @@ final class JobPreparerTest {
   private Map<String, Boolean> decisions = Map.of();
   private int partitionCount = 1;
   private Duration maxClockJump = Duration.ofHours(1);
+  private boolean allowsNewParameters;
   private long nowNanos;
   private long outageEndNanos;
 
@@ -172,6 +173,24 @@ final class JobPreparerTest {
     assertThat(prepareJob(Map.of("note", "new"), null).checkpoint()).isEqualTo(1);
     assertThatThrownBy(() -> prepareJob(Map.of("factors", "3,2"), null))
         .hasMessageContaining("--factors=3,2 differs");
+  }
+
+  @Test
+  void returnsToTheParametersOfOldCheckpoint() throws IOException {
+    Map<String, String> flags = Map.of("divisor", "0");
+    allowsNewParameters = true;
+    CheckpointRef restorePoint = prepareJob(flags, null);
+    record =
+        record
+            .withConfiguration(storeConfiguration(flags))
+            .withCheckpoints(record.checkpoints().withRestorePoint(restorePoint));
+    allowsNewParameters = false;
+
+    assertThat(prepareJob(Map.of(), null).checkpoint()).isEqualTo(1);
+    assertThatThrownBy(() -> prepareJob(Map.of("factors", "3,2"), null))
+        .hasMessageContaining("differs from the saved value");
+    assertThatThrownBy(() -> prepareJob(Map.of("divisor", "2"), null))
+        .hasMessageContaining("--divisor=2 differs");
   }
 
   @Test
@@ -318,7 +337,7 @@ final class JobPreparerTest {
             record,
             storeConfiguration(flags),
             true,
-            trialManifest != null,
+            allowsNewParameters || trialManifest != null,
             null,
             trialManifest);
     JobCatalog catalog =
@@ -337,6 +356,7 @@ final class JobPreparerTest {
 
   private Pipeline buildPipeline(JobArguments arguments) {
     var _ = arguments.findSetting("note");
+    var _ = arguments.getLong("divisor", 1);
     var _ = arguments.getParameter("factors", "2,3", text -> text.split(","));
     Pipeline pipeline = new Pipeline(createSink());
     var keys =

@@ -500,8 +500,8 @@ final class JobVersionTest {
 
           int relocated = addSourceVersion("other", "other", invalidSource);
           assertThatThrownBy(() -> submitJob(relocated))
-              .hasMessageContaining("Add --on-clock-jump added/0:1=accept");
-          clockJumpDecisions = Map.of("added/0:1", true);
+              .hasMessageContaining("Add --on-clock-jump added/0:1=unset");
+          clockJumpDecisions = Map.of();
           submitJob(relocated);
           assertTotals("added", 1);
         });
@@ -520,10 +520,52 @@ final class JobVersionTest {
 
           int addedAgain = addSourceVersion("other", "other", invalidSource);
           assertThatThrownBy(() -> submitJob(addedAgain))
-              .hasMessageContaining("Add --on-clock-jump added/0:1=accept");
-          clockJumpDecisions = Map.of("added/0:1", true);
+              .hasMessageContaining("Add --on-clock-jump added/0:1=unset");
+          clockJumpDecisions = Map.of();
           submitJob(addedAgain);
           assertTotals("added", 1);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"added/0:1, true", "added/1:1, false", "added/1:1, true"})
+  void refusesToRetainAnyDecisionAtAnotherLocation(String key, boolean isAccepted) {
+    runScript(
+        () -> {
+          otherSource.addPartition(List.of(), 1, 1);
+          addPartition(invalidSource);
+          clockJumpDecisions = Map.of(key, isAccepted);
+          submitJob(addSourceVersion("right", "right", otherSource));
+          upgradeJob(addSumVersion("total", Codecs.LONG));
+          stopJob();
+
+          int addedAgain = addSourceVersion("other", "other", invalidSource);
+          assertThatThrownBy(() -> submitJob(addedAgain))
+              .hasMessageContaining("Add --on-clock-jump " + key + "=unset");
+          clockJumpDecisions = Map.of();
+          submitJob(addedAgain);
+          assertTotals("added", 1);
+        });
+  }
+
+  @Test
+  void refusesToReturnToALocationWhoseRejectionWasUnset() {
+    runScript(
+        () -> {
+          otherSource.addPartition(List.of(), 1, 1);
+          invalidSource.addPartition(List.of(), 1, 1);
+          clockJumpDecisions = Map.of("added/0:1", false);
+          int first = addHaltingVersion("right", otherSource);
+          submitJob(first);
+          clockJumpDecisions = Map.of();
+          submitJob(addHaltingVersion("other", invalidSource));
+          assertHalted("Wrong version");
+
+          assertThatThrownBy(() -> submitJob(first))
+              .hasMessageContaining("Add --on-clock-jump added/0:1=reject");
+          clockJumpDecisions = Map.of("added/0:1", false);
+          submitJob(first);
+          assertHalted("Wrong version");
         });
   }
 

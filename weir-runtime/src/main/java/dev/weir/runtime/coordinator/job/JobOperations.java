@@ -21,7 +21,6 @@ import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -434,14 +433,7 @@ public record JobOperations(JobController controller) {
   }
 
   public CheckpointLocation locateLatestCheckpoint() {
-    CheckpointRef saved = Objects.requireNonNull(getRecord().checkpoints().saved());
-    return new CheckpointLocation(
-        JobRecord.getPrefix(getRecord().id()),
-        saved.checkpoint(),
-        saved.manifestObject(),
-        getRecord().checkpoints().unpublished().stream()
-            .map(CheckpointRef::manifestObject)
-            .toList());
+    return getRecord().locateLatestCheckpoint();
   }
 
   private String storeDefinition(String name, byte[] definition, String label, boolean isCurrent)

@@ -1,0 +1,71 @@
+package dev.weir.runtime.worker;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.control.ClockJumpDecisions;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Keeps each saved decision on a record with the location for which it was made. A decision in
+ * {@code submitted} that {@code previous} lacks is made for the submitted location.
+ */
+record DecisionCheck(ClockJumpDecisions previous, ClockJumpDecisions submitted) {
+  /**
+   * Checks a source that is new or has another location, including the partitions that it may get
+   * later.
+   *
+   * @param earlier the decisions that the source last had at this location
+   */
+  void checkSource(int sourceIndex, SourceSnapshot source, ClockJumpDecisions earlier) {
+    List<PartitionPosition> positions = source.listPositions();
+    SortedSet<Integer> numbers = new TreeSet<>(submitted.getPartitionNumbers());
+    numbers.addAll(earlier.getPartitionNumbers());
+    for (int number : numbers) {
+      String partition = PartitionState.formatName(sourceIndex, source.name(), number);
+      long startOffset = number < positions.size() ? positions.get(number).offset() : 0;
+      checkPartition(
+          source.name(),
+          partition,
+          submitted.getRecordDecisions(partition).tailMap(startOffset),
+          earlier.getRecordDecisions(partition).tailMap(startOffset));
+    }
+  }
+
+  private void checkPartition(
+      String sourceName,
+      String partition,
+      Map<Long, Boolean> decisions,
+      Map<Long, Boolean> earlier) {
+    Map<Long, Boolean> saved = previous.getRecordDecisions(partition);
+    earlier.forEach(
+        (offset, wasAccepted) -> {
+          Boolean decision = decisions.get(offset);
+          // Without its acceptance, a clock jump halts the job again.
+          boolean isLost =
+              decision == null
+                  ? !wasAccepted
+                  : !decision.equals(wasAccepted) && decision.equals(saved.get(offset));
+          if (isLost)
+            throw new ConfigurationException(
+                "The source %1$s returns to a location where it had the decision %2$s:%3$d=%4$s, which the job no longer has. Add --on-clock-jump %2$s:%3$d=%4$s."
+                    .formatted(sourceName, partition, offset, formatDecision(wasAccepted)));
+        });
+    decisions.forEach(
+        (offset, isAccepted) -> {
+          if (!earlier.containsKey(offset) && Objects.equals(isAccepted, saved.get(offset)))
+            throw new ConfigurationException(
+                "The source %1$s is new or has another location, so the saved decision %2$s:%3$d=%4$s may belong to another record. Add --on-clock-jump %2$s:%3$d=unset, or give the source another name."
+                    .formatted(sourceName, partition, offset, formatDecision(isAccepted)));
+        });
+  }
+
+  private static String formatDecision(boolean isAccepted) {
+    return isAccepted ? "accept" : "reject";
+  }
+}
