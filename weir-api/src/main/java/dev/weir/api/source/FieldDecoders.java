@@ -33,13 +33,18 @@ final class FieldDecoders {
 
   /**
    * Returns whether the writer's name selects the record {@code typeName}. One writer schema may
-   * serve several records by omitting required fields, unless its union has one of {@code
-   * otherNames}.
+   * serve several records by omitting required fields or by having those of {@code otherIndexes},
+   * unless its union has one of {@code otherNames}.
    */
   static boolean isSelectedByName(
-      FieldValues values, String typeName, List<String> otherNames, int[] requiredIndexes) {
+      FieldValues values,
+      String typeName,
+      List<String> otherNames,
+      int[] requiredIndexes,
+      int[] otherIndexes) {
     return values.hasTypeName(typeName)
-        && (Arrays.stream(requiredIndexes).allMatch(values::isPresent)
+        && ((Arrays.stream(requiredIndexes).allMatch(values::isPresent)
+                && Arrays.stream(otherIndexes).noneMatch(values::isPresent))
             || otherNames.stream().anyMatch(values::hasOtherBranch));
   }
 

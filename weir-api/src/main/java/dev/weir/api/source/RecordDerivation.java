@@ -123,8 +123,15 @@ final class RecordDerivation {
             .map(RecordReflection::formatFieldName)
             .mapToInt(fieldNames::indexOf)
             .toArray();
+    List<String> ownFieldNames = listFieldNames(record);
+    int[] otherIndexes =
+        fieldNames.stream()
+            .filter(field -> !ownFieldNames.contains(field))
+            .mapToInt(fieldNames::indexOf)
+            .toArray();
     return guardWithTest(
-        insertArguments(findDecoder("isSelectedByName"), 1, name, otherNames, requiredIndexes),
+        insertArguments(
+            findDecoder("isSelectedByName"), 1, name, otherNames, requiredIndexes, otherIndexes),
         deriveRecord(record, fieldNames, List.of()),
         otherDecoder);
   }

@@ -284,14 +284,14 @@ final class AvroRecordDecoderTest {
         "[%s,%s,%s]".formatted(charge, refund, formatPaymentSchema("Transfer", "account"));
     assertThat(decodePayment(refund, "0200")).isEqualTo(new Refund(1, null));
     assertThat(decodePayment(union, "020200")).isEqualTo(new Refund(1, null));
-    assertThat(decodePayment(charge, "02020261")).isEqualTo(new Charge(1));
+    assertThat(decodePayment(union, "0002020261")).isEqualTo(new Charge(1));
     assertThatThrownBy(() -> decodePayment(union, "040200"))
         .isInstanceOf(InvalidRecordException.class)
         .hasMessageContaining("account is null");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Payment", "Transfer"})
+  @ValueSource(strings = {"Payment", "Transfer", "Charge"})
   void selectsPermittedRecordByFieldsOfSharedSchema(String name) throws Exception {
     String schema = formatPaymentSchema(name, "account");
     assertThat(decodePayment(schema, "0200")).isEqualTo(new Charge(1));
