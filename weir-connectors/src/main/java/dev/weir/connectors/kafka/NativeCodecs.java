@@ -22,36 +22,44 @@ public final class NativeCodecs {
 
   private static final long MIN_FREE_BYTES = 4 << 20;
 
+  private record TopicCodec(String topicName, CompressionType type) {}
+
   private final ToLongFunction<File> freeBytes;
   private final Set<CompressionType> loadedTypes = ConcurrentHashMap.newKeySet();
-  private final Set<CompressionType> awaitedTypes = ConcurrentHashMap.newKeySet();
+  private final Set<TopicCodec> awaitedCodecs = ConcurrentHashMap.newKeySet();
 
   public NativeCodecs(ToLongFunction<File> freeBytes) {
     this.freeBytes = freeBytes;
   }
 
   /** Loads the library that batches with {@code compressionId} need, if there is one. */
-  public void loadCodec(int compressionId) throws IOException {
+  public void loadCodec(String topicName, int compressionId) throws IOException {
     if (compressionId == CompressionType.ZSTD.id) {
-      loadLibrary(CompressionType.ZSTD, "ZstdTempFolder");
+      loadLibrary(topicName, CompressionType.ZSTD, "ZstdTempFolder");
     } else if (compressionId == CompressionType.SNAPPY.id) {
-      loadLibrary(CompressionType.SNAPPY, "org.xerial.snappy.tempdir");
+      loadLibrary(topicName, CompressionType.SNAPPY, "org.xerial.snappy.tempdir");
     }
   }
 
   /** Loads the libraries that reading the records of {@code batches} needs. */
-  public void loadCodecs(Iterable<? extends RecordBatch> batches) throws IOException {
-    for (RecordBatch batch : batches) loadCodec(batch.compressionType().id);
+  public void loadCodecs(String topicName, Iterable<? extends RecordBatch> batches)
+      throws IOException {
+    for (RecordBatch batch : batches) loadCodec(topicName, batch.compressionType().id);
   }
 
-  /** Throws if a library that this process has needed still cannot be loaded. */
-  public void loadAwaitedCodecs() throws IOException {
-    for (CompressionType type : awaitedTypes) loadCodec(type.id);
+  /**
+   * Throws if a library that this process has needed for {@code topicName} still cannot be loaded.
+   */
+  public void loadAwaitedCodecs(String topicName) throws IOException {
+    for (TopicCodec codec : awaitedCodecs) {
+      if (codec.topicName().equals(topicName)) loadCodec(topicName, codec.type().id);
+    }
   }
 
-  private void loadLibrary(CompressionType type, String directoryProperty) throws IOException {
+  private void loadLibrary(String topicName, CompressionType type, String directoryProperty)
+      throws IOException {
     if (loadedTypes.contains(type)) return;
-    awaitedTypes.add(type);
+    awaitedCodecs.add(new TopicCodec(topicName, type));
     File directory =
         new File(System.getProperty(directoryProperty, System.getProperty("java.io.tmpdir")));
     if (directory.canWrite() && freeBytes.applyAsLong(directory) < MIN_FREE_BYTES) {
@@ -69,6 +77,6 @@ public final class NativeCodecs {
           failure);
     }
     loadedTypes.add(type);
-    awaitedTypes.remove(type);
+    awaitedCodecs.removeIf(codec -> codec.type() == type);
   }
 }

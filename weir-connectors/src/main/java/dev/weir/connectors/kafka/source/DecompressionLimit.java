@@ -89,7 +89,7 @@ final class DecompressionLimit {
     Iterator<?> batches = (Iterator<?>) readField(fetch, "batches");
     // A paused partition's fetch is queued again.
     if (batches instanceof LimitedBatches) return;
-    writeField(fetch, "batches", new LimitedBatches(batches, partition.partition()));
+    writeField(fetch, "batches", new LimitedBatches(batches, partition));
     resultListener.accept(
         partition, (FetchResponseData.PartitionData) readField(fetch, "partitionData"));
   }
@@ -97,9 +97,9 @@ final class DecompressionLimit {
   private final class LimitedBatches implements Iterator<Object> {
     private final long connectionCount = connectionCounter.getAsLong();
     private final Iterator<?> batches;
-    private final int partition;
+    private final TopicPartition partition;
 
-    LimitedBatches(Iterator<?> batches, int partition) {
+    LimitedBatches(Iterator<?> batches, TopicPartition partition) {
       this.batches = batches;
       this.partition = partition;
     }
@@ -112,7 +112,7 @@ final class DecompressionLimit {
     @Override
     public Object next() {
       RecordBatch batch = (RecordBatch) batches.next();
-      consumedBatches.recordBatch(partition, batch, connectionCount);
+      consumedBatches.recordBatch(partition.partition(), batch, connectionCount);
       if (!batch.isCompressed()) return batch;
       return Proxy.newProxyInstance(
           RecordBatch.class.getClassLoader(),
@@ -134,10 +134,10 @@ final class DecompressionLimit {
     private final int partition;
     private long nextOffset;
 
-    LimitedRecords(RecordBatch batch, BufferSupplier buffers, int partition) {
-      this.partition = partition;
+    LimitedRecords(RecordBatch batch, BufferSupplier buffers, TopicPartition topicPartition) {
+      partition = topicPartition.partition();
       try {
-        codecs.loadCodec(batch.compressionType().id);
+        codecs.loadCodec(topicPartition.topic(), batch.compressionType().id);
       } catch (IOException exception) {
         throw new MissingCodecException(exception);
       }

@@ -131,7 +131,7 @@ public final class KafkaSource<T> implements Source<T> {
           ListOffsetsRequest.EARLIEST_TIMESTAMP);
     }
     decoding.checkRegistryReachable();
-    InputMemory.PROCESS.codecs.loadAwaitedCodecs();
+    InputMemory.PROCESS.codecs.loadAwaitedCodecs(location.name());
   }
 
   @Override

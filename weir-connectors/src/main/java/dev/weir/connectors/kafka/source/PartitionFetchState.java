@@ -30,6 +30,7 @@ final class PartitionFetchState {
   long lastBatchMillis = MonotonicTime.INSTANCE.milliseconds();
 
   private final Uuid topicId;
+  private final String topicName;
   private final int fetchBytes;
   private int nextBatchBytes;
   private @Nullable CompactedEpoch compactedEpoch;
@@ -40,6 +41,7 @@ final class PartitionFetchState {
     position = queue.getFetchPosition();
     KafkaPosition start = position.toPosition();
     topicId = start.topic().topicId();
+    topicName = start.topic().topicName();
     currentLeaderEpoch = Math.max(start.leaderEpoch(), start.endLeaderEpoch());
   }
 
@@ -81,7 +83,7 @@ final class PartitionFetchState {
     for (int index = bytes.position();
         index < bytes.position() + range.lengthBytes();
         index += BatchHeader.getBatchBytes(bytes, index)) {
-      memory.codecs.loadCodec(BatchHeader.getCompressionId(bytes, index));
+      memory.codecs.loadCodec(topicName, BatchHeader.getCompressionId(bytes, index));
     }
     lastBatchMillis = MonotonicTime.INSTANCE.milliseconds();
     if (queue.reserveChunk(memory.arrays.computeLength(range.lengthBytes()))) {

@@ -52,9 +52,9 @@ record TimestampSearch(TopicInspector inspector, TopicMetadata metadata) {
   }
 
   /** Returns -1 if the batch has no such record. */
-  private static long findInBatch(RecordBatch batch, long minOffset, long timeMillis)
-      throws IOException {
-    InputMemory.PROCESS.codecs.loadCodec(batch.compressionType().id);
+  private long findInBatch(RecordBatch batch, long minOffset, long timeMillis) throws IOException {
+    InputMemory.PROCESS.codecs.loadCodec(
+        metadata.identity().topicName(), batch.compressionType().id);
     try (var records =
         batch.streamingIterator(BufferSupplier.NO_CACHING, InputMemory.PROCESS.maxBatchBytes)) {
       while (records.hasNext()) {

@@ -22,6 +22,7 @@ class OutputCodecTest extends TransactionLogFixture {
       throws Exception {
     TestOutput output = createOutput(writer + "-" + sinkCodec, writer);
     output.setTopicConfig(admin, "commits", "compression.type", topicCodec);
+    TestOutput otherOutput = createOutput("other-" + writer + "-" + sinkCodec, writer);
     Path logFile = directory.resolve("publisher.log");
     Process process =
         new ProcessBuilder(
@@ -33,7 +34,8 @@ class OutputCodecTest extends TransactionLogFixture {
                 output.prefix,
                 cluster.getBootstrapServers(),
                 writer,
-                sinkCodec)
+                sinkCodec,
+                otherOutput.prefix)
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile())
             .start();
@@ -64,6 +66,10 @@ class OutputCodecTest extends TransactionLogFixture {
       assertFullDiskFailure(() -> output.publishInNewSession(1));
       if (sinkCodec.equals("zstd")) assertFullDiskFailure(output.createSink()::warmUpWriter);
       assertFullDiskFailure(() -> output.createSink().checkReachable(List.of(TestOutput.STREAM)));
+      // An output that needs no library must pass its probe.
+      new TestOutput(arguments[4], arguments[1], arguments[1], arguments[2])
+          .createSink()
+          .checkReachable(List.of(TestOutput.STREAM));
 
       DIRECTORY_PROPERTIES.forEach(System::clearProperty);
       output.createSink().checkReachable(List.of(TestOutput.STREAM));

@@ -178,7 +178,9 @@ final class KafkaSourceTest {
             assertThat(driver.pollRecords(0)).isEmpty();
             return driver.reader.findOutage().orElse("").contains("library cannot be unpacked");
           });
-      assertThatThrownBy(memory.codecs::loadAwaitedCodecs).hasMessageContaining(codecName);
+      assertThatThrownBy(() -> memory.codecs.loadAwaitedCodecs(topic.name))
+          .hasMessageContaining(codecName);
+      memory.codecs.loadAwaitedCodecs("other-topic");
       freeBytes.set(Long.MAX_VALUE);
       assertThat(driver.readToOffset(0, 10)).isEqualTo(expectedRecords);
     }

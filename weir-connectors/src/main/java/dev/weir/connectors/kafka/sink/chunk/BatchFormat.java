@@ -81,10 +81,10 @@ public final class BatchFormat {
     return chunk[0] == CHUNK_VERSION;
   }
 
-  static Iterable<Record> readChunkRecords(byte[] chunk) throws IOException {
+  static Iterable<Record> readChunkRecords(String topicName, byte[] chunk) throws IOException {
     MemoryRecords records =
         viewRecords(ByteBuffer.wrap(chunk).position(CHUNK_HEADER_BYTES).slice());
-    NativeCodecs.PROCESS.loadCodecs(records.batches());
+    NativeCodecs.PROCESS.loadCodecs(topicName, records.batches());
     return records.records();
   }
 }

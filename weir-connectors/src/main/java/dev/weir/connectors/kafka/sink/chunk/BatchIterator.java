@@ -49,7 +49,7 @@ public final class BatchIterator {
   /** Returns the next batch, which is not sealed yet, or null after the last one. */
   public @Nullable ByteBuffer readBatch() throws IOException {
     if (readyBatches.isEmpty() && hasInput()) {
-      NativeCodecs.PROCESS.loadCodec(compression.type().id);
+      NativeCodecs.PROCESS.loadCodec(topic.name(), compression.type().id);
       try (BatchBuilder builder = createBuilder()) {
         // A lowered limit rises only after batches near it, so it needs their exact size.
         boolean isLimited = maxBatchBytes.getAsInt() < MAX_BATCH_BYTES;
@@ -75,7 +75,7 @@ public final class BatchIterator {
     byte[] chunk = nextChunk;
     nextChunk = null;
     if (chunk != null && BatchFormat.isBatchChunk(chunk)) {
-      BatchFormat.readChunkRecords(chunk).forEach(builder::copyRecord);
+      BatchFormat.readChunkRecords(topic.name(), chunk).forEach(builder::copyRecord);
     } else if (chunk != null) {
       rows = new StagedRowReader(chunk);
     }

@@ -344,8 +344,10 @@ public final class CommittedRecordReader {
               if (results.isEmpty()) throw new IOException("a transaction is open there");
               return results;
             });
-    for (FetchResponseData.PartitionData fetched : fetchedByPartition.values()) {
-      NativeCodecs.PROCESS.loadCodecs(FetchResponse.recordsOrFail(fetched).batches());
+    for (Map.Entry<TopicPartition, FetchResponseData.PartitionData> fetched :
+        fetchedByPartition.entrySet()) {
+      NativeCodecs.PROCESS.loadCodecs(
+          fetched.getKey().topic(), FetchResponse.recordsOrFail(fetched.getValue()).batches());
     }
     return fetchedByPartition;
   }
