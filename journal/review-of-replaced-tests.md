@@ -83,3 +83,7 @@ The independent test of each fix also read its test changes.
 | `LostReplyTest` checks request ids instead of contents | Less strict: it lacked the HTTP route, a failover and another request's refusal. Tests for these were added |
 | 1b9576d6 deleted a test of concurrent responses from `BatchSizeLimitTest` | Loosened. `staysAtMinimumUntilTheRepeatedTransactionHasEnded` replaces it only during the hold. Outside it, concurrent responses raise the limit eightfold, not twofold as in the undone 52bb3cf3 |
 | 366f70dc let `recoversAlthoughEachRowExceedsLimit` skip two transactions, and halved the tries for each case of a property | Loosened, and restored |
+| The tests of request ids lacked a job with the requested origin, and a refused first attempt | Less strict, and added. An equal submission to a running job succeeds, as in 6e56040 |
+| `ConcurrentChangeTest` no longer expects an upgrade without the flag to read its standard input | Intended, and as strict |
+| `StorageChecker` ignores a definition's copy whose deletion was sent before the definition became current | Seed 2166 failed although the submission had stored another copy. The check now requires that copy. Two reviews accepted this |
+| `AvroRecordDecoderTest` expected a `Charge` despite a field of `Refund` | [Wrong](bug-shared-avro-schema-drops-fields.md) outside a union, and kept for a union |
