@@ -2,6 +2,7 @@ package dev.weir.state;
 
 import static dev.weir.state.TestTask.createValue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.state.snapshot.RunSet;
@@ -15,15 +16,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No snapshot references a table that is known to be missing or damaged. */
@@ -94,6 +99,65 @@ class LostTableTest {
       assertThatThrownBy(stores::takeCheckpoint)
           .isInstanceOf(ObjectNotFoundException.class)
           .hasMessageContaining(tableObject);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, true", "true, false"})
+  void repairsTableOfACompactionStepThatOverlapsCheckpoints(
+      boolean failsFirstTry, boolean isReportedBeforeAdoption, @TempDir Path directory)
+      throws IOException {
+    try (TestStores stores = new TestStores(directory, MEMORY_BYTES, 8 * MEMORY_BYTES)) {
+      TestTask task = stores.restoreTask();
+      List<String> lostNames = new ArrayList<>();
+      List<String> reservedNames = new ArrayList<>();
+      int keyCount = 0;
+      while (reservedNames.isEmpty()) {
+        assertThat(keyCount).isLessThan(100_000);
+        stores.runBackgroundJobs();
+        for (int index = 0; index < 2000; index++) {
+          task.selectKey(keyCount);
+          task.values().getFirst().setValue(createValue(keyCount++));
+        }
+        PendingSnapshot snapshot = stores.copySnapshot();
+        snapshot.uploadSnapshot();
+        reservedNames.addAll(new TreeSet<>(snapshot.listReferencedObjects()));
+        reservedNames.removeAll(stores.objects.triedNames);
+      }
+      String reservedName = reservedNames.getFirst();
+      String storedName = reservedName + (failsFirstTry ? "-try2" : "");
+      AtomicBoolean failsNextPut = new AtomicBoolean(failsFirstTry);
+      stores.objects.failsPut = () -> failsNextPut.getAndSet(false);
+      stores.objects.beforePut =
+          () -> {
+            if (stores.objects.objects.remove(storedName) == null) return;
+            lostNames.add(storedName);
+            // The leader knows a table of a running step by its reserved name.
+            if (isReportedBeforeAdoption)
+              stores.backend.reportSuspectObjects(List.of(reservedName));
+            for (int index = 0; index < 2; index++)
+              assertThatNoException().isThrownBy(() -> stores.copySnapshot().uploadSnapshot());
+          };
+      stores.runBackgroundJobs();
+      assertThat(lostNames).containsExactly(storedName);
+      if (!isReportedBeforeAdoption) {
+        stores.copySnapshot().uploadSnapshot();
+        stores.backend.reportSuspectObjects(lostNames);
+      }
+
+      // The upload of the local copy fails once, so the snapshot is retried after the adoption.
+      PendingSnapshot snapshot = stores.copySnapshot();
+      failsNextPut.set(true);
+      assertThatThrownBy(snapshot::uploadSnapshot).hasMessageContaining("Injected failure");
+      Snapshots.verifySnapshot(stores.objects, stores.saveSnapshot(snapshot));
+      assertThat(snapshot.listReferencedObjects())
+          .doesNotContain(storedName)
+          .anyMatch(name -> name.contains("repair-"));
+      TestTask restored = stores.restoreTask();
+      for (int key = 0; key < keyCount; key++) {
+        restored.selectKey(key);
+        assertThat(restored.values().getFirst().getValue()).isEqualTo(createValue(key));
+      }
     }
   }
 

@@ -34,9 +34,21 @@ final class CompactionScheduler {
     return !unfilteredRuns.isEmpty();
   }
 
-  /** Records that each key of {@code replacements} has moved to the objects of its value. */
+  /**
+   * Records that each key of {@code replacements} has moved to the objects of its value, and drops
+   * the compactions that read it.
+   */
   void replaceRuns(Map<Run, Run> replacements) {
     unfilteredRuns.replaceAll(run -> replacements.getOrDefault(run, run));
+    for (Compaction compaction : List.copyOf(compactions)) {
+      if (compaction.getInputs().stream().anyMatch(replacements::containsKey))
+        dropCompaction(compaction);
+    }
+  }
+
+  private void dropCompaction(Compaction compaction) {
+    compaction.abandonCompaction();
+    compactions.remove(compaction);
   }
 
   /**
@@ -46,8 +58,7 @@ final class CompactionScheduler {
     for (Compaction compaction : List.copyOf(compactions)) {
       compaction.collectStep();
       if (!runs.containsAll(compaction.getInputs())) {
-        compaction.abandonCompaction();
-        compactions.remove(compaction);
+        dropCompaction(compaction);
       } else if (compaction.isFinished()) {
         // Timers that fired during the compaction have raised the start time of every input.
         long startTime =

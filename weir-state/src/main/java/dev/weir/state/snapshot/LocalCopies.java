@@ -1,6 +1,7 @@
 package dev.weir.state.snapshot;
 
 import dev.weir.state.StoreSpec;
+import dev.weir.state.storage.UploadNames;
 import dev.weir.state.table.DiskCache;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.Table;
@@ -83,13 +84,12 @@ final class LocalCopies {
     return pinnedNames.contains(table.getName());
   }
 
-  /** Pins exactly {@code names}. */
+  /** Pins {@code names}, and unpins all others except the later tries of those uploads. */
   synchronized void setPinnedNames(Collection<String> names) {
     Set<String> unusedNames = new LinkedHashSet<>(pinnedNames);
-    for (String name : names) {
-      pinName(name);
-      unusedNames.remove(name);
-    }
+    Set<String> usedNames = new LinkedHashSet<>(names);
+    usedNames.forEach(this::pinName);
+    unusedNames.removeIf(name -> UploadNames.containsAnyTry(usedNames, name));
     pinnedNames.removeAll(unusedNames);
     unusedNames.forEach(files::unpinName);
   }

@@ -71,7 +71,7 @@ public final class SnapshotWriter {
 
   private volatile boolean isClosed;
 
-  /** The reports of {@link SuspectObjects} that the runs have been checked against. */
+  /** The reports of {@link SuspectObjects} that the roots have been checked against. */
   private volatile long checkedReportCount;
 
   public SnapshotWriter(
@@ -149,6 +149,7 @@ public final class SnapshotWriter {
     private boolean hasStarted;
     private int writtenTreeCount;
     private long changedBytes;
+    private @Nullable List<Run> compactedRuns;
     private @Nullable List<Run> nextRuns;
     private List<Runnable> compactionSteps = List.of();
     private @Nullable StateHandle handle;
@@ -185,7 +186,8 @@ public final class SnapshotWriter {
         writeTree(state.trees().get(writtenTreeCount));
       }
       releaseRows();
-      if (nextRuns == null) nextRuns = planRuns();
+      if (compactedRuns == null) compactedRuns = adoptCompactions();
+      if (nextRuns == null) nextRuns = planRuns(new ArrayList<>(compactedRuns));
       List<Run> runs = nextRuns;
       SnapshotRoot root = createRoot(runs);
       byte[] rootBytes = root.encodeRoot(objects.getInlineBytes());
@@ -245,12 +247,17 @@ public final class SnapshotWriter {
       }
     }
 
-    /** The new runs are no input of a compaction yet, because their locations are not final. */
-    private List<Run> planRuns() throws IOException {
+    /** Returns the earlier runs that remain, with the results of finished compactions. */
+    private List<Run> adoptCompactions() {
       List<Run> runs = new ArrayList<>(runSet.getAllRuns());
       runs.removeIf(run -> state.isObsolete(run) || droppedStates.containsId(run.getTreeId()));
-      if (!state.isSpill()) replaceLostObjects(runs);
       compactions.adoptResults(runs, objects);
+      return runs;
+    }
+
+    /** The new runs are no input of a compaction yet, because their locations are not final. */
+    private List<Run> planRuns(List<Run> runs) throws IOException {
+      if (!state.isSpill()) replaceLostObjects(runs);
       compactions.planCompactions(new RunSet(state.sequence(), runs), state);
       budget.startCheckpoint(
           state.checkpoint(), changedBytes, RunSet.estimateOwnBytes(writtenRuns));
@@ -265,11 +272,12 @@ public final class SnapshotWriter {
     private void replaceLostObjects(List<Run> runs) throws IOException {
       SuspectObjects suspects = resources.suspectObjects();
       long reportCount = suspects.getReportCount();
-      if (reportCount == checkedReportCount) return;
+      if (reportCount == 0) return;
       Predicate<String> isSuspect = name -> suspects.isReportedAfter(name, checkedReportCount);
+      // All reports apply, because a table may be reported before its compaction is adopted.
       Map<Run, Run> replacements =
           new TableRepair(spec.jobId(), suspects, getReader(), objects, createName("repair-"))
-              .repairRuns(runs, checkedReportCount);
+              .repairRuns(runs);
       runs.replaceAll(run -> replacements.getOrDefault(run, run));
       compactions.replaceRuns(replacements);
       // A root is also reported if its nested root is lost.

@@ -30,18 +30,17 @@ record TableRepair(
    * Verifies the tables in suspect objects, uploads the local copy of each one that is missing or
    * damaged, and returns the replacement of each affected run. It may be repeated after a failure.
    *
-   * @param checkedReportCount the reports that {@code runs} have already been checked against
    * @throws ObjectNotFoundException if a missing table has no intact local copy
    * @throws CorruptObjectException if a damaged table has no intact local copy
    */
-  Map<Run, Run> repairRuns(List<Run> runs, long checkedReportCount) throws IOException {
+  Map<Run, Run> repairRuns(List<Run> runs) throws IOException {
     Map<Run, Run> replacements = new HashMap<>();
     int tableIndex = 0;
     for (Run run : runs) {
       Map<TableLocation, TableLocation> newLocations = new HashMap<>();
       for (Table table : run.getTables()) {
         tableIndex++;
-        if (!suspects.needsVerification(jobId, table.getLocation(), checkedReportCount)) continue;
+        if (!suspects.needsVerification(jobId, table.getLocation())) continue;
         long reportCount = suspects.getReportCount();
         try {
           reader.verifyRemoteTable(table);
