@@ -387,6 +387,47 @@ final class RequestIdTest {
         });
   }
 
+  @Test
+  void appliesStopOnceAfterPendingCancelWrite() {
+    run.runScript(
+        () -> {
+          startJob();
+          run.sleepFor(DELAY);
+          ClusterControl leader = run.getLeader();
+          CompletableFuture<Void> cancel = leader.cancelJob(JOB_NAME, List.of(), "cancel");
+          CompletableFuture<Long> firstAttempt = leader.stopJob(JOB_NAME, List.of(), "stop");
+          run.sleepFor(DELAY);
+          assertThat(cancel).isCompleted();
+          run.sendRequest(control -> control.submitJob(SUBMISSION, "resume"));
+          run.sleepFor(DELAY);
+
+          long savepoint = endJob(false, "stop");
+          assertThat(run.getStatus().state()).isEqualTo(JobState.RUNNING);
+          assertThat(firstAttempt).isCompletedWithValue(savepoint);
+        });
+  }
+
+  @Test
+  void refusesStopWithdrawnDuringStateRead() {
+    run.runScript(
+        () -> {
+          startJob();
+          run.sleepFor(DELAY);
+          run.cluster.getService("objects").freezeServer(Duration.ofSeconds(4).toNanos());
+          CompletableFuture<Long> firstAttempt =
+              run.getLeader().stopJob(JOB_NAME, List.of(), "stop");
+          run.sleepFor(Duration.ofSeconds(2));
+          endJob(true, "cancel");
+          assertThat(firstAttempt).isNotDone();
+          run.sleepFor(DELAY);
+
+          assertThat(run.getStatus().state()).isEqualTo(JobState.CANCELLED);
+          assertThat(run.getStatus().savepoints()).isEmpty();
+          assertThat(firstAttempt).isCompletedExceptionally();
+          assertThatThrownBy(firstAttempt::join).hasMessageContaining("withdrawn");
+        });
+  }
+
   private void submitWithNewOutput(JobSubmission submission) {
     run.sink = run.cluster.addSink(new SimulatedSink.Settings(1, false, 1));
     run.sendRequest(control -> control.submitJob(submission, "first"));

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobSubmission;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,6 +46,35 @@ final class WaitingJobUpgradeTest {
           assertThat(run.getStatus().settings().minWorkerCount()).isEqualTo(2);
           run.sendRequest(control -> control.upgradeJob(createSubmission(1)));
           assertThat(run.getStatus().settings().minWorkerCount()).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void refusesUpgradeWithoutWorkersInLastStep() {
+    run.runScript(
+        () -> {
+          run.addNumbers(1000, Duration.ofMinutes(3));
+          run.sendRequest(control -> control.submitJob(createSubmission(1)));
+          run.waitForStatus(status -> status.publishedCheckpoint() > 1);
+          CompletableFuture<Void> upgrade = run.getLeader().upgradeJob(createSubmission(2));
+          while (run.getStatus().state() != JobState.WAITING) {
+            assertThat(upgrade).isNotDone();
+            run.sleepFor(Duration.ofMillis(1));
+          }
+          assertThat(run.getStatus().savepoints()).hasSize(1);
+          run.cluster.restartNode("worker0", Duration.ofMinutes(2));
+          run.cluster.restartNode("worker1", Duration.ofMinutes(2));
+          run.sleepFor(Duration.ofMinutes(1));
+
+          assertThat(upgrade).isCompletedExceptionally();
+          assertThatThrownBy(upgrade::join)
+              .hasMessageContaining("Add workers")
+              .hasMessageNotContaining("lower --min-workers");
+          run.sleepFor(Duration.ofMinutes(2));
+          run.waitForRows(1000);
+          assertThat(run.getStatus().settings().minWorkerCount()).isEqualTo(1);
+          run.sendRequest(control -> control.upgradeJob(createSubmission(2)));
+          assertThat(run.getStatus().settings().minWorkerCount()).isEqualTo(2);
         });
   }
 

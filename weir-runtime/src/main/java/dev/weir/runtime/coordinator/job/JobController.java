@@ -107,6 +107,7 @@ public final class JobController implements AttemptListener {
   private boolean isAcceptancePending;
 
   private int pendingRescaleCount;
+  private int pendingCancelCount;
   private boolean isSubmissionUnsaved;
   private Duration restoreTimeout = RESTORE_TIMEOUT;
 
@@ -180,6 +181,17 @@ public final class JobController implements AttemptListener {
   CompletableFuture<Void> trackRescale(CompletableFuture<Void> write) {
     pendingRescaleCount++;
     return write.thenRun(() -> pendingRescaleCount--);
+  }
+
+  /** Returns whether the goal of a cancel is being written. */
+  boolean hasPendingCancel() {
+    return pendingCancelCount > 0;
+  }
+
+  /** Counts a cancel as pending until {@code write} is complete. */
+  CompletableFuture<Void> trackCancel(CompletableFuture<Void> write) {
+    pendingCancelCount++;
+    return write.thenRun(() -> pendingCancelCount--);
   }
 
   Optional<Upgrade> getUpgrade() {
@@ -276,9 +288,17 @@ public final class JobController implements AttemptListener {
     if (upgrade.countShortageTick(shortage.isPresent()) < UPGRADE_SHORTAGE_TICKS) return;
     String message =
         shortage.orElseThrow()
-            + " An upgrade needs a running job. Add workers and repeat it, or run weir cancel and then weir resume with a lower --min-workers.";
+            + " An upgrade needs a running job. Add workers and repeat it"
+            + (job.getConfiguration().settings().minWorkerCount() > 1
+                ? ", or run weir cancel and then weir resume with a lower --min-workers."
+                : ".");
     upgrade.refuseRequest(message);
     requests.failRequests(EnumSet.of(Kind.UPGRADE), message);
+    // The last step needs only one worker, and its configuration is not durable while Preparing.
+    if (phase instanceof Preparing(var preparation, _)
+        && preparation.getKind() == Preparation.Kind.UPGRADE
+        && job.leader().workers().listResponsive().isEmpty())
+      failPreparation(new RequestException(RequestException.Reason.REFUSED, message));
   }
 
   /** The timeout doubles, since a worker reports no progress while it reads its local copies. */

@@ -242,7 +242,15 @@ public record JobOperations(JobController controller) {
 
   /** Creates a savepoint like {@link #createSavepoint()}, and stops the job with it. */
   public CompletableFuture<Long> stopJob(StopRequest stop) {
-    PendingSubmission.checkIdNotWithdrawn(getRecord(), stop.requestId());
+    return controller.hasPendingCancel() ? stopAfterCancel(stop) : createSavepoint(stop, null);
+  }
+
+  /** A cancel withdraws only earlier stops, so a later one applies to the cancelled job. */
+  private CompletableFuture<Long> stopAfterCancel(StopRequest stop) {
+    if (controller.hasPendingCancel()) return retryAfterTick(() -> stopAfterCancel(stop));
+    Optional<Long> earlierResult = getRecord().findPublishedStop(stop.requestId());
+    if (earlierResult.isPresent()) return CompletableFuture.completedFuture(earlierResult.get());
+    if (controller.isActive()) throw refuseStopOfResumedJob();
     return createSavepoint(stop, null);
   }
 
@@ -251,6 +259,7 @@ public record JobOperations(JobController controller) {
    */
   private CompletableFuture<Long> createSavepoint(
       @Nullable StopRequest stop, @Nullable CheckpointRef verified) {
+    if (stop != null) PendingSubmission.checkIdNotWithdrawn(getRecord(), stop.requestId());
     boolean stopsJob = stop != null;
     checkSavepointLimits(stopsJob);
     if (stopsJob && verified != null && controller.isActive()) throw refuseStopOfResumedJob();
@@ -393,7 +402,7 @@ public record JobOperations(JobController controller) {
         CANCEL_MESSAGE,
         record -> record.withWithdrawnRequestIds(pendingStopIds).withRequestId(recordedId),
         () -> result.complete(null));
-    return result;
+    return controller.trackCancel(result);
   }
 
   /** A job that ends before its restart keeps the new parallelism, so that is no refusal. */
