@@ -27,10 +27,9 @@ public final class StoreProbe {
 
   private StoreProbe() {}
 
-  /** Writes an object, reads it back as a task does, and deletes it. Blocks. */
+  /** Writes an object, reads it back as a task does, lists it and deletes it. Blocks. */
   public static boolean probeWrites(Platform platform) throws IOException {
     ObjectStore objects = platform.objects();
-    var _ = probeStore(objects);
     long epochMillis = platform.scheduler().getEpochMillis();
     String firstName = WRITE_PREFIX + epochMillis + "-" + platform.scheduler().createUniqueId();
     String name = objects.uploadObject(new UploadNames(firstName), new byte[WRITE_BYTES]);
@@ -42,9 +41,10 @@ public final class StoreProbe {
       objects.deleteObjects(List.of(name)); // The response to a listing may be lost too.
       throw failure;
     }
+    List<ObjectInfo> probeObjects = objects.listObjects(WRITE_PREFIX);
     try {
       objects.deleteObjects(
-          objects.listObjects(WRITE_PREFIX).stream()
+          probeObjects.stream()
               .map(ObjectInfo::name)
               .filter(
                   listed ->

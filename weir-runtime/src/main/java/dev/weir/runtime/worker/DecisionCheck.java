@@ -46,11 +46,9 @@ record DecisionCheck(ClockJumpDecisions previous, ClockJumpDecisions submitted) 
     earlier.forEach(
         (offset, wasAccepted) -> {
           Boolean decision = decisions.get(offset);
-          // Without its acceptance, a clock jump halts the job again.
           boolean isLost =
               decision == null
-                  ? !wasAccepted
-                  : !decision.equals(wasAccepted) && decision.equals(saved.get(offset));
+                  || (!decision.equals(wasAccepted) && decision.equals(saved.get(offset)));
           if (isLost)
             throw new ConfigurationException(
                 "The source %1$s returns to a location where it had the decision %2$s:%3$d=%4$s, which the job no longer has. Add --on-clock-jump %2$s:%3$d=%4$s."

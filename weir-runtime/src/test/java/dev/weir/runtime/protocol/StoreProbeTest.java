@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class StoreProbeTest {
   private final ObjectStore objects;
+  private final List<String> methodNames = new ArrayList<>();
 
   StoreProbeTest(@TempDir Path directory) throws IOException {
     objects = new DirectoryObjectStore(directory);
@@ -36,6 +38,14 @@ final class StoreProbeTest {
                   .matches(object -> object.name().equals(name));
             }));
     assertThat(objects.listObjects("probes/")).isEmpty();
+  }
+
+  @Test
+  void sendsOnlyFourRequestsWithinItsTimeout() throws IOException {
+    runProbe(interceptRead(_ -> {}));
+
+    assertThat(methodNames)
+        .containsExactly("uploadObject", "getRange", "listObjects", "deleteObjects");
   }
 
   @Test
@@ -70,6 +80,7 @@ final class StoreProbeTest {
             ObjectStore.class.getClassLoader(),
             new Class<?>[] {ObjectStore.class},
             (_, method, arguments) -> {
+              methodNames.add(method.getName());
               if (method.getName().equals("getRange")) interceptor.accept((String) arguments[0]);
               try {
                 return method.invoke(objects, arguments);

@@ -599,6 +599,27 @@ final class JobVersionTest {
   }
 
   @Test
+  void returnsToAnEarlierLocationOnlyWithItsAcceptances() {
+    runScript(
+        () -> {
+          otherSource.addPartition(List.of(), 1, 1);
+          invalidSource.addPartition(List.of(), 1, 1);
+          clockJumpDecisions = Map.of("added/0:1", true);
+          int first = addHaltingVersion("right", otherSource);
+          submitJob(first);
+          clockJumpDecisions = Map.of();
+          submitJob(addHaltingVersion("other", invalidSource));
+          assertHalted("Wrong version");
+
+          assertThatThrownBy(() -> submitJob(first))
+              .hasMessageContaining("Add --on-clock-jump added/0:1=accept");
+          clockJumpDecisions = Map.of("added/0:1", true);
+          submitJob(first);
+          assertHalted("Wrong version");
+        });
+  }
+
+  @Test
   void replacesFirstVersionThatHasSavedNoCheckpoint() {
     int failing = addFailingVersion();
     runScript(
