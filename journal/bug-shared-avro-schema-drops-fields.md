@@ -6,8 +6,8 @@
 
 **Cause.** The [selection by name](bug-avro-branch-becomes-other-record.md) ignored present fields that only another record has.
 
-**Fix.** Outside a union of permitted records, such a field lets the fields decide, as in 6e56040.
+**Fix.** Outside a union of permitted records, the job halts at such a value. Letting the fields decide [failed for separate schemas](bug-unread-avro-field-selects-other-record.md).
 
-**Cost.** None was measured.
+**Cost.** A job of 6e56040 with such a schema must rename its class; the changelog has the step.
 
-**Test.** `AvroRecordDecoderTest.selectsPermittedRecordByFieldsOfSharedSchema`.
+**Test.** `AvroRecordDecoderTest.haltsIfNameAndFieldsSelectDifferentRecords`.

@@ -86,4 +86,4 @@ The independent test of each fix also read its test changes.
 | The tests of request ids lacked a job with the requested origin, and a refused first attempt | Less strict, and added. An equal submission to a running job succeeds, as in 6e56040 |
 | `ConcurrentChangeTest` no longer expects an upgrade without the flag to read its standard input | Intended, and as strict |
 | `StorageChecker` ignores a definition's copy whose deletion was sent before the definition became current | Seed 2166 failed although the submission had stored another copy. The check now requires that copy. Two reviews accepted this |
-| `AvroRecordDecoderTest` expected a `Charge` despite a field of `Refund` | [Wrong](bug-shared-avro-schema-drops-fields.md) outside a union, and kept for a union |
+| `AvroRecordDecoderTest` expected a `Charge` despite a field of `Refund` | Removing it was a loosening. That value is [ambiguous](bug-unread-avro-field-selects-other-record.md), and its test now requires a halt |

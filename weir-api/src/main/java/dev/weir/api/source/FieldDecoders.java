@@ -1,5 +1,6 @@
 package dev.weir.api.source;
 
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.internal.Decimals;
 import dev.weir.api.internal.RecordReflection;
 import java.lang.invoke.MethodHandle;
@@ -46,6 +47,13 @@ final class FieldDecoders {
         && ((Arrays.stream(requiredIndexes).allMatch(values::isPresent)
                 && Arrays.stream(otherIndexes).noneMatch(values::isPresent))
             || otherNames.stream().anyMatch(values::hasOtherBranch));
+  }
+
+  /** The writer's schema may serve both records, or have a field that {@code typeName} skips. */
+  static Object haltAtAmbiguousRecord(String typeName, Object selectedByFields) {
+    throw new JobHaltedException(
+        "An Avro value has the name of %1$s and the fields of %2$s, so it may be either. If it is a %1$s, give that record a nullable component for each such field, and keep the two records' field names distinct. If the schema serves both, rename the class %1$s, and with a registry list the schema's id in schema-ids."
+            .formatted(typeName, selectedByFields.getClass().getSimpleName()));
   }
 
   static boolean hasOtherBranch(FieldValues values, String typeName) {

@@ -133,7 +133,12 @@ final class RecordDerivation {
         insertArguments(
             findDecoder("isSelectedByName"), 1, name, otherNames, requiredIndexes, otherIndexes),
         deriveRecord(record, fieldNames, List.of()),
-        otherDecoder);
+        guardWithTest(
+            insertArguments(
+                findDecoder("isSelectedByName"), 1, name, otherNames, requiredIndexes, new int[0]),
+            MethodHandles.filterReturnValue(
+                otherDecoder, findDecoder("haltAtAmbiguousRecord").bindTo(name)),
+            otherDecoder));
   }
 
   private static MethodHandle rejectOtherBranches(String typeName, MethodHandle decoder) {

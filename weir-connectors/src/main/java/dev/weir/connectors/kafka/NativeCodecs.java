@@ -33,11 +33,21 @@ public final class NativeCodecs {
   }
 
   /** Loads the library that batches with {@code compressionId} need, if there is one. */
-  public void loadCodec(String topicName, int compressionId) throws IOException {
+  public void loadCodec(int compressionId) throws IOException {
     if (compressionId == CompressionType.ZSTD.id) {
-      loadLibrary(topicName, CompressionType.ZSTD, "ZstdTempFolder");
+      loadLibrary(CompressionType.ZSTD, "ZstdTempFolder");
     } else if (compressionId == CompressionType.SNAPPY.id) {
-      loadLibrary(topicName, CompressionType.SNAPPY, "org.xerial.snappy.tempdir");
+      loadLibrary(CompressionType.SNAPPY, "org.xerial.snappy.tempdir");
+    }
+  }
+
+  /** Loads the library for an existing batch. After a failure, {@code topicName} awaits it. */
+  public void loadCodec(String topicName, int compressionId) throws IOException {
+    try {
+      loadCodec(compressionId);
+    } catch (IOException failure) {
+      awaitedCodecs.add(new TopicCodec(topicName, CompressionType.forId(compressionId)));
+      throw failure;
     }
   }
 
@@ -56,10 +66,8 @@ public final class NativeCodecs {
     }
   }
 
-  private void loadLibrary(String topicName, CompressionType type, String directoryProperty)
-      throws IOException {
+  private void loadLibrary(CompressionType type, String directoryProperty) throws IOException {
     if (loadedTypes.contains(type)) return;
-    awaitedCodecs.add(new TopicCodec(topicName, type));
     File directory =
         new File(System.getProperty(directoryProperty, System.getProperty("java.io.tmpdir")));
     if (directory.canWrite() && freeBytes.applyAsLong(directory) < MIN_FREE_BYTES) {

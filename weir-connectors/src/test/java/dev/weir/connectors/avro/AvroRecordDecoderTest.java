@@ -3,6 +3,7 @@ package dev.weir.connectors.avro;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import java.io.ByteArrayOutputStream;
@@ -291,11 +292,22 @@ final class AvroRecordDecoderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Payment", "Transfer", "Charge"})
+  @ValueSource(strings = {"Payment", "Transfer"})
   void selectsPermittedRecordByFieldsOfSharedSchema(String name) throws Exception {
     String schema = formatPaymentSchema(name, "account");
     assertThat(decodePayment(schema, "0200")).isEqualTo(new Charge(1));
     assertThat(decodePayment(schema, "02020261")).isEqualTo(new Transfer(1, "a"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"reason,Refund", "account,Transfer"})
+  void haltsIfNameAndFieldsSelectDifferentRecords(String fieldName, String otherName)
+      throws Exception {
+    String schema = formatPaymentSchema("Charge", fieldName);
+    assertThat(decodePayment(schema, "0200")).isEqualTo(new Charge(1));
+    assertThatThrownBy(() -> decodePayment(schema, "02020261"))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("name of Charge and the fields of " + otherName);
   }
 
   @Test

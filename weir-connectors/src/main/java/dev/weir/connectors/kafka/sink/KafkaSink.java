@@ -143,8 +143,8 @@ public final class KafkaSink implements Sink {
                   client.findCoordinator(settings.getTransactionalId()),
                   new MetadataRequest.Builder(List.of(), false),
                   MetadataResponse.class));
+      NativeCodecs.PROCESS.loadCodec(settings.compression().type().id);
       for (OutputTopic topic : topics.values()) {
-        NativeCodecs.PROCESS.loadCodec(topic.name(), settings.compression().type().id);
         NativeCodecs.PROCESS.loadAwaitedCodecs(topic.name());
       }
     }

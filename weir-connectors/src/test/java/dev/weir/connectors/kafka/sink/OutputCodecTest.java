@@ -66,6 +66,11 @@ class OutputCodecTest extends TransactionLogFixture {
       assertFullDiskFailure(() -> output.publishInNewSession(1));
       if (sinkCodec.equals("zstd")) assertFullDiskFailure(output.createSink()::warmUpWriter);
       assertFullDiskFailure(() -> output.createSink().checkReachable(List.of(TestOutput.STREAM)));
+      if (sinkCodec.equals("zstd")) {
+        output.flags.put("kafka-compression", "lz4");
+        output.createSink().checkReachable(List.of(TestOutput.STREAM));
+        output.flags.put("kafka-compression", sinkCodec);
+      }
       // An output that needs no library must pass its probe.
       new TestOutput(arguments[4], arguments[1], arguments[1], arguments[2])
           .createSink()

@@ -49,7 +49,7 @@ public final class BatchIterator {
   /** Returns the next batch, which is not sealed yet, or null after the last one. */
   public @Nullable ByteBuffer readBatch() throws IOException {
     if (readyBatches.isEmpty() && hasInput()) {
-      NativeCodecs.PROCESS.loadCodec(topic.name(), compression.type().id);
+      NativeCodecs.PROCESS.loadCodec(compression.type().id);
       try (BatchBuilder builder = createBuilder()) {
         // A lowered limit rises only after batches near it, so it needs their exact size.
         boolean isLimited = maxBatchBytes.getAsInt() < MAX_BATCH_BYTES;
