@@ -53,7 +53,7 @@ final class FieldDecoders {
   @SuppressWarnings("DoNotCallSuggester") // Only a method handle calls it.
   static Object haltAtAmbiguousRecord(String typeName, Object selectedByFields) {
     throw new JobHaltedException(
-        "An Avro value has the name of %1$s and the fields of %2$s, so it may be either. If it is a %1$s, give that record a nullable component for each such field, and keep the two records' field names distinct. If the schema serves both, rename the class %1$s, and with a registry list the schema's id in schema-ids."
+        "An Avro value has the name of %1$s and the fields of %2$s, so it may be either. If it is a %1$s, give that record a nullable component for each such field, and keep the two records' field names distinct; that also changes which record a JSON or CSV value becomes. If the schema serves both, rename the class %1$s, and with a registry list the schema's id in schema-ids."
             .formatted(typeName, selectedByFields.getClass().getSimpleName()));
   }
 

@@ -3,6 +3,7 @@ package dev.weir.connectors.kafka.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.Message;
@@ -173,6 +174,7 @@ final class KafkaMessage<V> implements Message<V> {
     } catch (SchemaPendingException
         | UnknownSchemaException
         | ConfigurationException
+        | JobHaltedException
         | VirtualMachineError failure) {
       recordEngineFailure(failure);
       throw failure;

@@ -372,6 +372,30 @@ final class KafkaInputOptionsTest {
     }
   }
 
+  record HaltingValue(long id) {
+    HaltingValue {
+      if (id == 1) throw new JobHaltedException("ambiguous value");
+    }
+  }
+
+  @Test
+  void haltsInTheDecoderWhateverTheMapperCatches() throws Exception {
+    topic.createTopic(1).appendValues(0, List.of("{\"id\":1}"));
+    InputFormat<String> format =
+        InputFormat.forRecord(HaltingValue.class)
+            .mapMessages(
+                message -> {
+                  try {
+                    return message.getValue().toString();
+                  } catch (RuntimeException _) {
+                    return "caught";
+                  }
+                });
+    try (ReaderDriver driver = new ReaderDriver(createStream("", format, "direct"))) {
+      assertThatThrownBy(() -> driver.readToOffset(0, 1)).hasMessageContaining("ambiguous value");
+    }
+  }
+
   @Test
   void isReachableOnlyIfTheRegistryAnswers(@TempDir Path directory) throws Exception {
     topic.createTopic(1);
