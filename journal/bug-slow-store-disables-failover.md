@@ -6,8 +6,10 @@
 
 **Cause.** [Reading the object back](bug-worker-without-large-reads-keeps-tasks.md) was a fifth request within the probe's 4 s, so the healthy worker failed too.
 
-**Fix.** That read replaces the read of an absent object. A failed listing now fails the probe, because the absent object also tested the permission to list.
+**Fix.** The probe awaits only its write and its read. If the other workers pass only after their round, `ProbeTimeout` doubles the round, up to 16 s, for a cut-off worker and a cut-off leader. A pass within 2 s resets it.
 
-**Cost.** None was measured. By calculation, no worker passes a probe at 1 s or more for each request.
+**Attempt that failed.** A probe of four requests only moved the limit to 1 s for each, and [depended on the listing](bug-failed-listing-disables-failover.md).
 
-**Test.** `StoreProbeTest.sendsOnlyFourRequestsWithinItsTimeout`.
+**Cost.** With a slow store, a failover takes three rounds of 8 or 16 s. No worker passes a probe that takes over 16 s.
+
+**Test.** `StoreProbeTest.awaitsOnlyOneWriteAndOneRead`, `PartialCutTest.movesTasksOffCutOffWorkerAndBackWhileEachProbeIsSlow` and `replacesCutOffLeaderWhileEachProbeIsSlow`.

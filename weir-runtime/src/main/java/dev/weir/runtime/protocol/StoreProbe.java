@@ -27,7 +27,10 @@ public final class StoreProbe {
 
   private StoreProbe() {}
 
-  /** Writes an object, reads it back as a task does, lists it and deletes it. Blocks. */
+  /**
+   * Writes an object and reads it back as a task does. Blocks. A job continues without garbage
+   * collection, so the cleanup runs in the background, where it cannot fail or delay the probe.
+   */
   public static boolean probeWrites(Platform platform) throws IOException {
     ObjectStore objects = platform.objects();
     long epochMillis = platform.scheduler().getEpochMillis();
@@ -37,24 +40,32 @@ public final class StoreProbe {
       var _ = objects.getRange(name, 0, WRITE_BYTES);
     } catch (ObjectNotFoundException _) {
       // A process whose clock is ahead may have deleted the object, which is no fault of the store.
-    } catch (IOException failure) {
-      objects.deleteObjects(List.of(name)); // The response to a listing may be lost too.
-      throw failure;
+    } finally {
+      platform
+          .scheduler()
+          .getBlockingExecutor()
+          .execute(() -> deleteProbeObjects(objects, name, epochMillis));
     }
-    List<ObjectInfo> probeObjects = objects.listObjects(WRITE_PREFIX);
+    return true;
+  }
+
+  /** Deletes {@code name}, and then the other tries of its upload and the expired objects. */
+  private static void deleteProbeObjects(ObjectStore objects, String name, long epochMillis) {
+    String firstName = UploadNames.getFirstName(name);
     try {
-      objects.deleteObjects(
-          probeObjects.stream()
+      objects.deleteObjects(List.of(name));
+      List<String> staleNames =
+          objects.listObjects(WRITE_PREFIX).stream()
               .map(ObjectInfo::name)
               .filter(
                   listed ->
                       UploadNames.getFirstName(listed).equals(firstName)
                           || isExpired(listed, epochMillis))
-              .toList());
+              .toList();
+      if (!staleNames.isEmpty()) objects.deleteObjects(staleNames);
     } catch (IOException _) {
-      // A job continues without garbage collection.
+      // A later probe deletes the remaining objects once they have expired.
     }
-    return true;
   }
 
   private static boolean isExpired(String name, long epochMillis) {

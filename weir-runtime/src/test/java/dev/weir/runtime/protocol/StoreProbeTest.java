@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.platform.ThreadScheduler;
 import dev.weir.runtime.storage.DirectoryObjectStore;
 import dev.weir.state.storage.ObjectStore;
@@ -11,15 +12,18 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
 
 final class StoreProbeTest {
   private final ObjectStore objects;
-  private final List<String> methodNames = new ArrayList<>();
+  private final Queue<Runnable> backgroundActions = new ArrayDeque<>();
 
   StoreProbeTest(@TempDir Path directory) throws IOException {
     objects = new DirectoryObjectStore(directory);
@@ -41,11 +45,21 @@ final class StoreProbeTest {
   }
 
   @Test
-  void sendsOnlyFourRequestsWithinItsTimeout() throws IOException {
-    runProbe(interceptRead(_ -> {}));
+  void awaitsOnlyOneWriteAndOneRead() throws IOException {
+    List<String> methodNames = new ArrayList<>();
+    assertProbePasses(interceptCalls((methodName, _) -> methodNames.add(methodName)));
 
-    assertThat(methodNames)
-        .containsExactly("uploadObject", "getRange", "listObjects", "deleteObjects");
+    assertThat(methodNames).containsExactly("uploadObject", "getRange");
+  }
+
+  @Test
+  void passesAndDeletesItsObjectIfListingFails() throws IOException {
+    runProbe(
+        interceptCalls(
+            (methodName, _) -> {
+              if (methodName.equals("listObjects")) throw new IOException("SlowDown");
+            }));
+    assertThat(objects.listObjects("probes/")).isEmpty();
   }
 
   @Test
@@ -67,21 +81,48 @@ final class StoreProbeTest {
     assertThat(objects.listObjects("probes/")).isEmpty();
   }
 
+  private void runProbe(ObjectStore store) throws IOException {
+    try {
+      assertProbePasses(store);
+    } finally {
+      while (!backgroundActions.isEmpty()) backgroundActions.remove().run();
+    }
+  }
+
   @SuppressWarnings("NullAway") // The probe uses only the scheduler and the snapshot store.
-  private static void runProbe(ObjectStore store) throws IOException {
-    try (ThreadScheduler scheduler = new ThreadScheduler(1)) {
+  private void assertProbePasses(ObjectStore store) throws IOException {
+    try (ThreadScheduler threads = new ThreadScheduler(1)) {
+      Scheduler scheduler =
+          (Scheduler)
+              Proxy.newProxyInstance(
+                  Scheduler.class.getClassLoader(),
+                  new Class<?>[] {Scheduler.class},
+                  (_, method, arguments) ->
+                      method.getName().equals("getBlockingExecutor")
+                          ? (Executor) backgroundActions::add
+                          : method.invoke(threads, arguments));
       assertThat(StoreProbe.probeWrites(new Platform(scheduler, null, null, store, null))).isTrue();
     }
   }
 
+  private interface CallInterceptor {
+    void interceptCall(String methodName, Object[] arguments) throws Throwable;
+  }
+
   private ObjectStore interceptRead(ThrowingConsumer<String> interceptor) {
+    return interceptCalls(
+        (methodName, arguments) -> {
+          if (methodName.equals("getRange")) interceptor.accept((String) arguments[0]);
+        });
+  }
+
+  private ObjectStore interceptCalls(CallInterceptor interceptor) {
     return (ObjectStore)
         Proxy.newProxyInstance(
             ObjectStore.class.getClassLoader(),
             new Class<?>[] {ObjectStore.class},
             (_, method, arguments) -> {
-              methodNames.add(method.getName());
-              if (method.getName().equals("getRange")) interceptor.accept((String) arguments[0]);
+              interceptor.interceptCall(method.getName(), arguments);
               try {
                 return method.invoke(objects, arguments);
               } catch (InvocationTargetException exception) {

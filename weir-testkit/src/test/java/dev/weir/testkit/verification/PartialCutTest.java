@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A process that is cut off is replaced, and a server that is down for all replaces nothing. */
 final class PartialCutTest {
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(90);
+  private static final Duration SLOW_READ_DELAY = Duration.ofSeconds(5);
   private static final long PERMANENT_NANOS = Duration.ofDays(1).toNanos();
   private static final long DOWNTIME_NANOS = Duration.ofSeconds(5).toNanos();
   private static final List<String> COORDINATORS =
@@ -191,6 +192,41 @@ final class PartialCutTest {
           run.cluster.getService("objects").startOutage(run.getLeaderName(), PERMANENT_NANOS);
           run.waitForOutputAfterEpoch(epoch);
         });
+  }
+
+  @Test
+  void replacesCutOffLeaderWhileEachProbeIsSlow() {
+    runSeeds(
+        1,
+        run -> {
+          String leader = run.getLeaderName();
+          setStoreReadDelay(run, SLOW_READ_DELAY);
+          run.cluster.getService("objects").startOutage(leader, PERMANENT_NANOS);
+          assertThat(
+                  run.loop.waitUntil(() -> !run.getLeaderName().equals(leader), OBSERVATION_TIME))
+              .isTrue();
+        });
+  }
+
+  @Test
+  void movesTasksOffCutOffWorkerAndBackWhileEachProbeIsSlow() {
+    runSeeds(
+        1,
+        run -> {
+          setStoreReadDelay(run, SLOW_READ_DELAY);
+          run.cluster.getService("objects").startOutage("worker1", PERMANENT_NANOS);
+          run.loop.sleepFor(OBSERVATION_TIME.toNanos());
+          run.assertExcluded("worker1");
+          assertThat(run.countTasks("worker1")).isZero();
+
+          run.cluster.getService("objects").endOutage("worker1");
+          assertThat(run.loop.waitUntil(() -> run.countTasks("worker1") > 0, OBSERVATION_TIME))
+              .isTrue();
+        });
+  }
+
+  private static void setStoreReadDelay(ScriptedRun run, Duration delay) {
+    WORKERS.forEach(worker -> run.cluster.getService("objects").setReadDelay(worker, delay));
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.weir.runtime.coordinator.election;
 
 import dev.weir.runtime.coordinator.context.LeaderContext;
 import dev.weir.runtime.coordinator.membership.PeerComparison;
+import dev.weir.runtime.coordinator.membership.ProbeTimeout;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.StoreProbe;
@@ -30,6 +31,7 @@ public final class LeaderStoreCheck {
   private final Set<WorkerSession> controls = new LinkedHashSet<>();
 
   private final Set<WorkerSession> passedWorkers = new HashSet<>();
+  private final ProbeTimeout probeTimeout = new ProbeTimeout();
   private boolean hasPassed = true;
   private long roundNumber;
   private int failedRoundCount;
@@ -45,12 +47,22 @@ public final class LeaderStoreCheck {
   }
 
   public void recordPass(WorkerSession worker, long passedRoundNumber) {
-    if (passedRoundNumber == roundNumber) passedWorkers.add(worker);
+    if (passedRoundNumber == roundNumber) {
+      passedWorkers.add(worker);
+      probeTimeout.recordTimelyPass(Timeouts.TICK.multipliedBy(tickCount));
+    } else {
+      probeTimeout.recordLatePass();
+    }
   }
 
   public void handleTick() {
-    if (++tickCount % Timeouts.countTicks(PeerComparison.PROBE_TIMEOUT) != 0) return;
-    if (hasPassed) passedWorkers.clear();
+    if (++tickCount < Timeouts.countTicks(probeTimeout.getTimeout())) return;
+    tickCount = 0;
+    probeTimeout.completeRound();
+    if (hasPassed) {
+      passedWorkers.clear();
+      probeTimeout.resetTimeout();
+    }
     controls.retainAll(passedWorkers);
     passedWorkers.clear();
     failedRoundCount = controls.isEmpty() ? 0 : failedRoundCount + 1;

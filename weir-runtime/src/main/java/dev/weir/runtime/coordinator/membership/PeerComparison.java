@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class PeerComparison {
   public static final int ROUND_COUNT = 3;
 
-  /** The time in which a probe of the servers must pass, and in which a control must answer. */
-  public static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
-
   /** A probe of the machine fails if it takes several times as long as this and as the controls. */
   private static final Duration NOMINAL_PROBE_DURATION = Duration.ofMillis(125);
 
@@ -66,12 +63,15 @@ public final class PeerComparison {
   /** The workers that owe the answer to a probe of the machine. They get no second one. */
   private final Set<WorkerSession> probingWorkers = new HashSet<>();
 
+  /** The time in which a probe of the servers must pass, and in which a control must answer. */
+  private final ProbeTimeout probeTimeout = new ProbeTimeout();
+
   private final Map<WorkerSession, Long> durationNanosByWorker = new HashMap<>();
   private @Nullable Command probe;
   private long roundNumber;
   private long exclusionRoundNumber;
   private long roundStartNanos;
-  private long limitNanos = PROBE_TIMEOUT.toNanos();
+  private long limitNanos = ProbeTimeout.MIN_TIMEOUT.toNanos();
   private int slownessFactor = 4;
 
   /**
@@ -92,8 +92,14 @@ public final class PeerComparison {
 
   public void recordPass(WorkerSession worker, long passedRoundNumber) {
     boolean wasProbing = probingWorkers.remove(worker);
+    // The controls rotate, so a late pass may come from a worker that is no longer one.
+    boolean isServerControl = !isMachine() && !controls.isEmpty() && !suspects.contains(worker);
     if (passedRoundNumber == roundNumber) {
-      durationNanosByWorker.put(worker, scheduler.getNanos() - roundStartNanos);
+      long durationNanos = scheduler.getNanos() - roundStartNanos;
+      durationNanosByWorker.put(worker, durationNanos);
+      if (isServerControl) probeTimeout.recordTimelyPass(Duration.ofNanos(durationNanos));
+    } else if (isServerControl) {
+      probeTimeout.recordLatePass();
     } else if (wasProbing) {
       sendProbe(worker);
     }
@@ -113,6 +119,7 @@ public final class PeerComparison {
     if (probe != null) {
       if (!isRoundOver()) return Optional.empty();
       probe = null;
+      probeTimeout.completeRound();
 
       Optional<String> cause = completeRound(request);
       if (cause.isPresent()) return cause;
@@ -172,7 +179,7 @@ public final class PeerComparison {
   private boolean isRoundOver() {
     long elapsedNanos = scheduler.getNanos() - roundStartNanos;
     OptionalLong referenceNanos = findReferenceNanos();
-    if (referenceNanos.isEmpty()) return elapsedNanos >= PROBE_TIMEOUT.toNanos();
+    if (referenceNanos.isEmpty()) return elapsedNanos >= probeTimeout.getTimeout().toNanos();
     limitNanos =
         Math.max(
             2 * longestPassNanos,
