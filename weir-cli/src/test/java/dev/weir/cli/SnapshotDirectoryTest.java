@@ -9,6 +9,7 @@ import dev.weir.cli.testing.ProcessTest;
 import dev.weir.cli.testing.Weir;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.servers.ZooKeeperEnsemble;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -83,6 +84,38 @@ class SnapshotDirectoryTest extends ProcessTest {
     Files.createDirectories(directory.resolve("original/snapshots/.temporary"));
 
     weir.runCommand("cluster start --directory cluster");
+  }
+
+  @Test
+  void externalZooKeeperFollowsMovedStoreButNoCopy() throws Exception {
+    try (ZooKeeperEnsemble ensemble = ZooKeeperEnsemble.start(directory.resolve("ensemble"), 1)) {
+      try {
+        weir.runCommand(
+            "cluster start --directory original --workers 1 --zookeeper "
+                + ensemble.getConnectString());
+        weir.runCommand("cluster stop --directory original");
+        copyDirectory("original", "outdated");
+        weir.runCommand("cluster start --directory original");
+        weir.runCommand("submit " + COUNTING_JOB + " --cluster original");
+        waitForProgress(output);
+      } finally {
+        weir.runCommand("cluster stop --directory original");
+      }
+      Files.move(directory.resolve("original"), directory.resolve("cluster"));
+      weir.tryCommand("cluster start --directory outdated").assertFailure(3, "outdated copy");
+
+      weir.runCommand("cluster start --directory cluster");
+      waitForProgress(output);
+      weir.runCommand("stop counting --cluster cluster");
+      weir.runCommand("cluster stop --directory cluster");
+      verifyOutput(output, 0);
+
+      copyDirectory("cluster", "copy");
+      Files.move(directory.resolve("cluster"), directory.resolve("moved"));
+      weir.runCommand("cluster start --directory moved");
+      weir.runCommand("cluster stop --directory moved");
+      weir.tryCommand("cluster start --directory copy").assertFailure(3, "moved/snapshots");
+    }
   }
 
   private void downgradeSettings(String name) throws IOException {

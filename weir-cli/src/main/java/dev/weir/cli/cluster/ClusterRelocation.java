@@ -3,9 +3,12 @@ package dev.weir.cli.cluster;
 import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.node.SnapshotLocation;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.platform.MetadataStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -25,8 +28,16 @@ final class ClusterRelocation {
   /** Returns the location of the store, given the {@code saved} settings of the previous start. */
   static String resolveSnapshots(ClusterDirectory directory, ClusterSettings saved)
       throws IOException {
+    if (!saved.isZookeeperEmbedded()) {
+      Path savedStore = Path.of(saved.snapshots());
+      boolean isMoved =
+          savedStore.isAbsolute()
+              && findMarker(savedStore).isEmpty()
+              && findMarker(directory.getSnapshotDirectory()).isPresent();
+      return isMoved ? directory.getSnapshotDirectory().toString() : saved.snapshots();
+    }
     ClusterDirectory former = findFormerDirectory(directory, saved).orElse(directory);
-    if (!saved.isZookeeperEmbedded() || former.equals(directory)) return saved.snapshots();
+    if (former.equals(directory)) return saved.snapshots();
     String location =
         isSelfContained(former, saved)
             ? directory.getSnapshotDirectory().toString()
@@ -38,6 +49,25 @@ final class ClusterRelocation {
               .formatted(directory.root(), former.root(), location));
     }
     return location;
+  }
+
+  /**
+   * Records in an external ZooKeeper that the store has moved from {@code formerLocation} to {@code
+   * location}. An outdated copy has the same marker, but lacks the latest manifests.
+   */
+  static void recordMovedStore(MetadataStore metadata, String formerLocation, String location)
+      throws IOException {
+    for (JobRecord record : JobRecord.readRecords(metadata)) {
+      List<String> missingManifests =
+          SnapshotImport.findMissingManifests(record, Path.of(location));
+      if (!missingManifests.isEmpty()) {
+        throw new CommandException(
+            ExitCode.REFUSED,
+            "%s lacks the checkpoint %s, so it may be an outdated copy of the snapshot store %s, which is absent. Start the cluster directory that was last used; if it is this one, move it back."
+                .formatted(location, missingManifests.getFirst(), formerLocation));
+      }
+    }
+    SnapshotLocation.openStore(metadata, location, formerLocation::equals).close();
   }
 
   /** Version 1 of the settings names its directory only as the parent of the default store. */

@@ -64,8 +64,17 @@ public final class LocalCluster {
         ClusterCredentials.loadOrCreate(directory.getCredentialsDirectory());
     Path settingsFile = directory.getSettingsFile();
     Optional<ClusterSettings> previousSettings = ClusterSettings.readSettings(settingsFile);
-    if (previousSettings.isPresent() && !settings.isZookeeperEmbedded())
+    if (previousSettings.isPresent() && !settings.isZookeeperEmbedded()) {
       checkSameEnsemble(previousSettings.get().zookeeper(), settings.zookeeper(), credentials);
+      String formerLocation = previousSettings.get().snapshots();
+      if (!formerLocation.equals(settings.snapshots())) {
+        try (MetadataStore metadata =
+            NodeOptions.openMetadataStore(
+                settings.zookeeper(), credentials, Encryption.AUTOMATIC)) {
+          ClusterRelocation.recordMovedStore(metadata, formerLocation, settings.snapshots());
+        }
+      }
+    }
     settings.writeSettings(settingsFile);
     Set<String> runningNames = directory.findProcesses().keySet();
     boolean isReady = false;

@@ -80,7 +80,7 @@ final class SnapshotImport {
     return !name.startsWith(JobRecord.PARENT_KEY + "/");
   }
 
-  private static List<String> findMissingManifests(JobRecord record, Path store) {
+  static List<String> findMissingManifests(JobRecord record, Path store) {
     CheckpointLog log = record.getRetainedCheckpoints();
     return Stream.concat(
             Stream.ofNullable(log.saved()),

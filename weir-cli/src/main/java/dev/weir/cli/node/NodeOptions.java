@@ -111,7 +111,8 @@ public final class NodeOptions {
     MetadataStore metadata =
         openWithRetries(() -> openMetadataStore(zookeeper, credentials, zookeeperEncryption));
     ObjectStore objects =
-        openWithRetries(() -> SnapshotLocation.openStore(metadata, location, isStoreRelocatable));
+        openWithRetries(
+            () -> SnapshotLocation.openStore(metadata, location, _ -> isStoreRelocatable));
     ThreadScheduler scheduler = new ThreadScheduler(taskThreadCount);
     return new Platform(
         scheduler,

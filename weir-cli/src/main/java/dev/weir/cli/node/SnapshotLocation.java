@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * Makes all processes of a cluster use one snapshot store. The first one records the location in
@@ -56,10 +57,11 @@ public final class SnapshotLocation {
    * Opens the store at a normalized {@code location}, if it is the cluster's. Only the cluster's
    * first process creates it.
    *
-   * @param isRelocatable whether the store moves with the metadata, so that the marker alone
-   *     identifies it
+   * @param isFormerLocation whether the store may have moved from a recorded location, so that the
+   *     marker alone identifies it
    */
-  static ObjectStore openStore(MetadataStore metadata, String location, boolean isRelocatable)
+  public static ObjectStore openStore(
+      MetadataStore metadata, String location, Predicate<String> isFormerLocation)
       throws IOException {
     while (true) {
       Optional<MetadataStore.Entry> stored = metadata.readEntry(KEY);
@@ -69,7 +71,8 @@ public final class SnapshotLocation {
       }
       Entry entry = parseEntry(stored.get().value());
       if (entry.location().equals(location)) return openMarkedStore(location, entry.markerObject());
-      if (!isRelocatable) throw createMismatchFailure(location, entry.location());
+      if (!isFormerLocation.test(entry.location()))
+        throw createMismatchFailure(location, entry.location());
       openMarkedStore(location, entry.markerObject()).close();
       writeEntry(metadata, stored.get().version(), location, entry.markerObject());
     }
