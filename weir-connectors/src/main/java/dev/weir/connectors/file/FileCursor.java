@@ -72,9 +72,9 @@ final class FileCursor<T> {
   ReadStatus readRecords(int maxRecordCount, RecordConsumer<T> consumer) throws IOException {
     try {
       return offerRecords(maxRecordCount, consumer);
-    } catch (RuntimeException exception) {
+    } catch (RuntimeException | Error failure) {
       consumer.setFailedOffset(offset);
-      throw exception;
+      throw failure;
     }
   }
 

@@ -52,22 +52,24 @@ class FileSourceTest {
   }
 
   /** Only a shell can create a name that is not valid in this JVM's encoding. */
-  @Test
-  void namesTheRecordWhoseMapperThrows() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesTheRecordWhoseMapperThrows(boolean isError) throws IOException {
     Path file = Files.writeString(directory.resolve("input.csv"), "id,note\n1,a\n2,a\n3,fails\n");
     Source<String> source =
         new FileSource<>(
             file,
             TestFormats.ID_AND_NOTE.mapMessages(
                 message -> {
-                  if (message.getValue().contains("fails")) throw new ArithmeticException();
-                  return message.getValue();
+                  if (!message.getValue().contains("fails")) return message.getValue();
+                  if (isError) throw new AssertionError();
+                  throw new ArithmeticException();
                 }));
     RecordList consumer = new RecordList(() -> true);
     try (SourceReader<String> reader =
         source.openReader(source.discoverPartitions(List.of()), () -> {})) {
       assertThatThrownBy(() -> reader.readRecords(0, 10, consumer))
-          .isInstanceOf(ArithmeticException.class);
+          .isInstanceOf(isError ? AssertionError.class : ArithmeticException.class);
     }
     assertThat(consumer.records).hasSize(2);
     assertThat(consumer.failedOffset).isEqualTo(2);

@@ -100,9 +100,9 @@ final class KafkaMessage<V> implements Message<V> {
     T record;
     try {
       record = mapper.mapMessage(this);
-    } catch (InvalidRecordException | RuntimeException exception) {
+    } catch (Throwable thrown) {
       checkEngineFailure();
-      throw exception;
+      throw thrown;
     }
     checkEngineFailure();
     return record;

@@ -46,7 +46,7 @@ final class RecordGroup<T> {
   private @Nullable SchemaPendingException awaitedLookup;
 
   /** What the decoder threw for the record at which {@link #decodeRecords} has stopped. */
-  private @Nullable RuntimeException decoderFailure;
+  private @Nullable Throwable decoderFailure;
 
   private long failedOffset;
 
@@ -115,7 +115,7 @@ final class RecordGroup<T> {
   @SuppressWarnings("unchecked")
   int emitRecords(byte[] bytes, int count, RecordConsumer<T> consumer) {
     int decodedCount = decodeRecords(bytes, count);
-    RuntimeException failure = decoderFailure;
+    Throwable failure = decoderFailure;
     if (failure != null) decoderFailure = null;
     for (int index = 0; index < decodedCount; index++) {
       T record = (T) records[index];
@@ -128,7 +128,8 @@ final class RecordGroup<T> {
     if (failure == null) return decodedCount;
     failedOffset = offsets[decodedCount];
     consumer.setFailedOffset(failedOffset);
-    throw failure;
+    if (failure instanceof Error error) throw error;
+    throw (RuntimeException) failure;
   }
 
   /** Returns {@code count}, or the index of a record that has failed or waits for its schema. */
@@ -148,8 +149,8 @@ final class RecordGroup<T> {
       } catch (SchemaPendingException pending) {
         awaitedLookup = pending;
         return index;
-      } catch (RuntimeException exception) {
-        decoderFailure = exception;
+      } catch (RuntimeException | Error failure) {
+        decoderFailure = failure;
         return index;
       }
     }

@@ -344,6 +344,23 @@ final class KafkaInputOptionsTest {
   }
 
   @Test
+  void failsAtTheOffsetOfAnErrorFromTheMapper() throws Exception {
+    topic.createTopic(1).appendValues(0, List.of("a", "b", "error"));
+    InputFormat<String> format =
+        new TextFormat()
+            .mapMessages(
+                message -> {
+                  if (message.getValue().equals("error")) throw new AssertionError("from mapper");
+                  return message.getValue();
+                });
+    try (ReaderDriver driver = new ReaderDriver(createStream("", format, "direct"))) {
+      assertThatThrownBy(() -> driver.readToOffset(0, 3)).hasMessageContaining("from mapper");
+      assertThat(driver.getCollector(0).records).hasSize(2);
+      assertThat(driver.getCollector(0).failedOffset).isEqualTo(2);
+    }
+  }
+
+  @Test
   void waitsForTheSchemaWhateverTheMapperCatches(@TempDir Path directory) throws Exception {
     topic.createTopic(1);
     try (var producer = topic.createProducer(Map.of())) {
@@ -359,10 +376,18 @@ final class KafkaInputOptionsTest {
             throw new InvalidRecordException("wrapped " + exception);
           }
         };
+    Message.Mapper<String, String> assertingMapper =
+        message -> {
+          try {
+            return mapper.mapMessage(message);
+          } catch (RuntimeException exception) {
+            throw new AssertionError(exception);
+          }
+        };
     try (MockRegistry registry = new MockRegistry("a:b")) {
       registry.addDocument("/schemas/ids/7", Map.of("schema", TEXT_SCHEMA));
       registry.addDocument("/schemas/ids/3", Map.of("schema", "\"string\""));
-      for (var each : List.of(catchAll(mapper), rejectingMapper)) {
+      for (var each : List.of(catchAll(mapper), rejectingMapper, assertingMapper)) {
         Source<String> source =
             createAvroStream(registry, "a:b", new TextFormat().mapMessages(each), directory);
         try (ReaderDriver driver = new ReaderDriver(source)) {
