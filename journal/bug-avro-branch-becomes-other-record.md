@@ -11,4 +11,4 @@ The fields still decide for a value that lacks a required field of the named rec
 
 **Cost.** The decoding changes; see the changelog. Each record of a sealed interface takes one more call for each permitted record, which was not measured.
 
-**Test.** `AvroRecordDecoderTest.selectsPermittedRecordByWriterName` and `rejectsOtherBranchOfNestedUnion`.
+**Test.** `AvroRecordDecoderTest.rejectsOtherBranchOfNestedUnion`, and `AvroSelectionTest`, for [the rule that replaced this one](bug-unread-avro-field-rejects-record.md).

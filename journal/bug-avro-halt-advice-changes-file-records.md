@@ -4,8 +4,10 @@
 
 **How it showed.** After the advised change, a file's charge of 40 was published as -40.
 
-**Cause.** JSON selects the smallest record with all present fields, and the added components change the sizes. The message says so.
+**Cause.** JSON selects the smallest record with all present fields, and the added components change the sizes.
 
-**Open.** No fix was tried. An option of the location should say whether the name or the fields decide.
+**Fix.** The halt names the record's topic, partition and offset, and advises the option `avro-selection` or `key-avro-selection`. They apply to one input, and change no class.
 
-**Test.** `kafka/avro-halt-advice-changes-file-records` in `system-tests/known-issues`.
+**Cost.** See [the new rule](bug-unread-avro-field-rejects-record.md).
+
+**Test.** `KafkaInputOptionsTest.haltsAtAmbiguousAvroRecordUnlessAnOptionDecides`.

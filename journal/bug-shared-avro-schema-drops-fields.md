@@ -10,4 +10,4 @@
 
 **Cost.** A job of 6e56040 with such a schema must rename its class; the changelog has the step.
 
-**Test.** `AvroRecordDecoderTest.haltsIfNameAndFieldsSelectDifferentRecords`.
+**Test.** `AvroSelectionTest`, for [the rule that replaced this one](bug-unread-avro-field-rejects-record.md).

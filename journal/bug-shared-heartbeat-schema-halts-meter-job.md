@@ -4,8 +4,10 @@
 
 **How it showed.** The job halts, and 6e56040 bills the reading.
 
-**Cause.** Both steps of the halt change a class, and this job is built in. The halt stays, because without it other jobs publish wrong rows.
+**Cause.** Both steps of the halt change a class, and this job is built in.
 
-**Open.** No fix was tried. An option of the location should say whether the name or the fields decide.
+**Fix.** The meter job defines a heartbeat by its fields, so its default is [`avro-selection=fields`](bug-unread-avro-field-rejects-record.md), which is the rule of 6e56040.
 
-**Test.** `kafka/shared-heartbeat-schema-halts-meter-job` in `system-tests/known-issues`.
+**Cost.** None was measured.
+
+**Test.** `MeterEndToEndTest.recognizesAvroHeartbeatsByTheirFields`.

@@ -4,8 +4,14 @@
 
 **How it showed.** A valid charge was published as invalid.
 
-**Cause.** Its present fields select `Refund`, which lacks a required one.
+**Cause.** Its present fields selected `Refund`, which lacked a required one. Three earlier fixes had each let the fields or the union overrule the name in one more case.
+Two further results were wrong: a `Refund` with a null required field became a `Charge`, and a heartbeat that was written as a `Reading` of a union was invalid.
 
-**Open.** No fix was tried. The named record should be decoded when the other is invalid.
+**Fix.** [One rule](../docs/kafka-input.md#sealed-interfaces), also in a union: the name selects the record, and the job halts if the fields suggest another. The option `avro-selection` then says which decides.
+This charge causes no halt, because its schema cannot hold a `Refund`. Falling back to the named record whenever the other is invalid was rejected, since it would bill an invalid refund of a shared schema.
 
-**Test.** `kafka/unread-avro-field-rejects-record` in `system-tests/known-issues`.
+Protobuf and JSON values have no name, and their schemas are not read. Two listed schema ids therefore do not tell two records apart, which the manual now says.
+
+**Cost.** Two more kinds of input halt until the option is set: a shared schema with the larger record's name, and a union's branch with a conflict. Speed was not measured.
+
+**Test.** `AvroSelectionTest` has a table of the inputs, with the result of each rule.

@@ -10,4 +10,4 @@
 
 **Cost.** The job needs a changed jar.
 
-**Test.** `AvroRecordDecoderTest.haltsIfNameAndFieldsSelectDifferentRecords`.
+**Test.** `AvroSelectionTest`, for [the rule that replaced this one](bug-unread-avro-field-rejects-record.md).

@@ -9,6 +9,7 @@ import dev.weir.api.Pipeline;
 import dev.weir.api.SourceStream;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.source.EventTime;
+import dev.weir.api.source.KafkaOptions;
 
 /**
  * The job of docs/meter-job.md.
@@ -33,10 +34,12 @@ public final class MeterJob implements Job {
     MeterParameters parameters = MeterParameters.parseArguments(arguments);
     Pipeline pipeline = new Pipeline(Connectors.createSink(arguments, "output"));
 
+    // A heartbeat is defined by its fields, whatever the name of its Avro record.
+    KafkaOptions kafkaOptions = new KafkaOptions().withAvroSelection("fields");
     SourceStream<InputRecord> readings =
         pipeline.readSource(
             "readings",
-            Connectors.createSource(arguments, "input", InputRecord.FORMAT),
+            Connectors.createSource(arguments, "input", InputRecord.FORMAT, kafkaOptions),
             EventTime.fromClock(InputRecord::receivedAt, parameters.allowedDelay())
                 .withClockConfirmation(parameters.clockConfirmation())
                 .withClockLimits(parameters.maxClockJump(), parameters.retention())

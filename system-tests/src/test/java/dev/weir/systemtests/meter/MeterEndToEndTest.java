@@ -8,8 +8,10 @@ import static dev.weir.systemtests.meter.MeterCommands.runWeir;
 import static dev.weir.systemtests.meter.MeterCommands.startWeir;
 import static dev.weir.systemtests.meter.MeterCommands.startWeirWithEnvironment;
 import static dev.weir.systemtests.meter.MeterCommands.verifyOutput;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.weir.servers.KafkaCluster;
 import dev.weir.servers.PostgresServer;
 import dev.weir.systemtests.meter.MeterCommands.Result;
@@ -21,13 +23,18 @@ import dev.weir.tools.io.RowStream;
 import dev.weir.tools.load.History;
 import dev.weir.tools.load.RecordEncoding;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -35,6 +42,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -143,6 +151,68 @@ class MeterEndToEndTest {
           .extractingByKey(new TopicPartition(framed.topic(), 0))
           .returns(framed.sumEndOffsets(), committed -> committed.offset());
     }
+  }
+
+  /** Schema id 1 is a union of Reading and Heartbeat, and id 2 is Heartbeat alone. */
+  @Test
+  void recognizesAvroHeartbeatsByTheirFields() throws Exception {
+    KafkaLocation topic = KafkaLocation.parseLocation(resolveTopic("avro"), null);
+    long start = Instant.parse("2027-01-04T10:00:00Z").toEpochMilli();
+    try (Admin admin = Admin.create(topic.createConfig(Map.of()));
+        KafkaProducer<byte[], byte[]> producer =
+            new KafkaProducer<>(
+                topic.createConfig(Map.of()),
+                new ByteArraySerializer(),
+                new ByteArraySerializer())) {
+      admin.createTopics(List.of(new NewTopic(topic.topic(), 1, (short) 1))).all().get();
+      byte[] heartbeatAsReading = encodeAvroLongs(1, 0, 0, 0, 0, 1, start, 0);
+      byte[] readingAsHeartbeat = encodeAvroLongs(2, 1, 7, 1, 7, 1, start, 1, start, 1, 500);
+      for (byte[] value : List.of(heartbeatAsReading, readingAsHeartbeat))
+        producer.send(new ProducerRecord<>(topic.topic(), value)).get();
+    }
+    String fields =
+        Stream.of("meter_id", "feeder_id", "timestamp", "received_at", "energy_milliwh")
+            .map(name -> "{'name':'%s','type':['null','long']}".formatted(name))
+            .collect(Collectors.joining(","));
+    String heartbeat = "{'type':'record','name':'Heartbeat','fields':[%s]}".formatted(fields);
+    String union = "[%s,%s]".formatted(heartbeat.replace("Heartbeat", "Reading"), heartbeat);
+    HttpServer registry =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    registry.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String schema = exchange.getRequestURI().getPath().endsWith("/1") ? union : heartbeat;
+            byte[] body =
+                "{\"schema\":\"%s\"}".formatted(schema.replace("'", "\\\"")).getBytes(UTF_8);
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+          }
+        });
+    registry.start();
+    Path output = directory.resolve("output");
+    String input =
+        topic
+            + "?format=confluent-avro&registry=http://127.0.0.1:"
+            + registry.getAddress().getPort();
+    try {
+      runWeir(buildRunCommand(List.of("--input", input, "--output", output), "50ms"), "--bounded")
+          .assertSuccess();
+    } finally {
+      registry.stop(0);
+    }
+
+    assertThat(readRows(output, RowStream.REJECTED)).isEmpty();
+    assertThat(readRows(output, RowStream.BILLING))
+        .singleElement()
+        .asString()
+        .contains("meter_id=7 ", "=500 ");
+  }
+
+  private static byte[] encodeAvroLongs(int schemaId, long... numbers) {
+    ByteBuffer buffer = ByteBuffer.allocate(5 + 10 * numbers.length).put((byte) 0).putInt(schemaId);
+    for (long number : numbers) ByteUtils.writeVarlong(number, buffer);
+    return Arrays.copyOf(buffer.array(), buffer.position());
   }
 
   @Test

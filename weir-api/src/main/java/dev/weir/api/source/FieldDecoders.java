@@ -1,6 +1,5 @@
 package dev.weir.api.source;
 
-import dev.weir.api.JobHaltedException;
 import dev.weir.api.internal.Decimals;
 import dev.weir.api.internal.RecordReflection;
 import java.lang.invoke.MethodHandle;
@@ -9,7 +8,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,29 +30,12 @@ final class FieldDecoders {
     return values.isPresent(index);
   }
 
-  /**
-   * Returns whether the writer's name selects the record {@code typeName}. One writer schema may
-   * serve several records by omitting required fields or by having those of {@code otherIndexes},
-   * unless its union has one of {@code otherNames}.
-   */
+  /** Returns whether the value has the name of {@code record}, and if so reports its conflicts. */
   static boolean isSelectedByName(
-      FieldValues values,
-      String typeName,
-      List<String> otherNames,
-      int[] requiredIndexes,
-      int[] otherIndexes) {
-    return values.hasTypeName(typeName)
-        && ((Arrays.stream(requiredIndexes).allMatch(values::isPresent)
-                && Arrays.stream(otherIndexes).noneMatch(values::isPresent))
-            || otherNames.stream().anyMatch(values::hasOtherBranch));
-  }
-
-  /** The writer's schema may serve both records, or have a field that {@code typeName} skips. */
-  @SuppressWarnings("DoNotCallSuggester") // Only a method handle calls it.
-  static Object haltAtAmbiguousRecord(String typeName, Object selectedByFields) {
-    throw new JobHaltedException(
-        "An Avro value has the name of %1$s and the fields of %2$s, so it may be either. If it is a %1$s, give that record a nullable component for each such field, and keep the two records' field names distinct; that also changes which record a JSON or CSV value becomes. If the schema serves both, rename the class %1$s, and with a registry list the schema's id in schema-ids."
-            .formatted(typeName, selectedByFields.getClass().getSimpleName()));
+      FieldValues values, PermittedRecord record, List<PermittedRecord> otherRecords) {
+    if (!values.hasTypeName(record.name())) return false;
+    record.reportConflicts(otherRecords, values);
+    return true;
   }
 
   static boolean hasOtherBranch(FieldValues values, String typeName) {

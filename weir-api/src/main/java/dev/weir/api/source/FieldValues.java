@@ -34,10 +34,25 @@ public interface FieldValues {
     return false;
   }
 
-  /** Returns whether the writer's Avro record has the unqualified name {@code typeName}. */
+  /** Returns whether the writer's Avro schema has the field, whose value may be null. */
+  default boolean isDeclared(int index) {
+    return true;
+  }
+
+  /**
+   * Returns whether the writer's Avro record has the unqualified name {@code typeName}, and the
+   * input selects records by name.
+   */
   default boolean hasTypeName(String typeName) {
     return false;
   }
+
+  /**
+   * Reports that the Avro record {@code typeName} may be an {@code otherTypeName} by its fields.
+   * Unless the input's options let the name decide, the format's result is discarded and the job
+   * halts.
+   */
+  default void reportAmbiguity(String typeName, String otherTypeName) {}
 
   /** Returns whether only another branch of the record's Avro union has {@code typeName}. */
   default boolean hasOtherBranch(String typeName) {

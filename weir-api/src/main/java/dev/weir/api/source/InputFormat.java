@@ -23,8 +23,8 @@ public interface InputFormat<T> {
    * Derives a text format from the records that a sealed interface permits, each as in {@link
    * #forRecord}. An input record becomes the one with the fewest components that has a component
    * for each present field, and among several of those the first in {@code permits}. An Avro record
-   * with the name of one of them becomes that one, if it has its required fields and none that only
-   * another has, or if its union has a branch with the name of another.
+   * with the name of one of them becomes that one, and halts the job if its fields suggest another;
+   * see {@link KafkaOptions#withAvroSelection}.
    *
    * @throws dev.weir.api.ConfigurationException if {@code type} permits anything but records, or
    *     two records with the same field names

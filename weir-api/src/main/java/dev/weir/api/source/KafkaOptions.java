@@ -65,6 +65,14 @@ public final class KafkaOptions {
     return withOption("key-message-index", indexes);
   }
 
+  /**
+   * Sets whether the {@code name} or the {@code fields} of an Avro value select its record in
+   * {@link InputFormat#forSealedInterface}. By default, the job halts if they conflict.
+   */
+  public KafkaOptions withAvroSelection(String rule) {
+    return withOption("avro-selection", rule);
+  }
+
   /** Sets the URL of the Schema Registry, without credentials. */
   public KafkaOptions withSchemaRegistry(String url) {
     return withOption("registry", url);

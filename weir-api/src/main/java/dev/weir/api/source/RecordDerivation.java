@@ -113,32 +113,19 @@ final class RecordDerivation {
   }
 
   private MethodHandle addSelectionByName(Class<?> record, MethodHandle otherDecoder) {
-    String name = record.getSimpleName();
-    List<String> otherNames =
-        records.stream().filter(other -> !other.equals(record)).map(Class::getSimpleName).toList();
-    if (otherNames.isEmpty() || otherNames.contains(name)) return otherDecoder;
-    int[] requiredIndexes =
-        RecordReflection.listComponents(record).stream()
-            .filter(component -> !RecordReflection.isNullable(component))
-            .map(RecordReflection::formatFieldName)
-            .mapToInt(fieldNames::indexOf)
-            .toArray();
-    List<String> ownFieldNames = listFieldNames(record);
-    int[] otherIndexes =
-        fieldNames.stream()
-            .filter(field -> !ownFieldNames.contains(field))
-            .mapToInt(fieldNames::indexOf)
-            .toArray();
+    PermittedRecord named = PermittedRecord.describeRecord(record, fieldNames);
+    List<PermittedRecord> otherRecords =
+        records.stream()
+            .filter(other -> !other.equals(record))
+            .map(other -> PermittedRecord.describeRecord(other, fieldNames))
+            .toList();
+    if (otherRecords.isEmpty()
+        || otherRecords.stream().anyMatch(other -> other.name().equals(named.name())))
+      return otherDecoder;
     return guardWithTest(
-        insertArguments(
-            findDecoder("isSelectedByName"), 1, name, otherNames, requiredIndexes, otherIndexes),
+        insertArguments(findDecoder("isSelectedByName"), 1, named, otherRecords),
         deriveRecord(record, fieldNames, List.of()),
-        guardWithTest(
-            insertArguments(
-                findDecoder("isSelectedByName"), 1, name, otherNames, requiredIndexes, new int[0]),
-            MethodHandles.filterReturnValue(
-                otherDecoder, findDecoder("haltAtAmbiguousRecord").bindTo(name)),
-            otherDecoder));
+        otherDecoder);
   }
 
   private static MethodHandle rejectOtherBranches(String typeName, MethodHandle decoder) {

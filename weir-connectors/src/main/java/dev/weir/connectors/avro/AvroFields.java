@@ -89,13 +89,24 @@ final class AvroFields implements FieldValues {
   }
 
   @Override
+  public boolean isDeclared(int index) {
+    return schemas[index] != null;
+  }
+
+  @Override
   public boolean hasTypeName(String typeName) {
-    return typeName.equals(recordName);
+    return reader.getSelection().rule() != AvroSelection.Rule.FIELDS && typeName.equals(recordName);
+  }
+
+  @Override
+  public void reportAmbiguity(String typeName, String otherTypeName) {
+    reader.reportAmbiguity(typeName, otherTypeName);
   }
 
   @Override
   public boolean hasOtherBranch(String typeName) {
-    if (declaredSchema == null || !declaredSchema.isUnion() || hasTypeName(typeName)) return false;
+    if (declaredSchema == null || !declaredSchema.isUnion() || typeName.equals(recordName))
+      return false;
     for (Schema branch : declaredSchema.getTypes()) {
       if (branch.getType() == Schema.Type.RECORD && branch.getName().equals(typeName)) return true;
     }

@@ -38,6 +38,7 @@ final class AvroReader {
 
   private final Schema writerSchema;
   private final AvroRecordDecoder.BranchCheck check;
+  private final AvroSelection selection;
   private final Set<Schema> checkedBranches = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** By the format's field names and the writer's record. */
@@ -55,14 +56,33 @@ final class AvroReader {
   /** Bounds the memory for such items that are read. */
   private long remainingReadCount;
 
-  AvroReader(Schema writerSchema, AvroRecordDecoder.BranchCheck check) {
+  /** It is thrown only after the format's call, so that no format can catch it. */
+  private @Nullable AmbiguousRecordException ambiguity;
+
+  AvroReader(Schema writerSchema, AvroRecordDecoder.BranchCheck check, AvroSelection selection) {
     this.check = check;
     this.writerSchema = writerSchema;
+    this.selection = selection;
+  }
+
+  AvroSelection getSelection() {
+    return selection;
+  }
+
+  void reportAmbiguity(String typeName, String otherTypeName) {
+    if (ambiguity == null && selection.rule() == AvroSelection.Rule.UNAMBIGUOUS_NAME)
+      ambiguity = new AmbiguousRecordException(typeName, otherTypeName, selection.optionName());
+  }
+
+  /** Throws if an ambiguity was reported since {@link #readData}. */
+  void checkNoAmbiguity() {
+    if (ambiguity != null) throw ambiguity;
   }
 
   void readData(byte[] bytes, int offset, int length, AvroFields fields)
       throws InvalidRecordException {
     input = DecoderFactory.get().binaryDecoder(bytes, offset, length, input);
+    ambiguity = null;
     data = bytes;
     dataEnd = offset + length;
     dataBytes = length;

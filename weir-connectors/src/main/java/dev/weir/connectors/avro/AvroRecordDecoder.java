@@ -22,13 +22,14 @@ public final class AvroRecordDecoder<T> implements RecordDecoder<T> {
   private final AvroFields fields;
 
   public AvroRecordDecoder(InputFormat<T> format, Schema writerSchema) {
-    this(format, writerSchema, _ -> {});
+    this(format, writerSchema, _ -> {}, AvroSelection.DEFAULT);
   }
 
   /** A branch that has passed {@code check} is not checked again. */
-  public AvroRecordDecoder(InputFormat<T> format, Schema writerSchema, BranchCheck check) {
+  public AvroRecordDecoder(
+      InputFormat<T> format, Schema writerSchema, BranchCheck check, AvroSelection selection) {
     this.format = format;
-    reader = new AvroReader(writerSchema, check);
+    reader = new AvroReader(writerSchema, check, selection);
     fields = new AvroFields(format.getFieldNames(), reader);
   }
 
@@ -39,6 +40,7 @@ public final class AvroRecordDecoder<T> implements RecordDecoder<T> {
       return format.decodeFields(fields);
     } finally {
       fields.clearFields();
+      reader.checkNoAmbiguity(); // Replaces the format's result or exception.
     }
   }
 }

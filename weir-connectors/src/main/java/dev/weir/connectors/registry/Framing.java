@@ -3,6 +3,7 @@ package dev.weir.connectors.registry;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.connectors.avro.AvroRecordDecoder;
+import dev.weir.connectors.avro.AvroSelection;
 import dev.weir.connectors.text.RecordDecoder;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -98,7 +99,8 @@ public final class Framing {
       SchemaRegistry registry,
       Set<Integer> knownIds,
       Set<Integer> invalidIds,
-      String optionName) {
+      String optionName,
+      AvroSelection selection) {
     AvroTypeCheck check =
         new AvroTypeCheck(registry, format.getTypeNames(), knownIds, invalidIds, optionName);
     Map<Integer, RecordDecoder<T>> decodersBySchemaId = new HashMap<>();
@@ -109,7 +111,7 @@ public final class Framing {
         Schema schema = registry.getAvroSchema(schemaId);
         decoder =
             new AvroRecordDecoder<>(
-                format, schema, branch -> check.checkBranch(schemaId, schema, branch));
+                format, schema, branch -> check.checkBranch(schemaId, schema, branch), selection);
         decodersBySchemaId.put(schemaId, decoder);
       }
       return decoder.decodeRecord(bytes, offset + PREFIX_BYTES, length - PREFIX_BYTES);

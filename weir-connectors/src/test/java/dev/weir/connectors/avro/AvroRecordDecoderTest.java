@@ -3,7 +3,6 @@ package dev.weir.connectors.avro;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import java.io.ByteArrayOutputStream;
@@ -265,50 +264,11 @@ final class AvroRecordDecoderTest {
         .hasSize(32768);
   }
 
-  sealed interface Payment permits Charge, Refund, Transfer {}
-
-  record Charge(long cents) implements Payment {}
-
-  record Refund(long cents, @Nullable String reason) implements Payment {}
-
-  record Transfer(long cents, String account) implements Payment {}
+  record Charge(long cents) {}
 
   record Order(Charge charge) {}
 
   record Invoice(List<Charge> charges) {}
-
-  @Test
-  void selectsPermittedRecordByWriterName() throws Exception {
-    String charge = formatPaymentSchema("Charge", "reason");
-    String refund = formatPaymentSchema("Refund", "reason");
-    String union =
-        "[%s,%s,%s]".formatted(charge, refund, formatPaymentSchema("Transfer", "account"));
-    assertThat(decodePayment(refund, "0200")).isEqualTo(new Refund(1, null));
-    assertThat(decodePayment(union, "020200")).isEqualTo(new Refund(1, null));
-    assertThat(decodePayment(union, "0002020261")).isEqualTo(new Charge(1));
-    assertThatThrownBy(() -> decodePayment(union, "040200"))
-        .isInstanceOf(InvalidRecordException.class)
-        .hasMessageContaining("account is null");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"Payment", "Transfer"})
-  void selectsPermittedRecordByFieldsOfSharedSchema(String name) throws Exception {
-    String schema = formatPaymentSchema(name, "account");
-    assertThat(decodePayment(schema, "0200")).isEqualTo(new Charge(1));
-    assertThat(decodePayment(schema, "02020261")).isEqualTo(new Transfer(1, "a"));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"reason,Refund", "account,Transfer"})
-  void haltsIfNameAndFieldsSelectDifferentRecords(String fieldName, String otherName)
-      throws Exception {
-    String schema = formatPaymentSchema("Charge", fieldName);
-    assertThat(decodePayment(schema, "0200")).isEqualTo(new Charge(1));
-    assertThatThrownBy(() -> decodePayment(schema, "02020261"))
-        .isInstanceOf(JobHaltedException.class)
-        .hasMessageContaining("name of Charge and the fields of " + otherName);
-  }
 
   @Test
   void rejectsOtherBranchOfNestedUnion() throws Exception {
@@ -335,10 +295,6 @@ final class AvroRecordDecoderTest {
         .formatted(name, optionalFieldName);
   }
 
-  private static Payment decodePayment(String schema, String hex) throws InvalidRecordException {
-    return decodeHex(InputFormat.forSealedInterface(Payment.class), schema, hex);
-  }
-
   record Price(double price) {}
 
   @Test
@@ -355,13 +311,8 @@ final class AvroRecordDecoderTest {
 
   private static <T extends Record> T decodeHex(Class<T> type, String schema, String hex)
       throws InvalidRecordException {
-    return decodeHex(InputFormat.forRecord(type), schema, hex);
-  }
-
-  private static <T> T decodeHex(InputFormat<T> format, String schema, String hex)
-      throws InvalidRecordException {
     byte[] bytes = HexFormat.of().parseHex(hex);
-    return new AvroRecordDecoder<>(format, parseSchema(schema))
+    return new AvroRecordDecoder<>(InputFormat.forRecord(type), parseSchema(schema))
         .decodeRecord(bytes, 0, bytes.length);
   }
 

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
+import dev.weir.connectors.avro.AvroSelection;
 import dev.weir.connectors.text.RecordDecoder;
 import dev.weir.servers.Polling;
 import java.nio.file.Path;
@@ -97,7 +98,12 @@ final class FramingTest {
               server.getUrl(), () -> Map.of("schema.registry.basic.auth.user.info", "a:b"));
       RecordDecoder<Row> decoder =
           Framing.createAvroDecoder(
-              InputFormat.forRecord(Row.class), registry, Set.of(7), Set.of(), "schema-ids");
+              InputFormat.forRecord(Row.class),
+              registry,
+              Set.of(7),
+              Set.of(),
+              "schema-ids",
+              AvroSelection.DEFAULT);
 
       awaitLookup(decoder, "000000000702");
       assertThat(decodeHex(decoder, "000000000702")).isEqualTo(new Row("KWH"));
@@ -154,7 +160,8 @@ final class FramingTest {
                   server.getUrl(), () -> Map.of("basic.auth.user.info", "a:b"), Duration.ZERO),
               parseIds(knownIds),
               parseIds(invalidIds),
-              "schema-ids");
+              "schema-ids",
+              AvroSelection.DEFAULT);
 
       String prefix = "000000000" + schemaId;
       boolean hasNullBranch = schemas.get(schemaId - 1).contains("null");
@@ -195,7 +202,12 @@ final class FramingTest {
     server.close();
     RecordDecoder<Row> decoder =
         Framing.createAvroDecoder(
-            InputFormat.forRecord(Row.class), registry, Set.of(), Set.of(), "schema-ids");
+            InputFormat.forRecord(Row.class),
+            registry,
+            Set.of(),
+            Set.of(),
+            "schema-ids",
+            AvroSelection.DEFAULT);
     awaitLookup(decoder, "000000000702");
     awaitLookup(decoder, "000000000702");
     assertThat(registry.findOutage(7).orElseThrow()).contains("Cannot get schema id 7");
@@ -263,7 +275,12 @@ final class FramingTest {
               Duration.ZERO);
       RecordDecoder<Row> decoder =
           Framing.createAvroDecoder(
-              InputFormat.forRecord(Row.class), registry, Set.of(), Set.of(9), "schema-ids");
+              InputFormat.forRecord(Row.class),
+              registry,
+              Set.of(),
+              Set.of(9),
+              "schema-ids",
+              AvroSelection.DEFAULT);
       assertThat(decodeOutcome(decoder, "000000000300")).isEqualTo("H");
 
       // The ids 3 and 9 have each needed one look-up.
@@ -284,7 +301,12 @@ final class FramingTest {
               server.getUrl(), () -> Map.of("basic.auth.user.info", "a:b"), Duration.ZERO);
       RecordDecoder<Row> decoder =
           Framing.createAvroDecoder(
-              InputFormat.forRecord(Row.class), registry, Set.of(), Set.of(9), "schema-ids");
+              InputFormat.forRecord(Row.class),
+              registry,
+              Set.of(),
+              Set.of(9),
+              "schema-ids",
+              AvroSelection.DEFAULT);
       awaitLookup(decoder, "000000000300");
       awaitLookup(decoder, "0000000009");
       server.addDocument("/schemas/ids/9", Map.of("schema", template.formatted("A")));
@@ -329,7 +351,12 @@ final class FramingTest {
       SchemaRegistry registry = new SchemaRegistry(server.getUrl(), () -> properties);
       RecordDecoder<Row> decoder =
           Framing.createAvroDecoder(
-              InputFormat.forRecord(Row.class), registry, Set.of(), Set.of(), "schema-ids");
+              InputFormat.forRecord(Row.class),
+              registry,
+              Set.of(),
+              Set.of(),
+              "schema-ids",
+              AvroSelection.DEFAULT);
 
       awaitLookup(decoder, "00000000070261");
       assertThat(registry.findOutage(7).orElseThrow()).contains("SSLHandshakeException");

@@ -32,7 +32,9 @@ public final class InputOptions {
           "registry",
           "schema-ids",
           "key-schema-ids",
-          "invalid-schema-ids");
+          "invalid-schema-ids",
+          "avro-selection",
+          "key-avro-selection");
 
   private final KafkaLocation location;
   private final Map<String, String> valuesByName = new HashMap<>();

@@ -7,6 +7,7 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.Message;
+import dev.weir.connectors.avro.AmbiguousRecordException;
 import dev.weir.connectors.registry.Framing;
 import dev.weir.connectors.registry.SchemaPendingException;
 import dev.weir.connectors.registry.UnknownSchemaException;
@@ -173,6 +174,7 @@ final class KafkaMessage<V> implements Message<V> {
       return decoder.decodeRecord(bytes, field.index(), field.length());
     } catch (SchemaPendingException
         | UnknownSchemaException
+        | AmbiguousRecordException
         | ConfigurationException
         | JobHaltedException
         | VirtualMachineError failure) {

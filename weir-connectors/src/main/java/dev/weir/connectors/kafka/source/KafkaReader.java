@@ -6,6 +6,7 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.SourceReader;
+import dev.weir.connectors.avro.AmbiguousRecordException;
 import dev.weir.connectors.kafka.MonotonicTime;
 import dev.weir.connectors.registry.SchemaPendingException;
 import dev.weir.connectors.registry.UnknownSchemaException;
@@ -82,7 +83,7 @@ final class KafkaReader<T> implements SourceReader<T> {
           chunk = queue.removeChunk();
         }
       }
-    } catch (UnknownSchemaException exception) {
+    } catch (UnknownSchemaException | AmbiguousRecordException exception) {
       throw new JobHaltedException(
           "Kafka topic %s partition=%d offset=%d: %s"
               .formatted(

@@ -4,6 +4,7 @@ import dev.weir.api.JobArguments;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.MessageFormat;
+import dev.weir.connectors.avro.AvroSelection;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.protobuf.ProtobufRecordDecoder;
 import dev.weir.connectors.registry.Framing;
@@ -37,7 +38,11 @@ final class RecordDecoding<T> {
    *
    * @param schemaIds the value of the option {@code idOptionName}, which is empty if that is absent
    */
-  private record MessageType(List<Integer> indexes, Set<Integer> schemaIds, String idOptionName) {}
+  private record MessageType(
+      List<Integer> indexes,
+      Set<Integer> schemaIds,
+      String idOptionName,
+      AvroSelection selection) {}
 
   private final InputFormat<T> format;
   private final InputOptions options;
@@ -74,8 +79,9 @@ final class RecordDecoding<T> {
                 List.of(JSON, PROTOBUF, FRAMED_JSON, FRAMED_PROTOBUF, FRAMED_AVRO),
                 arguments)
             .orElse(valueFormatName);
-    valueType = getMessageType("message-index", "schema-ids", arguments);
-    keyType = getMessageType("key-message-index", "key-schema-ids", arguments);
+    valueType = getMessageType("message-index", "schema-ids", "avro-selection", arguments);
+    keyType =
+        getMessageType("key-message-index", "key-schema-ids", "key-avro-selection", arguments);
     invalidIds = getSchemaIds("invalid-schema-ids");
     registry =
         options
@@ -177,7 +183,8 @@ final class RecordDecoding<T> {
                   Objects.requireNonNull(registry),
                   type.schemaIds(),
                   invalidIds,
-                  type.idOptionName());
+                  type.idOptionName(),
+                  type.selection());
         };
     // Without the schema, only its id tells two types apart.
     if (!formatName.equals(FRAMED_AVRO))
@@ -200,12 +207,27 @@ final class RecordDecoding<T> {
   }
 
   private MessageType getMessageType(
-      String indexOptionName, String idOptionName, JobArguments arguments) {
+      String indexOptionName,
+      String idOptionName,
+      String selectionOptionName,
+      JobArguments arguments) {
     return new MessageType(
         findSavedOption(indexOptionName, InputOptions::parseMessageIndexes, arguments)
             .orElse(Framing.FIRST_MESSAGE_INDEXES),
         getSchemaIds(idOptionName),
-        idOptionName);
+        idOptionName,
+        getAvroSelection(selectionOptionName));
+  }
+
+  /** The option is not saved, because a halted job must accept it when it is resumed. */
+  private AvroSelection getAvroSelection(String optionName) {
+    return new AvroSelection(
+        options
+            .findOption(
+                optionName, text -> InputOptions.checkChoice(text, List.of("name", "fields")))
+            .map(text -> text.equals("name") ? AvroSelection.Rule.NAME : AvroSelection.Rule.FIELDS)
+            .orElse(AvroSelection.DEFAULT.rule()),
+        optionName);
   }
 
   private Set<Integer> getSchemaIds(String optionName) {

@@ -613,6 +613,49 @@ final class KafkaInputOptionsTest {
     }
   }
 
+  sealed interface Payment permits Charge, Refund {}
+
+  record Charge(long cents) implements Payment {}
+
+  record Refund(long cents, @Nullable String reason) implements Payment {}
+
+  @Test
+  void haltsAtAmbiguousAvroRecordUnlessAnOptionDecides(@TempDir Path directory) throws Exception {
+    topic.createTopic(1);
+    try (var producer = topic.createProducer(Map.of())) {
+      for (String data : List.of("\0\0\0\0\1\2\0", "\0\0\0\0\1\4\2\2a"))
+        sendRecords(producer, data, data);
+    }
+    InputFormat<Payment> payments = InputFormat.forSealedInterface(Payment.class);
+    InputFormat<String> format =
+        payments
+            .mapMessages(message -> message.getValue() + " " + message.decodeKey(payments))
+            .mapMessages(catchAll(Message::getValue));
+    try (MockRegistry registry = new MockRegistry("a:b")) {
+      String schema =
+          """
+          {"type": "record", "name": "Charge", "fields": [
+            {"name": "cents", "type": "long"}, {"name": "reason", "type": ["null", "string"]}]}""";
+      registry.addDocument("/schemas/ids/1", Map.of("schema", schema));
+      assertHaltsAt(
+          createAvroStream(registry, "a:b", "", format, directory),
+          1,
+          topic.name
+              + " partition=0 offset=1: the Avro record has the name Charge, but its non-null fields suggest Refund; resume the job with the location's option avro-selection=name");
+      assertHaltsAt(
+          createAvroStream(registry, "a:b", "&avro-selection=name", format, directory),
+          1,
+          "option key-avro-selection=name");
+      String options = "&avro-selection=name&key-avro-selection=fields";
+      try (ReaderDriver driver =
+          new ReaderDriver(createAvroStream(registry, "a:b", options, format, directory))) {
+        assertThat(driver.readToOffset(0, 2))
+            .containsExactly(
+                "0=Charge[cents=1] Charge[cents=1]", "1=Charge[cents=2] Refund[cents=2, reason=a]");
+      }
+    }
+  }
+
   @Test
   void decodesTableKeyWithItsKeyFormat(@TempDir Path directory) throws Exception {
     topic.createTopic(1);

@@ -1,0 +1,19 @@
+package dev.weir.connectors.avro;
+
+/**
+ * How an Avro value selects one of the records of a sealed interface.
+ *
+ * @param optionName the location's option that sets {@code rule}
+ */
+public record AvroSelection(Rule rule, String optionName) {
+  public static final AvroSelection DEFAULT =
+      new AvroSelection(Rule.UNAMBIGUOUS_NAME, "avro-selection");
+
+  /** With each rule, the fields decide for a value that has the name of no permitted record. */
+  public enum Rule {
+    /** The name decides, and a conflict with the fields is an {@link AmbiguousRecordException}. */
+    UNAMBIGUOUS_NAME,
+    NAME,
+    FIELDS
+  }
+}
