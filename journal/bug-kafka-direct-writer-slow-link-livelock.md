@@ -8,7 +8,7 @@
 
 **Fix.** `BatchSizeLimit` lowers the batch size to 16 KiB after a timeout, and to a quarter after a response that took more than 5 s. It doubles it after one that took less than 1 s and had a quarter of it. The limit outlives the session, because a batch that was sent cannot be split.
 The first attempt lowered it only to a quarter after a timeout, so up to three attempts could be lost; the case then missed its 150 s in one of ten runs, and the cause of that run was not established. Rows above the limit also kept it from rising.
-A timeout from the last byte sent was not built: the socket's buffer hides the link's progress from the client.
+A timeout from the last byte delivered [came later](bug-small-shards-backlog-never-drains.md).
 
 **Cost.** The first large checkpoint over such a link may lose one attempt. After a silent broker, a few batches are smaller than they need be.
 

@@ -25,6 +25,7 @@ import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -58,6 +59,7 @@ public final class BrokerClient implements AutoCloseable {
     final Node node;
     final ArrayDeque<PendingResponse<?>> unsentRequests = new ArrayDeque<>();
     final ArrayDeque<PendingResponse<?>> sentRequests = new ArrayDeque<>();
+    final SendQueueMonitor sendQueue = new SendQueueMonitor();
     boolean wasOpened;
 
     /** How much of an incomplete response had arrived at the last poll. */
@@ -152,8 +154,8 @@ public final class BrokerClient implements AutoCloseable {
   /**
    * Queues a request without blocking. It makes progress only while the network is polled. {@code
    * timeout} restarts whenever a part of the response, or of an earlier one on its connection,
-   * arrives. It includes connecting and sending, but not the time for which a quota throttles the
-   * connection.
+   * arrives, and whenever the peer's TCP stack acknowledges a part of a produce request. It
+   * includes connecting, but not the time for which a quota throttles the connection.
    */
   public <R extends AbstractResponse> PendingResponse<R> sendRequest(
       Node broker, AbstractRequest.Builder<?> request, Class<R> responseType, Duration timeout) {
@@ -380,14 +382,17 @@ public final class BrokerClient implements AutoCloseable {
       selector.completedReceives().forEach(receive -> receiveBuffers.add(receive.payload()));
     }
     selector.clearCompletedReceives();
-    connectionsByAddress.values().forEach(this::recordPartialResponse);
+    connectionsByAddress.values().forEach(this::recordPartialTransfer);
   }
 
-  private void recordPartialResponse(Connection connection) {
+  private void recordPartialTransfer(Connection connection) {
     KafkaChannel channel = selector.channel(connection.node.idString());
     NetworkReceive receive = channel == null ? null : channel.currentReceive();
     int byteCount = receive == null ? 0 : receive.bytesRead();
-    if (byteCount > connection.receivedByteCount && !connection.sentRequests.isEmpty())
+    if (channel != null
+        && !connection.sentRequests.isEmpty()
+        && (byteCount > connection.receivedByteCount
+            || connection.sendQueue.pollProgress(channel, lastPollMillis)))
       connection.restartTimeouts(lastPollMillis);
     connection.receivedByteCount = byteCount;
   }
@@ -424,6 +429,7 @@ public final class BrokerClient implements AutoCloseable {
       connection.wasOpened = true;
       if (networkClient.ready(node, nowMillis)) {
         connection.sentRequests.add(connection.unsentRequests.remove());
+        connection.sendQueue.recordRequest(nowMillis, pending.request.apiKey() == ApiKeys.PRODUCE);
         networkClient.send(
             networkClient.newClientRequest(
                 node.idString(),

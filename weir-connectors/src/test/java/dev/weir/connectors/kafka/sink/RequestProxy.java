@@ -123,7 +123,8 @@ public final class RequestProxy implements AutoCloseable {
   }
 
   /** Spreads each large request and response over {@code duration}, as a slow link does. */
-  public void setLargeFrameDuration(Duration duration) {
+  public void setLargeFrameDuration(Duration duration) throws IOException {
+    server.setReceiveBufferSize(16 << 10); // A large buffer would acknowledge a request at once.
     largeFrameDuration = duration;
   }
 
@@ -199,10 +200,10 @@ public final class RequestProxy implements AutoCloseable {
     }
   }
 
-  private static byte[] readFrame(Socket socket) throws IOException {
+  private byte[] readFrame(Socket socket) throws IOException {
     DataInputStream input = new DataInputStream(socket.getInputStream());
     byte[] frame = new byte[input.readInt()];
-    input.readFully(frame);
+    transferBytes(socket, frame, input::readFully);
     return frame;
   }
 
@@ -210,11 +211,23 @@ public final class RequestProxy implements AutoCloseable {
     socket.setTcpNoDelay(true);
     byte[] bytes =
         ByteBuffer.allocate(Integer.BYTES + frame.length).putInt(frame.length).put(frame).array();
-    Duration duration = frame.length < LARGE_FRAME_BYTES ? Duration.ZERO : largeFrameDuration;
+    transferBytes(socket, bytes, socket.getOutputStream()::write);
+  }
+
+  private interface RangeTransfer {
+    void transferRange(byte[] bytes, int offset, int length) throws IOException;
+  }
+
+  /** Applies {@link #setLargeFrameDuration} if {@code socket} is a client's connection. */
+  private void transferBytes(Socket socket, byte[] bytes, RangeTransfer transfer)
+      throws IOException {
+    boolean isSlow =
+        socket.getLocalPort() == server.getLocalPort() && bytes.length >= LARGE_FRAME_BYTES;
+    Duration duration = isSlow ? largeFrameDuration : Duration.ZERO;
     int partBytes = duration.isZero() ? bytes.length : bytes.length / LARGE_FRAME_PART_COUNT;
     for (int offset = 0; offset < bytes.length; offset += partBytes) {
       LockSupport.parkNanos(duration.toNanos() / LARGE_FRAME_PART_COUNT);
-      socket.getOutputStream().write(bytes, offset, Math.min(partBytes, bytes.length - offset));
+      transfer.transferRange(bytes, offset, Math.min(partBytes, bytes.length - offset));
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.sink.SinkSession;
+import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.sink.TestOutput.Row;
@@ -14,6 +15,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +33,7 @@ class SlowLinkOutputTest extends TransactionLogFixture {
           new Row(0, TestOutput.generateText(new Random(1), 2 * RequestProxy.LARGE_FRAME_BYTES)));
 
   @BeforeAll
-  static void limitLink() {
+  static void limitLink() throws IOException {
     proxy.setLargeFrameDuration(Duration.ofSeconds(11));
   }
 
@@ -39,6 +48,44 @@ class SlowLinkOutputTest extends TransactionLogFixture {
       TopicPartition partition = new TopicPartition("read.rows", 0);
       assertThat(new CommittedRecordReader(client).readUncommittedBatch(partition, 0).sizeInBytes())
           .isGreaterThan(RequestProxy.LARGE_FRAME_BYTES);
+    }
+  }
+
+  @Test
+  void directWriterPublishesInFirstAttemptWhileRequestIsTransmitted() throws Exception {
+    TestOutput output = createProxiedOutput(createOutput("transmitted", "direct"));
+    Row row = new Row(0, TestOutput.generateText(new Random(1), 256 << 10));
+    try (SinkSession session = output.openSession(1)) {
+      output.writeRows(session, 1, List.of(row)).commitTransaction();
+    }
+    assertThat(output.readTopic("rows"))
+        .containsExactly(TestOutput.createExpectedRecord(0, row, 1));
+  }
+
+  @Test
+  void expiresRequestWhoseTransmissionHasStalled() throws Exception {
+    ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);
+    MemoryRecords records =
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[256 << 10]));
+    request
+        .topicData()
+        .add(
+            new TopicProduceData()
+                .setName("stalled")
+                .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
+    KafkaLocation location =
+        KafkaLocation.parseLocation("kafka://" + proxy.getAddress() + "/stalled");
+    proxy.setLargeFrameDuration(Duration.ofDays(1));
+    try (BrokerClient client = new BrokerClient(location, KafkaClientConfig.EMPTY)) {
+      assertThatThrownBy(
+              () ->
+                  client.executeOnAnyBroker(
+                      ProduceRequest.builder(request, /* useTransactionV1Version= */ true),
+                      ProduceResponse.class,
+                      Duration.ofSeconds(4)))
+          .hasMessageContaining("timed out");
+    } finally {
+      limitLink();
     }
   }
 

@@ -7,9 +7,9 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adapts the size of batches to the link, because a request's timeout includes its transmission. A
- * batch that was sent cannot be split, so the limit outlives transactions and sessions.
- * Thread-safe.
+ * Adapts the size of batches to the link, because a proxy's buffer can hide the progress of a
+ * request from its timeout. A batch that was sent cannot be split, so the limit outlives
+ * transactions and sessions. Thread-safe.
  */
 public final class BatchSizeLimit {
   private static final int MIN_BYTES = 16 << 10;
