@@ -1,11 +1,13 @@
-# A cancel does not withdraw a stop without a request id
+# A cancel did not withdraw a stop without a request id
 
 **Found by** the independent test of the fixes for stops during a cancel.
 
 **How it showed.** After a confirmed cancel, an earlier HTTP stop changed the state from `cancelled` to `stopped`.
 
-**Cause.** `Leader.cancelJob` withdraws stops only by their id.
+**Cause.** `Leader.cancelJob` withdrew stops only by their id.
 
-**Open.** No fix was tried. `StopRequest` should carry its own withdrawal.
+**Fix.** A cancel that ends the job marks each pending `StopRequest`, as it marks submissions. The recorded id serves only repetitions.
 
-**Test.** `stores/cancel-misses-stop-without-id` in `system-tests/known-issues`.
+**Cost.** None.
+
+**Test.** `RequestIdTest.refusesStopWithdrawnDuringStateRead`, in the simulator. The finder's script passed on real processes.

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param shares absent in records of version 1
  * @param origin null unless the job has started from a savepoint; absent before version 3
  * @param requestIds the ids of the latest accepted requests, and with the prefix {@code withdrawn:}
- *     of withdrawn requests, oldest first; a stop is {@code stop:ID:SAVEPOINT}; absent before
- *     version 3
+ *     or {@code refused:} of withdrawn or refused requests, oldest first; a stop is {@code
+ *     stop:ID:SAVEPOINT}; absent before version 3
  */
 public record JobRecord(
     String name,
@@ -53,6 +53,8 @@ public record JobRecord(
 
   /** A request id has no colon, so this prefix is unambiguous. */
   private static final String WITHDRAWN_ID_PREFIX = "withdrawn:";
+
+  private static final String REFUSED_ID_PREFIX = "refused:";
 
   /**
    * What the job runs. {@code definitionObject} names a {@link JobDefinition} below the job's
@@ -192,6 +194,14 @@ public record JobRecord(
     return requestId != null && hasRequestId(WITHDRAWN_ID_PREFIX + requestId);
   }
 
+  public boolean hasRefusedRequestId(@Nullable String requestId) {
+    return requestId != null && hasRequestId(REFUSED_ID_PREFIX + requestId);
+  }
+
+  public JobRecord withRefusedRequestId(String requestId) {
+    return withRequestId(REFUSED_ID_PREFIX + requestId);
+  }
+
   public JobRecord withWithdrawnRequestIds(List<String> withdrawnIds) {
     JobRecord result = this;
     for (String requestId : withdrawnIds)
@@ -221,12 +231,22 @@ public record JobRecord(
     return "stop:" + requestId + ":";
   }
 
-  /** Adds {@code requestId}, if any, and evicts the oldest id above the limit. */
+  /**
+   * Adds {@code requestId}, if any, and evicts the oldest id above the limit. Refused ids are
+   * counted separately, so they evict no id of a request that took effect.
+   */
   public JobRecord withRequestId(@Nullable String requestId) {
     if (requestId == null || hasRequestId(requestId)) return this;
+    boolean isRefused = requestId.startsWith(REFUSED_ID_PREFIX);
+    List<String> countedIds =
+        requestIds.stream()
+            .filter(entry -> entry.startsWith(REFUSED_ID_PREFIX) == isRefused)
+            .toList();
+    List<String> evictedIds =
+        countedIds.subList(0, Math.max(0, countedIds.size() + 1 - MAX_REQUEST_ID_COUNT));
     List<String> newIds =
         Stream.concat(requestIds.stream(), Stream.of(requestId))
-            .skip(Math.max(0, requestIds.size() + 1 - MAX_REQUEST_ID_COUNT))
+            .filter(entry -> !evictedIds.contains(entry))
             .toList();
     return new JobRecord(
         name,

@@ -281,7 +281,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   @Override
   public CompletableFuture<Void> rescaleJob(
       String jobName, int parallelism, @Nullable String requestId) {
-    return runOnLeader(current -> current.findJob(jobName).rescaleJob(parallelism, requestId));
+    return runOnLeader(current -> current.rescaleJob(jobName, parallelism, requestId));
   }
 
   @Override

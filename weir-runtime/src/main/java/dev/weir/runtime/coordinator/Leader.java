@@ -20,6 +20,7 @@ import dev.weir.runtime.coordinator.election.LeaderStoreCheck;
 import dev.weir.runtime.coordinator.job.JobController;
 import dev.weir.runtime.coordinator.job.JobOperations;
 import dev.weir.runtime.coordinator.job.PendingSubmission;
+import dev.weir.runtime.coordinator.job.RequestOutcomes;
 import dev.weir.runtime.coordinator.job.StopRequest;
 import dev.weir.runtime.coordinator.job.StoredCheckpoints;
 import dev.weir.runtime.coordinator.membership.WorkerRegistry;
@@ -43,6 +44,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,6 +82,8 @@ final class Leader {
   private final ProcessHistory processHistory;
   private final SortedMap<String, JobController> jobsByName = new TreeMap<>();
   private final SavepointShares shares = new SavepointShares(jobsByName);
+  private final RequestOutcomes<Void> changeOutcomes = new RequestOutcomes<>(jobsByName);
+  private final RequestOutcomes<Long> stopOutcomes = new RequestOutcomes<>(jobsByName);
   private final Map<String, CompletableFuture<JobController>> claimsByName = new HashMap<>();
   private final Map<String, String> claimFailuresByName = new TreeMap<>();
   private final List<PendingSubmission> pendingSubmissions = new ArrayList<>();
@@ -422,20 +426,35 @@ final class Leader {
   CompletableFuture<Void> submitJob(JobSubmission submission, @Nullable String requestId) {
     if (hasAcceptedRequest(submission.name(), requestId))
       return CompletableFuture.completedFuture(null);
-    PendingSubmission pending = new PendingSubmission(submission, requestId);
-    pendingSubmissions.add(pending);
-    return CompletableFuture.completedFuture(pending)
-        .thenCompose(this::startSubmission)
-        .whenComplete((_, _) -> pendingSubmissions.remove(pending));
+    return runWithdrawable(
+        new PendingSubmission(submission, requestId), pendingSubmissions, this::startSubmission);
   }
 
   CompletableFuture<Void> upgradeJob(JobSubmission submission, @Nullable String requestId) {
     JobOperations job = findJob(submission.name());
-    PendingSubmission pending = new PendingSubmission(submission, requestId);
-    pendingUpgrades.add(pending);
-    return CompletableFuture.completedFuture(pending)
-        .thenCompose(job::upgradeJob)
-        .whenComplete((_, _) -> pendingUpgrades.remove(pending));
+    return runWithdrawable(
+        new PendingSubmission(submission, requestId), pendingUpgrades, job::upgradeJob);
+  }
+
+  /** Keeps {@code pending} in {@code pendingRequests} while its {@code operation} runs. */
+  private CompletableFuture<Void> runWithdrawable(
+      PendingSubmission pending,
+      List<PendingSubmission> pendingRequests,
+      Function<PendingSubmission, CompletableFuture<Void>> operation) {
+    return changeOutcomes.runAttempt(
+        pending.getSubmission().name(),
+        pending.getRequestId(),
+        () -> {
+          pendingRequests.add(pending);
+          return CompletableFuture.completedFuture(pending)
+              .thenCompose(operation)
+              .whenComplete((_, _) -> pendingRequests.remove(pending));
+        });
+  }
+
+  CompletableFuture<Void> rescaleJob(String name, int parallelism, @Nullable String requestId) {
+    JobOperations job = findJob(name);
+    return changeOutcomes.runAttempt(name, requestId, () -> job.rescaleJob(parallelism, requestId));
   }
 
   private static List<PendingSubmission> filterByJob(
@@ -525,22 +544,19 @@ final class Leader {
     List<PendingSubmission> earlier = filterByJob(pendingSubmissions, name);
     CompletableFuture<Void> withdrawal =
         withdrawRequests(name, earlier, queuedRequestIds, JobOperations.CANCEL_MESSAGE);
-    List<String> stopIds =
-        pendingStops.stream()
-            .filter(stop -> stop.jobName().equals(name))
-            .flatMap(stop -> Stream.ofNullable(stop.requestId()))
-            .toList();
+    List<StopRequest> stops =
+        pendingStops.stream().filter(stop -> stop.getJobName().equals(name)).toList();
     if (earlier.isEmpty()) {
       // A refusal by findJob waits for the withdrawal too.
       return CompletableFuture.allOf(
           withdrawal,
           CompletableFuture.completedFuture(name)
-              .thenCompose(_ -> findJob(name).cancelJob(requestId, stopIds)));
+              .thenCompose(_ -> findJob(name).cancelJob(requestId, stops)));
     }
     JobController job = jobsByName.get(name);
     return job == null
         ? withdrawal.thenCompose(_ -> recordRequestId(name, requestId))
-        : CompletableFuture.allOf(withdrawal, new JobOperations(job).cancelJob(requestId, stopIds));
+        : CompletableFuture.allOf(withdrawal, new JobOperations(job).cancelJob(requestId, stops));
   }
 
   private CompletableFuture<Void> recordRequestId(String jobName, @Nullable String requestId) {
@@ -587,7 +603,8 @@ final class Leader {
     // The stop's goal may make the job refuse an upgrade before the stop is complete.
     earlier.addAll(filterByJob(pendingUpgrades, name));
     StopRequest stop = new StopRequest(name, requestId, listRequestIds(earlier, queuedRequestIds));
-    CompletableFuture<Long> result = job.stopJob(stop);
+    CompletableFuture<Long> result =
+        stopOutcomes.runAttempt(name, requestId, () -> job.stopJob(stop));
     pendingStops.add(stop);
     return result
         .whenComplete((_, _) -> pendingStops.remove(stop))

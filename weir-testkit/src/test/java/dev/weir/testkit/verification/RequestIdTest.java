@@ -13,10 +13,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repeated request id has the result of its first attempt, on every leader. */
@@ -407,15 +409,17 @@ final class RequestIdTest {
         });
   }
 
-  @Test
-  void refusesStopWithdrawnDuringStateRead() {
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "stop")
+  void refusesStopWithdrawnDuringStateRead(@Nullable String requestId) {
     run.runScript(
         () -> {
           startJob();
           run.sleepFor(DELAY);
           run.cluster.getService("objects").freezeServer(Duration.ofSeconds(4).toNanos());
           CompletableFuture<Long> firstAttempt =
-              run.getLeader().stopJob(JOB_NAME, List.of(), "stop");
+              run.getLeader().stopJob(JOB_NAME, List.of(), requestId);
           run.sleepFor(Duration.ofSeconds(2));
           endJob(true, "cancel");
           assertThat(firstAttempt).isNotDone();
@@ -425,6 +429,86 @@ final class RequestIdTest {
           assertThat(run.getStatus().savepoints()).isEmpty();
           assertThat(firstAttempt).isCompletedExceptionally();
           assertThatThrownBy(firstAttempt::join).hasMessageContaining("withdrawn");
+        });
+  }
+
+  /** The cancel leaves unpublished output, so each of the operations is refused. */
+  @ParameterizedTest
+  @CsvSource({"stop, false", "stop, true", "upgrade, true", "rescale, true"})
+  void refusesRepetitionOfRequestRefusedAfterCancel(String operation, boolean hasFailover) {
+    Function<ClusterControl, CompletableFuture<?>> request =
+        control ->
+            switch (operation) {
+              case "stop" -> control.stopJob(JOB_NAME, List.of(), "refused");
+              case "rescale" -> control.rescaleJob(JOB_NAME, 3, "refused");
+              default ->
+                  control.upgradeJob(CopyingCluster.createSubmission(3, Map.of()), "refused");
+            };
+    run.runScript(
+        () -> {
+          startJob();
+          run.output.getService().freezeServer(DELAY.toNanos());
+          run.sleepFor(Duration.ofSeconds(3));
+          ClusterControl leader = run.getLeader();
+          CompletableFuture<Void> cancel = leader.cancelJob(JOB_NAME, List.of(), "cancel");
+          if (hasFailover) run.sleepFor(Duration.ofSeconds(1));
+          CompletableFuture<?> firstAttempt = request.apply(leader);
+          run.sleepFor(DELAY);
+          assertThat(cancel).isCompleted();
+          assertThat(firstAttempt).isCompletedExceptionally();
+          if (hasFailover) replaceLeader();
+          run.sendRequest(control -> control.submitJob(SUBMISSION, "resume"));
+          run.sleepFor(DELAY);
+
+          assertThatThrownBy(() -> run.sendRequest(request)).hasMessageContaining("was refused");
+          assertThat(run.getStatus().state()).isEqualTo(JobState.RUNNING);
+          assertThat(run.getStatus().settings().parallelism()).isEqualTo(2);
+          run.waitForRows(10);
+        });
+  }
+
+  @Test
+  void keepsRefusedSubmissionsWithoutEvictingAcceptedIds() {
+    run.runScript(
+        () -> {
+          startJob();
+          JobSubmission changed = CopyingCluster.createSubmission(3, Map.of());
+          for (int index = 0; index < 70; index++) {
+            String requestId = "refused-" + index;
+            assertThatThrownBy(
+                    () -> run.sendRequest(control -> control.submitJob(changed, requestId)))
+                .hasMessageContaining("is already running");
+          }
+          endJob(false, "stop");
+
+          assertWithdrawn(changed, "refused-6");
+          run.sendRequest(control -> control.submitJob(SUBMISSION, "submit"));
+          assertThat(run.getStatus().state()).isEqualTo(JobState.STOPPED);
+          run.sendRequest(control -> control.submitJob(changed, "refused-5"));
+        });
+  }
+
+  /** The first attempt has stored its definition, and waits for a worker. */
+  @Test
+  void sharesResultOfPendingAttemptDuringStoreOutage() {
+    run.runScript(
+        () -> {
+          run.addNumbers(10, Duration.ofMillis(1));
+          run.cluster.restartNode(run.getLeaderName(), Duration.ofHours(1));
+          run.cluster.restartNode("worker0", Duration.ofMinutes(6));
+          run.sleepFor(DELAY);
+          ClusterControl leader = run.getLeader();
+          String leaderName = run.getLeaderName();
+          CompletableFuture<Void> firstAttempt = leader.submitJob(SUBMISSION, "submit");
+          run.sleepFor(Duration.ofSeconds(2));
+          run.cluster.getService("objects").startWriteOutage(leaderName);
+          CompletableFuture<Void> repetition = leader.submitJob(SUBMISSION, "submit");
+          run.sleepFor(Duration.ofMinutes(5));
+          run.cluster.getService("objects").endOutage(leaderName);
+          run.sleepFor(Duration.ofMinutes(2));
+
+          assertThat(firstAttempt).isCompleted();
+          assertThat(repetition).isCompleted();
         });
   }
 

@@ -172,11 +172,6 @@ public final class JobController implements AttemptListener {
     return pendingRescaleCount > 0;
   }
 
-  /** Returns whether a planned restart waits for its checkpoint. */
-  boolean hasPendingRestart() {
-    return requests.hasRequest(Kind.RESTART);
-  }
-
   /** Counts a rescale as pending until {@code write} is complete. */
   CompletableFuture<Void> trackRescale(CompletableFuture<Void> write) {
     pendingRescaleCount++;

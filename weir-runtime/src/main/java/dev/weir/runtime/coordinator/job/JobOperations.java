@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +78,16 @@ public record JobOperations(JobController controller) {
   /** Makes every leader refuse the repetitions of these requests, unless they were accepted. */
   public CompletableFuture<Void> recordWithdrawals(List<String> requestIds) {
     return updateRecord(record -> record.withWithdrawnRequestIds(requestIds));
+  }
+
+  /** Makes every leader refuse the repetitions of this request. A full record must not grow. */
+  CompletableFuture<Void> recordRefusal(String requestId) {
+    JobRecord current = getRecord();
+    return current.hasWithdrawnRequestId(requestId)
+            || current.hasRefusedRequestId(requestId)
+            || !RecordLimit.fitsRequestLimit(current.withRefusedRequestId(requestId))
+        ? CompletableFuture.completedFuture(null)
+        : updateRecord(record -> record.withRefusedRequestId(requestId));
   }
 
   /**
@@ -245,11 +256,21 @@ public record JobOperations(JobController controller) {
     return controller.hasPendingCancel() ? stopAfterCancel(stop) : createSavepoint(stop, null);
   }
 
+  /**
+   * Runs {@code nextStep}, unless the savepoint of an earlier attempt of {@code stop} was published
+   * during a wait.
+   */
+  private CompletableFuture<Long> continueStop(
+      @Nullable StopRequest stop, Supplier<CompletableFuture<Long>> nextStep) {
+    if (stop == null) return nextStep.get();
+    Optional<Long> earlierResult = getRecord().findPublishedStop(stop.getRequestId());
+    return earlierResult.map(CompletableFuture::completedFuture).orElseGet(nextStep);
+  }
+
   /** A cancel withdraws only earlier stops, so a later one applies to the cancelled job. */
   private CompletableFuture<Long> stopAfterCancel(StopRequest stop) {
-    if (controller.hasPendingCancel()) return retryAfterTick(() -> stopAfterCancel(stop));
-    Optional<Long> earlierResult = getRecord().findPublishedStop(stop.requestId());
-    if (earlierResult.isPresent()) return CompletableFuture.completedFuture(earlierResult.get());
+    if (controller.hasPendingCancel())
+      return retryAfterTick(() -> continueStop(stop, () -> stopAfterCancel(stop)));
     if (controller.isActive()) throw refuseStopOfResumedJob();
     return createSavepoint(stop, null);
   }
@@ -259,7 +280,7 @@ public record JobOperations(JobController controller) {
    */
   private CompletableFuture<Long> createSavepoint(
       @Nullable StopRequest stop, @Nullable CheckpointRef verified) {
-    if (stop != null) PendingSubmission.checkIdNotWithdrawn(getRecord(), stop.requestId());
+    if (stop != null) stop.checkNotWithdrawn();
     boolean stopsJob = stop != null;
     checkSavepointLimits(stopsJob);
     if (stopsJob && verified != null && controller.isActive()) throw refuseStopOfResumedJob();
@@ -271,10 +292,13 @@ public record JobOperations(JobController controller) {
     }
     if (getJob().store().hasPendingChanges()) {
       return retryAfterTick(
-          () -> {
-            if (stopsJob && controller.isActive()) throw refuseStopOfResumedJob();
-            return createSavepoint(stop, verified);
-          });
+          () ->
+              continueStop(
+                  stop,
+                  () -> {
+                    if (stopsJob && controller.isActive()) throw refuseStopOfResumedJob();
+                    return createSavepoint(stop, verified);
+                  }));
     }
     CheckpointRef savepoint = getRecord().checkpoints().getSavepointCandidate();
     long checkpoint = savepoint.checkpoint();
@@ -286,7 +310,7 @@ public record JobOperations(JobController controller) {
               ConcurrentHashMap.newKeySet(),
               losses -> {
                 checkNoLoss(losses);
-                return createSavepoint(stop, savepoint);
+                return continueStop(stop, () -> createSavepoint(stop, savepoint));
               });
     }
     return updateRecord(
@@ -315,11 +339,14 @@ public record JobOperations(JobController controller) {
         .getVerifier()
         .preverifyTables()
         .thenCompose(
-            _ -> {
-              if (!controller.isActive()) return createSavepoint(stop, null);
-              if (controller.getEndCount() != endCount) throw refuseStopOfResumedJob();
-              return controller.requestStop(stop);
-            });
+            _ ->
+                continueStop(
+                    stop,
+                    () -> {
+                      if (!controller.isActive()) return createSavepoint(stop, null);
+                      if (controller.getEndCount() != endCount) throw refuseStopOfResumedJob();
+                      return controller.requestStop(stop);
+                    }));
   }
 
   /** A stop never ends a run that was requested after it. */
@@ -390,12 +417,15 @@ public record JobOperations(JobController controller) {
                     "The job %s has no savepoint %d".formatted(getRecord().name(), checkpoint)));
   }
 
-  /** If this ends the job, it also withdraws the stops {@code pendingStopIds}. */
+  /** If this ends the job, it also withdraws {@code pendingStops}. */
   public CompletableFuture<Void> cancelJob(
-      @Nullable String requestId, List<String> pendingStopIds) {
+      @Nullable String requestId, List<StopRequest> pendingStops) {
     // A full record must not grow, and its job cannot run.
     String recordedId = RecordLimit.findAttemptExcess(getRecord()).isEmpty() ? requestId : null;
     if (!controller.isActive() && !controller.isStarting()) return recordRequestId(recordedId);
+    pendingStops.forEach(StopRequest::withdrawStop);
+    List<String> pendingStopIds =
+        pendingStops.stream().flatMap(stop -> Stream.ofNullable(stop.getRequestId())).toList();
     CompletableFuture<Void> result = new CompletableFuture<>();
     controller.endJob(
         JobState.CANCELLED,
@@ -407,16 +437,7 @@ public record JobOperations(JobController controller) {
 
   /** A job that ends before its restart keeps the new parallelism, so that is no refusal. */
   public CompletableFuture<Void> rescaleJob(int parallelism, @Nullable String requestId) {
-    // The pending write may be that of an earlier attempt of this request.
-    if (requestId != null && controller.hasPendingRescale())
-      return retryAfterTick(() -> rescaleJob(parallelism, requestId));
-    if (getRecord().hasRequestId(requestId)) {
-      // Waits for the restart that the earlier attempt has requested. A failover is a restart too.
-      return getJob().getConfiguration().settings().parallelism() == parallelism
-              && controller.hasPendingRestart()
-          ? retryAfterTick(() -> rescaleJob(parallelism, requestId))
-          : CompletableFuture.completedFuture(null);
-    }
+    if (getRecord().hasRequestId(requestId)) return CompletableFuture.completedFuture(null);
     JobSettings settings = getJob().getConfiguration().settings().withParallelism(parallelism);
     if (!controller.isActive())
       throw refuseRequest("The job is not running; pass --parallelism when you resume it");

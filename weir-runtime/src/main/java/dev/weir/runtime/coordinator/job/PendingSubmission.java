@@ -39,9 +39,9 @@ public final class PendingSubmission {
   }
 
   static void checkIdNotWithdrawn(JobRecord record, @Nullable String requestId) {
-    if (record.hasWithdrawnRequestId(requestId))
+    if (record.hasWithdrawnRequestId(requestId) || record.hasRefusedRequestId(requestId))
       throw new RequestException(
           RequestException.Reason.REFUSED,
-          "A cancel or stop has withdrawn this request. Run the command again to apply it.");
+          "An earlier attempt of this request was refused, or a cancel or stop has withdrawn it. Run the command again, or use a new request_id.");
   }
 }

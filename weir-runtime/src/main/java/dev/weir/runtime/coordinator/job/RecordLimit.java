@@ -27,6 +27,10 @@ public final class RecordLimit {
       throw new RequestException(RequestException.Reason.REFUSED, excess.get());
   }
 
+  static boolean fitsRequestLimit(JobRecord record) {
+    return findExcess(record, MAX_REQUEST_BYTES).isEmpty();
+  }
+
   /** Returns why no attempt can start from {@code record}, which an earlier release has filled. */
   static Optional<String> findAttemptExcess(JobRecord record) {
     return findExcess(record, MAX_ATTEMPT_BYTES);
