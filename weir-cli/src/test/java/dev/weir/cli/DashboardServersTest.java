@@ -70,6 +70,7 @@ class DashboardServersTest extends ProcessTest {
         zooKeeper.getServer(0).pause();
         browser.waitForText("#state", "degraded"::equals);
         browser.waitForParts("#message", "metadata store");
+        browser.waitForParts("#notice", "does not confirm this leader");
         browser.waitForText("#phases .waiting", text -> text.matches(".*waiting for [\\d.]+ s"));
         browser.saveScreenshot("paused-zookeeper");
         waitUntil(
@@ -82,6 +83,7 @@ class DashboardServersTest extends ProcessTest {
 
         zooKeeper.getServer(0).resume();
         browser.waitForText("#state", "running"::equals);
+        browser.waitForText("#notice", String::isEmpty);
       }
       weir.close();
     }

@@ -91,6 +91,7 @@ function renderPage() {
   const isStale = isStatusStale();
   const sentences = [
     ...failure ? [failure.message] : [],
+    ...status?.unconfirmed && !failure ? ['The metadata store does not confirm this leader, so its status may be outdated.'] : [],
     ...isStale ? [`The figures are ${Math.round((Date.now() - receivedMillis) / 1000)} s old, from ${formatDateTime(receivedMillis)}.`] : [],
   ];
   setContent('notice-text', sentences.join(' '));
