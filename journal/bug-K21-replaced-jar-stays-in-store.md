@@ -15,7 +15,7 @@ A jar is uploaded before any definition names it, through any coordinator, so on
 **Cost.** A replaced jar stays for up to 30 hours, and while a savepoint from its time exists. A new leader does not know when a definition was replaced, so it also keeps it for later savepoints that already exist.
 A jar's protection between upload and submission needs the coordinators' clocks to agree within 12 hours. A leader lists the jars and each job's definitions when its term starts, and all jobs' objects if a jar seems unused.
 
-**Still open**, found by the review of the tests. `weir run` of a job that has already finished exits before the collector deletes anything, so each such run with another jar leaves its definition.
-The expected failure `files/replaced-jar-stays-in-store` shows it.
+**Second fault**, found by the review of the tests. `weir run` of a job that had already finished exited before the collector deleted anything, so each such run with another jar left its definition.
+It now completes the collection before it exits, also after a refusal or halt, and waits at most 10 s for that.
 
 **Test.** `ReplacedJarTest` and `JarStoreTest`.

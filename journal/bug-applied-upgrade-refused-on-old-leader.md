@@ -1,11 +1,14 @@
-# On a leader of an earlier revision, an applied upgrade is reported as refused
+# On a leader of an earlier revision, an applied upgrade was reported as refused
 
 **Found by** the independent test of the stores.
 
 **How it showed.** The new command line upgraded a job on a cluster of 6e56040. The reply was lost, and the job was stopped before the repetition. The command exited with 3, and the job had the new flag.
 
-**Cause.** [Request ids](bug-repeated-request-reverts-later-command.md) have replaced the client's comparison of the job with the request, and the earlier leader ignores them.
+**Cause.** The client assumed that every leader recognizes [request ids](bug-repeated-request-reverts-later-command.md), and the earlier leader ignores them.
 
-**Fix.** None in the code, so this combination still has the fault. The HTTP API's page states it, and the changelog says to upgrade the cluster before the command line. The client could instead exit with 5 for a refusal after an unanswered attempt, if the leader does not announce request ids. That was not tried.
+**Fix.** After an unanswered attempt, the client needs proof. It repeats a change only if both leaders announce `deduplicates_requests`, and reports a failure as certain only if the error returns the `request_id`.
+Otherwise it exits with 5, and says that the request may have taken effect. An attempt that could not connect does not count.
 
-**Test.** `system-tests/known-issues/stores/applied-upgrade-refused-on-old-leader`, which is expected to fail. In place of the earlier leader, a proxy removes the id.
+**Cost.** On an earlier leader, a lost reply or a failover fails the command, also where a repetition would have been harmless.
+
+**Test.** `LostReplyTest`, with a mock of the leader. The finder's script passed on real processes.

@@ -10,6 +10,6 @@
 
 **Cost.** One more SHA-256 of each large body.
 
-**Open, by reading.** A repetition that arrives after its first attempt has ended, or on another leader, still needs a reservation. If other requests occupy the memory for 5 minutes, it gets 409 although the first attempt may have taken effect.
+A repetition that arrives after its first attempt has ended, or on another leader, still needs a reservation. [Its timeout is no refusal](bug-memory-timeout-refuses-applied-request.md).
 
 **Test.** `LargeRequestTest.joinsRepetitionWithoutReservation`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.testing.CountingJobFiles;
+import dev.weir.cli.testing.PackagedMeterJob;
 import dev.weir.cli.testing.ProcessTest;
 import dev.weir.cli.testing.Weir;
 import dev.weir.runtime.storage.DirectoryObjectStore;
@@ -57,6 +58,21 @@ class ReplacedJarTest extends ProcessTest {
     assertThat(Weir.waitUntil(() -> listObjects("jars/"), names -> names.size() < 3)).hasSize(2);
     waitForProgress(output);
     assertThat(repairedCopy).exists();
+  }
+
+  @Test
+  void deletesReplacedDefinitionsBeforeFinishedRunExits() throws Exception {
+    Path jar =
+        CountingJobFiles.writeJar(
+            directory, PackagedMeterJob.class, "packaged.jar", "PackagedMeterJob");
+    weir.runCommand("generate --output input --meters 2 --rounds 3 --partitions 1");
+    for (int version = 1; version <= 5; version++) {
+      CountingJobFiles.addLibrary(jar, version);
+      weir.runCommand(
+          "run packaged --jar packaged.jar --input input --output output --directory cluster");
+      assertThat(listObjects("/definitions/")).hasSizeBetween(1, 2);
+    }
+    assertThat(weir.runCommand("verify --input input --output output")).startsWith("OK");
   }
 
   private Path getStore() {

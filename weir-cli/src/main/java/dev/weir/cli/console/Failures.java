@@ -53,7 +53,7 @@ public final class Failures {
           switch (exception.getReason()) {
             case NOT_LEADER, OUTAGE -> ExitCode.UNAVAILABLE;
             case NOT_FOUND -> ExitCode.NOT_FOUND;
-            case REFUSED -> ExitCode.REFUSED;
+            case REFUSED, UNLOADED -> ExitCode.REFUSED;
           };
       default -> ExitCode.FAILURE;
     };

@@ -18,7 +18,6 @@ import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Supplier;
 
 /**
@@ -81,12 +80,7 @@ public final class ApiClient implements AutoCloseable {
     if (body.length > ApiRoutes.MAX_JSON_BYTES) {
       throw new ConfigurationException("The job's flags and files exceed the limit of 32 MiB");
     }
-    postChange(path, body);
-  }
-
-  /** All attempts have the same id, by which the leader recognizes one that has taken effect. */
-  private byte[] postChange(String path, byte[] body) {
-    return leader.sendRequest("POST", path + "?request_id=" + UUID.randomUUID(), body);
+    leader.sendChange(path, body);
   }
 
   /** After a failover the job may have two new savepoints; the later one is returned. */
@@ -105,15 +99,15 @@ public final class ApiClient implements AutoCloseable {
   }
 
   public long stopJob(String jobName) {
-    return parseSavepoint(postChange(getJobPath(jobName) + "/stop", NO_BODY));
+    return parseSavepoint(leader.sendChange(getJobPath(jobName) + "/stop", NO_BODY));
   }
 
   public void cancelJob(String jobName) {
-    postChange(getJobPath(jobName) + "/cancel", NO_BODY);
+    leader.sendChange(getJobPath(jobName) + "/cancel", NO_BODY);
   }
 
   public void rescaleJob(String jobName, int parallelism) {
-    postChange(getJobPath(jobName) + "/rescale", encodeJson(new Rescale(parallelism)));
+    leader.sendChange(getJobPath(jobName) + "/rescale", encodeJson(new Rescale(parallelism)));
   }
 
   public void drainWorker(String workerName) {

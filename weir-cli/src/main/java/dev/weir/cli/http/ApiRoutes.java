@@ -25,6 +25,7 @@ import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.ClusterStatus.CoordinatorStatus;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.RequestException;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectNotFoundException;
@@ -32,6 +33,7 @@ import dev.weir.state.storage.ObjectStore;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
+import io.javalin.http.HttpResponseException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -50,7 +52,7 @@ public final class ApiRoutes {
   private static final int HEAP_BYTES_PER_JSON_BYTE = 10;
   static final int MAX_JSON_BYTES = 32 << 20;
   private static final String JSON_CONTENT_TYPE = "application/json; charset=utf-8";
-  private static final Duration ADMISSION_TIMEOUT = Duration.ofMinutes(5);
+  static final Duration ADMISSION_TIMEOUT = Duration.ofMinutes(5);
 
   /** Starts an operation, whose result is the response. */
   @FunctionalInterface
@@ -67,15 +69,13 @@ public final class ApiRoutes {
   // A request reserves from these budgets in the order of their declaration.
 
   /** The JSON bodies whose operations are in progress, and hold the decoded content. */
-  private final ByteBudget operationBudget =
-      new ByteBudget(ParameterLimit.DEFINITION_BYTES.getLimit(), ADMISSION_TIMEOUT);
+  private final ByteBudget operationBudget;
 
   /** Admits one jar at a time, so that queued jars do not fill the queue of the next budget. */
-  private final ByteBudget jarBudget = new ByteBudget(1, ADMISSION_TIMEOUT);
+  private final ByteBudget jarBudget;
 
   /** The heap for all copies of the bodies that are being transferred, decoded or encoded. */
-  private final ByteBudget transferBudget =
-      new ByteBudget(Runtime.getRuntime().maxMemory() / 2, ADMISSION_TIMEOUT);
+  private final ByteBudget transferBudget;
 
   private final QueuedRequests queuedRequests = new QueuedRequests();
   private final RequestAttempts attempts = new RequestAttempts();
@@ -84,6 +84,13 @@ public final class ApiRoutes {
   private volatile @Nullable ClusterControl control;
 
   public ApiRoutes(ObjectStore objects, String snapshotLocation) {
+    this(objects, snapshotLocation, ADMISSION_TIMEOUT);
+  }
+
+  ApiRoutes(ObjectStore objects, String snapshotLocation, Duration admissionTimeout) {
+    operationBudget = new ByteBudget(ParameterLimit.DEFINITION_BYTES.getLimit(), admissionTimeout);
+    jarBudget = new ByteBudget(1, admissionTimeout);
+    transferBudget = new ByteBudget(Runtime.getRuntime().maxMemory() / 2, admissionTimeout);
     this.objects = objects;
     this.snapshotLocation = snapshotLocation;
   }
@@ -257,7 +264,7 @@ public final class ApiRoutes {
       throws IOException, InterruptedException {
     try {
       return budget.reserveBytes(byteCount);
-    } catch (CommandException refusal) {
+    } catch (HttpResponseException refusal) {
       HttpBodies.discardBody(context);
       throw refusal;
     }
@@ -332,7 +339,8 @@ public final class ApiRoutes {
             .filter(CoordinatorStatus::isLeader)
             .map(CoordinatorStatus::httpAddress)
             .findFirst()
-            .orElse(""));
+            .orElse(""),
+        /* deduplicatesRequests= */ true);
   }
 
   private CompletableFuture<LatestCheckpoint> locateLatestCheckpoint(Context context) {
@@ -391,8 +399,8 @@ public final class ApiRoutes {
         .thenAccept(
             isAccepted -> {
               if (!isAccepted)
-                throw new CommandException(
-                    ExitCode.REFUSED,
+                throw new RequestException(
+                    RequestException.Reason.REFUSED,
                     "An operator stopped or cancelled the job %s while this request waited."
                         .formatted(jobName));
             });

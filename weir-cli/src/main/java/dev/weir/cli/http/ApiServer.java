@@ -12,6 +12,7 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import io.javalin.security.RouteRole;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
@@ -179,6 +180,13 @@ public final class ApiServer implements AutoCloseable {
     if (status == HttpStatus.INTERNAL_SERVER_ERROR.getCode()) {
       LOGGER.warn("{} {} failed: {}", context.method(), context.path(), message);
     }
-    ApiRoutes.sendJson(context.status(status), new Failure(message));
+    String requestId =
+        Failures.unwrapFailure(exception) instanceof RequestException failure
+                && failure.coversEarlierAttempts()
+            ? context.queryParam("request_id")
+            : null;
+    ApiRoutes.sendJson(
+        context.status(status),
+        requestId == null ? Map.of("error", message) : new Failure(message, requestId));
   }
 }

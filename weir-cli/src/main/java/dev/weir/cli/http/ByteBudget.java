@@ -2,8 +2,7 @@ package dev.weir.cli.http;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.weir.cli.console.CommandException;
-import dev.weir.cli.console.ExitCode;
+import io.javalin.http.HttpResponseException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
@@ -36,8 +35,9 @@ final class ByteBudget {
     int permitCount = Math.clamp(Math.ceilDiv(byteCount, BYTES_PER_PERMIT), 1, capacity);
     if (permits.tryAcquire(permitCount, timeout.toNanos(), NANOSECONDS))
       return () -> permits.release(permitCount);
-    throw new CommandException(
-        ExitCode.REFUSED,
+    // This is no refusal, because the leader has not looked for an earlier attempt of the request.
+    throw new HttpResponseException(
+        HttpStatuses.TOO_MANY_REQUESTS,
         ("Other requests with jars or job files have occupied the coordinator's memory for %d s."
                 + " Repeat the request when they have ended, or raise -Xmx in WEIR_JAVA_OPTIONS"
                 + " for the coordinators.")

@@ -14,6 +14,8 @@ import dev.weir.cli.console.ExitCode;
 
 /** Carries the kind of a failure from the server to the client. */
 final class HttpStatuses {
+  static final int TOO_MANY_REQUESTS = 429;
+
   private HttpStatuses() {}
 
   static int getStatus(ExitCode exitCode) {
@@ -31,7 +33,7 @@ final class HttpStatuses {
       case HTTP_BAD_REQUEST, HTTP_ENTITY_TOO_LARGE -> ExitCode.USAGE;
       case HTTP_NOT_FOUND -> ExitCode.NOT_FOUND;
       case HTTP_CONFLICT, HTTP_UNAUTHORIZED, HTTP_FORBIDDEN -> ExitCode.REFUSED;
-      case HTTP_UNAVAILABLE, HTTP_GATEWAY_TIMEOUT -> ExitCode.UNAVAILABLE;
+      case HTTP_UNAVAILABLE, HTTP_GATEWAY_TIMEOUT, TOO_MANY_REQUESTS -> ExitCode.UNAVAILABLE;
       default -> ExitCode.FAILURE;
     };
   }

@@ -14,6 +14,7 @@ import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -45,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  * which the coordinator's operations tolerate, and fails once no leader has answered for {@code
  * leaderTimeout}.
  *
+ * <p>After an unanswered attempt, a change is repeated only if both leaders deduplicate requests,
+ * and a failure is certain only if it returns the request's id.
+ *
  * <p>An unconfirmed leader is used only if no confirmed one answers, and no later term is known.
  * The search is repeated at intervals, because such a leader may have been replaced.
  */
@@ -53,11 +58,32 @@ final class LeaderClient implements AutoCloseable {
   private static final Duration SEARCH_INTERVAL = Duration.ofSeconds(3);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
+  /** What the attempts of one request have shown. */
+  private static final class AttemptHistory {
+    /** Null if the request is safe to repeat on any leader. */
+    final @Nullable String requestId;
+
+    /** The coordinators that have ended a download of this request. */
+    final Set<String> truncatingUrls = new HashSet<>();
+
+    /** The attempts that may have reached a leader, and whose outcome is unknown. */
+    int unansweredCount;
+
+    AttemptHistory(@Nullable String requestId) {
+      this.requestId = requestId;
+    }
+
+    boolean hasUnansweredChange() {
+      return requestId != null && unansweredCount > 0;
+    }
+  }
+
   private final HttpClient http;
   private final Supplier<List<String>> urlSource;
   private final String token;
   private final Duration leaderTimeout;
   private final AtomicLong highestTerm = new AtomicLong();
+  private final Map<String, Boolean> deduplicationByUrl = new ConcurrentHashMap<>();
   private @Nullable String leaderUrl;
   private long searchEndNanos;
   private volatile String hintedUrl = "";
@@ -95,8 +121,26 @@ final class LeaderClient implements AutoCloseable {
 
   /** Returns the body of the leader's successful response, or throws {@link CommandException}. */
   byte[] sendRequest(String method, String path, byte[] body) {
+    return sendUntilAnswered(method, path, body, new AttemptHistory(null));
+  }
+
+  /** All attempts have the same id, by which the leader recognizes one that has taken effect. */
+  byte[] sendChange(String path, byte[] body) {
+    AttemptHistory history = new AttemptHistory(UUID.randomUUID().toString());
+    try {
+      return sendUntilAnswered("POST", path + "?request_id=" + history.requestId, body, history);
+    } catch (CommandException failure) {
+      if (!history.hasUnansweredChange()) throw failure;
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "An attempt had no answer, and may have taken effect. Check the job with weir status before you run the command again. "
+              + failure.getMessage());
+    }
+  }
+
+  private byte[] sendUntilAnswered(
+      String method, String path, byte[] body, AttemptHistory history) {
     long deadlineNanos = System.nanoTime() + leaderTimeout.toNanos();
-    Set<String> truncatingUrls = new HashSet<>();
     try {
       while (true) {
         if (leaderUrl == null || System.nanoTime() - searchEndNanos > SEARCH_INTERVAL.toNanos()) {
@@ -105,8 +149,11 @@ final class LeaderClient implements AutoCloseable {
         }
         if (leaderUrl != null) {
           long startNanos = System.nanoTime();
-          Optional<byte[]> response = sendAttempt(leaderUrl, method, path, body, truncatingUrls);
+          boolean deduplicatesRequests = deduplicationByUrl.getOrDefault(leaderUrl, false);
+          if (!deduplicatesRequests) checkNoUnansweredChange(leaderUrl, history);
+          Optional<byte[]> response = sendAttempt(leaderUrl, method, path, body, history);
           if (response.isPresent()) return response.get();
+          if (!deduplicatesRequests) checkNoUnansweredChange(leaderUrl, history);
           deadlineNanos += System.nanoTime() - startNanos;
           leaderUrl = null;
         }
@@ -124,18 +171,24 @@ final class LeaderClient implements AutoCloseable {
     }
   }
 
+  private static void checkNoUnansweredChange(String url, AttemptHistory history) {
+    if (history.hasUnansweredChange())
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "The leader at %s is of an earlier revision, so a repetition could be applied twice."
+              .formatted(url));
+  }
+
   /** Returns the URL of the coordinator that answered the last request. */
   Optional<String> getLeaderUrl() {
     return Optional.ofNullable(leaderUrl);
   }
 
-  /**
-   * Returns nothing if the coordinator has failed or is no longer the leader. {@code
-   * truncatingUrls} collects the coordinators that have ended a download of this request.
-   */
+  /** Returns nothing if the coordinator has failed or is no longer the leader. */
   private Optional<byte[]> sendAttempt(
-      String url, String method, String path, byte[] body, Set<String> truncatingUrls)
+      String url, String method, String path, byte[] body, AttemptHistory history)
       throws InterruptedException {
+    history.unansweredCount++;
     AtomicBoolean isDownloading = new AtomicBoolean();
     CompletableFuture<HttpResponse<byte[]>> response =
         http.sendAsync(
@@ -148,10 +201,18 @@ final class LeaderClient implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + leaderTimeout.toNanos();
     while (true) {
       try {
-        return checkResponse(url, response.get(PROBE_TIMEOUT.toMillis(), MILLISECONDS));
+        HttpResponse<byte[]> answer = response.get(PROBE_TIMEOUT.toMillis(), MILLISECONDS);
+        if (answer.statusCode() == HttpURLConnection.HTTP_OK) return Optional.of(answer.body());
+        if (parseFailure(url, answer).requestId() != null) history.unansweredCount = 0;
+        else if (answer.statusCode() != HttpURLConnection.HTTP_UNAVAILABLE)
+          history.unansweredCount--;
+        return checkResponse(url, answer);
       } catch (ExecutionException exception) {
+        if (exception.getCause() instanceof ConnectException
+            || exception.getCause() instanceof HttpConnectTimeoutException)
+          history.unansweredCount--;
         recordFailure(url, exception);
-        if (isDownloading.get() && !truncatingUrls.add(url)) {
+        if (isDownloading.get() && !history.truncatingUrls.add(url)) {
           throw new CommandException(
               ExitCode.FAILURE,
               "The download of %s was interrupted twice (%s). The leader ends a download below %d KiB/s while other requests wait. Repeat the command later, or over a faster link."
@@ -214,6 +275,7 @@ final class LeaderClient implements AutoCloseable {
               if (json.isEmpty()) return;
               Leadership answer = ApiJson.parseResponse(json.get(), Leadership.class);
               highestTerm.accumulateAndGet(answer.term(), Math::max);
+              deduplicationByUrl.put(url, answer.deduplicatesRequests());
               if (answer.isLeader()) {
                 leader.complete(Optional.of(url));
               } else if (answer.isUnconfirmed()) {
@@ -237,17 +299,21 @@ final class LeaderClient implements AutoCloseable {
 
   private Optional<byte[]> checkResponse(String url, HttpResponse<byte[]> response) {
     if (response.statusCode() == HttpURLConnection.HTTP_OK) return Optional.of(response.body());
-    String message;
-    try {
-      message = ApiJson.parseResponse(response.body(), Failure.class).error();
-    } catch (UncheckedIOException _) {
-      message = "%s answered with HTTP status %d".formatted(url, response.statusCode());
-    }
+    String message = parseFailure(url, response).error();
     ExitCode exitCode = HttpStatuses.getExitCode(response.statusCode());
     if (response.statusCode() != HttpURLConnection.HTTP_UNAVAILABLE)
       throw new CommandException(exitCode, message);
     lastFailure = url + ": " + message;
     return Optional.empty();
+  }
+
+  private static Failure parseFailure(String url, HttpResponse<byte[]> response) {
+    try {
+      return ApiJson.parseResponse(response.body(), Failure.class);
+    } catch (UncheckedIOException _) {
+      return new Failure(
+          "%s answered with HTTP status %d".formatted(url, response.statusCode()), null);
+    }
   }
 
   private void recordFailure(String url, Throwable failure) {

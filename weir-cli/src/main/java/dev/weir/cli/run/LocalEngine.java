@@ -19,6 +19,7 @@ import dev.weir.runtime.security.ClusterCredentials;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalEngine implements AutoCloseable {
   private static final String LOOPBACK_HOST = "127.0.0.1";
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration COLLECTION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
   private final ClusterDirectory directory;
@@ -81,6 +83,17 @@ public final class LocalEngine implements AutoCloseable {
   void startWorker(WorkerOptions options) throws IOException, InterruptedException {
     options.startWorker(createPlatform("worker"), "worker", directory.getLocalDirectory("worker"));
     waitUntil(status -> !status.workers().isEmpty());
+  }
+
+  /**
+   * A short run ends before the periodic collection. After a failure, the next run repeats this.
+   */
+  void collectDefinitions() {
+    coordinator
+        .collectDefinitions()
+        .orTimeout(COLLECTION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> null)
+        .join();
   }
 
   private ClusterStatus waitUntil(Predicate<ClusterStatus> condition) throws InterruptedException {

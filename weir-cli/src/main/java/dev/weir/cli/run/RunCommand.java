@@ -99,8 +99,12 @@ public final class RunCommand implements Callable<Integer> {
       }
       engine.startWorker(resources);
       JobSettings settings = options.overrideSettings(defaults);
-      runJob(
-          engine.getControl(), new JobSubmission(jobType, definition, settings, isUpgrade, null));
+      try {
+        runJob(
+            engine.getControl(), new JobSubmission(jobType, definition, settings, isUpgrade, null));
+      } finally {
+        engine.collectDefinitions();
+      }
     }
     return 0;
   }

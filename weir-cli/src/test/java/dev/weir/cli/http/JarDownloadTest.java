@@ -82,7 +82,7 @@ final class JarDownloadTest {
         "/",
         exchange -> {
           byte[] body =
-              ApiJson.formatJson(new ApiMessages.Leadership(true, false, 1, ""))
+              ApiJson.formatJson(new ApiMessages.Leadership(true, false, 1, "", true))
                   .getBytes(StandardCharsets.UTF_8);
           boolean isTruncated =
               exchange.getRequestURI().getPath().endsWith(".jar")

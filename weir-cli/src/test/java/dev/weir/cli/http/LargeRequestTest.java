@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
 
 import dev.weir.api.internal.ParameterLimit;
+import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.job.JobJar;
 import dev.weir.runtime.security.ClusterCredentials;
 import dev.weir.runtime.storage.DirectoryObjectStore;
@@ -20,6 +21,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -169,6 +171,23 @@ final class LargeRequestTest {
 
     assertThat(otherBody.statusCode()).isEqualTo(409);
     assertThat(admissions.availablePermits()).isZero();
+    completeRequests();
+  }
+
+  /** A 409 would mean that no attempt with this id has taken effect. */
+  @Test
+  void reportsNoRefusalAfterAdmissionTimeout(@TempDir Path directory) throws Exception {
+    leader.close();
+    leader =
+        new StubCoordinator(
+            credentials, new DirectoryObjectStore(directory), Duration.ofSeconds(1));
+    fillOperationBudget();
+
+    HttpResponse<String> response = sendLargeBody("jobs?request_id=accepted", SUBMISSION).get();
+
+    assertThat(response.statusCode()).isEqualTo(429);
+    assertThat(HttpStatuses.getExitCode(response.statusCode())).isEqualTo(ExitCode.UNAVAILABLE);
+    assertThat(response.body()).contains("memory").doesNotContain("request_id");
     completeRequests();
   }
 

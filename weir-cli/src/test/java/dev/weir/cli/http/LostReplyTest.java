@@ -1,11 +1,14 @@
 package dev.weir.cli.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.weir.cli.console.CommandException;
+import dev.weir.cli.console.ExitCode;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobSubmission;
@@ -19,8 +22,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A mock of the leader drops its first reply, and accepts only the id of a recorded request. */
@@ -29,6 +35,12 @@ final class LostReplyTest {
 
   private final AtomicBoolean losesReply = new AtomicBoolean(true);
   private volatile String acceptedQuery = "";
+  private final AtomicInteger attemptCount = new AtomicInteger();
+
+  /** Whether the leader announces request ids before and after the lost reply. */
+  private volatile List<Boolean> announcements = List.of(true, true);
+
+  private volatile boolean returnsRequestId = true;
 
   @ParameterizedTest
   @ValueSource(strings = {"submit", "fork", "upgrade", "rescale"})
@@ -44,6 +56,48 @@ final class LostReplyTest {
   void reportsRefusalIfTheFirstAttemptHadNoEffect(String operation) throws IOException {
     ClusterCredentials.createCredentials(directory.resolve("credentials"));
     assertThatThrownBy(() -> sendRequest(operation, false)).hasMessage("Refused");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "submit, false, false",
+    "upgrade, false, false",
+    "upgrade, false, true",
+    "upgrade, true, false",
+    "rescale, false, false",
+    "stop, false, false",
+    "cancel, false, false"
+  })
+  void repeatsOnlyIfBothLeadersDeduplicate(
+      String operation, boolean isFirstAnnounced, boolean isSecondAnnounced) throws IOException {
+    announcements = List.of(isFirstAnnounced, isSecondAnnounced);
+    assertUnknownOutcome(operation);
+    assertThat(attemptCount).hasValue(1);
+  }
+
+  @Test
+  void reportsUnknownOutcomeIfRefusalOfRepetitionLacksRequestId() throws IOException {
+    returnsRequestId = false;
+    assertUnknownOutcome("upgrade");
+    assertThat(attemptCount).hasValue(2);
+  }
+
+  @Test
+  void reportsRefusalOfFirstAttemptByEarlierRevision() throws IOException {
+    ClusterCredentials.createCredentials(directory.resolve("credentials"));
+    announcements = List.of(false, false);
+    returnsRequestId = false;
+    losesReply.set(false);
+    assertThatThrownBy(() -> sendRequest("upgrade", false)).hasMessage("Refused");
+  }
+
+  private void assertUnknownOutcome(String operation) throws IOException {
+    ClusterCredentials.createCredentials(directory.resolve("credentials"));
+    assertThatThrownBy(() -> sendRequest(operation, false))
+        .hasMessageContaining("may have taken effect")
+        .isInstanceOfSatisfying(
+            CommandException.class,
+            failure -> assertThat(failure.getExitCode()).isEqualTo(ExitCode.UNAVAILABLE));
   }
 
   private static JobSubmission createSubmission(SavepointOrigin origin) {
@@ -68,6 +122,8 @@ final class LostReplyTest {
         case "fork" ->
             client.submitJob(createSubmission(new SavepointOrigin("parent", 7, false, false)));
         case "upgrade" -> client.upgradeJob(createSubmission(null));
+        case "stop" -> client.stopJob("job");
+        case "cancel" -> client.cancelJob("job");
         default -> client.rescaleJob("job", 2);
       }
     } finally {
@@ -79,14 +135,29 @@ final class LostReplyTest {
     try (exchange) {
       exchange.getRequestBody().readAllBytes();
       String query = exchange.getRequestURI().getQuery();
+      if (query != null) attemptCount.incrementAndGet();
       if (exchange.getRequestURI().getPath().endsWith("/leader")) {
-        sendReply(exchange, 200, new ApiMessages.Leadership(true, false, 1, ""));
+        sendReply(
+            exchange,
+            200,
+            announcements.get(losesReply.get() ? 0 : 1)
+                ? Map.of("leader", true, "term", 1, "leader_url", "", "deduplicates_requests", true)
+                : Map.of("leader", true, "term", 1, "leader_url", ""));
       } else if (losesReply.getAndSet(false)) {
         if (isAccepted) acceptedQuery = query;
       } else if (query != null && query.equals(acceptedQuery)) {
         sendReply(exchange, 200, Map.of());
       } else {
-        sendReply(exchange, 409, new ApiMessages.Failure("Refused"));
+        sendReply(
+            exchange,
+            409,
+            returnsRequestId
+                ? Map.of(
+                    "error",
+                    "Refused",
+                    "request_id",
+                    String.valueOf(query).replace("request_id=", ""))
+                : Map.of("error", "Refused"));
       }
     }
   }

@@ -6,6 +6,7 @@ import dev.weir.runtime.security.ClusterCredentials;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,12 @@ final class StubCoordinator implements AutoCloseable {
       () -> CompletableFuture.completedFuture(status);
 
   StubCoordinator(ClusterCredentials credentials, ObjectStore objects) throws IOException {
-    ApiRoutes routes = new ApiRoutes(objects, "snapshots");
+    this(credentials, objects, ApiRoutes.ADMISSION_TIMEOUT);
+  }
+
+  StubCoordinator(ClusterCredentials credentials, ObjectStore objects, Duration admissionTimeout)
+      throws IOException {
+    ApiRoutes routes = new ApiRoutes(objects, "snapshots", admissionTimeout);
     routes.attachControl(
         (ClusterControl)
             Proxy.newProxyInstance(

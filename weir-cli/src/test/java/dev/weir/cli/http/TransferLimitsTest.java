@@ -1,9 +1,10 @@
 package dev.weir.cli.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.cli.console.CommandException;
 import dev.weir.cli.http.ByteBudget.Reservation;
+import io.javalin.http.HttpResponseException;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -13,12 +14,16 @@ final class TransferLimitsTest {
   void refusesReservationAfterTimeout() throws InterruptedException {
     ByteBudget budget = new ByteBudget(4096, Duration.ZERO);
     Reservation oversized = budget.reserveBytes(10_000);
-    assertThatThrownBy(() -> budget.reserveBytes(1)).isInstanceOf(CommandException.class);
+    assertThatThrownBy(() -> budget.reserveBytes(1))
+        .isInstanceOfSatisfying(
+            HttpResponseException.class, failure -> assertThat(failure.getStatus()).isEqualTo(429));
 
     oversized.releaseBytes();
     budget.reserveBytes(2048);
     budget.reserveBytes(2048);
-    assertThatThrownBy(() -> budget.reserveBytes(1)).isInstanceOf(CommandException.class);
+    assertThatThrownBy(() -> budget.reserveBytes(1))
+        .isInstanceOfSatisfying(
+            HttpResponseException.class, failure -> assertThat(failure.getStatus()).isEqualTo(429));
   }
 
   @Test

@@ -14,7 +14,9 @@ public final class RequestException extends RuntimeException {
     /** A store, input or output did not answer in time. */
     OUTAGE,
     /** The request does not fit the job's state, input or output. */
-    REFUSED
+    REFUSED,
+    /** The job's record cannot be loaded, so the effect of an earlier attempt is unknown. */
+    UNLOADED
   }
 
   private final Reason reason;
@@ -27,6 +29,11 @@ public final class RequestException extends RuntimeException {
   /** Creates the failure of a request that was refused, unless {@code isOutage}. */
   public static RequestException createFailure(boolean isOutage, String message) {
     return new RequestException(isOutage ? Reason.OUTAGE : Reason.REFUSED, message);
+  }
+
+  /** Returns whether the leader has ruled out that an earlier attempt was accepted. */
+  public boolean coversEarlierAttempts() {
+    return reason != Reason.NOT_LEADER && reason != Reason.UNLOADED;
   }
 
   public Reason getReason() {

@@ -138,6 +138,11 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     loop.scheduleEvent(Timeouts.TICK, this::close);
   }
 
+  /** Completes when the unused definitions of all jobs are deleted, or a deletion has failed. */
+  public CompletableFuture<Void> collectDefinitions() {
+    return runOnLeader(Leader::collectDefinitions);
+  }
+
   /** Stops the coordinator in the background. */
   @Override
   public void close() {
@@ -241,9 +246,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
 
   @Override
   public CompletableFuture<Boolean> hasAcceptedRequest(String jobName, @Nullable String requestId) {
-    return runOnLeader(
-        current ->
-            CompletableFuture.completedFuture(current.hasAcceptedRequest(jobName, requestId)));
+    return runOnLeader(current -> current.awaitAcceptance(jobName, requestId));
   }
 
   @Override

@@ -334,7 +334,7 @@ final class Leader {
                       LOG.error("{}", message);
                     var _ = claimsByName.remove(name);
                     claim.completeExceptionally(
-                        new RequestException(RequestException.Reason.REFUSED, message));
+                        new RequestException(RequestException.Reason.UNLOADED, message));
                   });
           return claim;
         });
@@ -410,7 +410,14 @@ final class Leader {
     context.workers().removeConnection(connection, cause);
   }
 
-  boolean hasAcceptedRequest(String jobName, @Nullable String requestId) {
+  /** Waits for a submission, upgrade or rescale with {@code requestId} that is undecided. */
+  CompletableFuture<Boolean> awaitAcceptance(String jobName, @Nullable String requestId) {
+    return changeOutcomes
+        .awaitAttempt(jobName, requestId)
+        .thenApply(_ -> hasAcceptedRequest(jobName, requestId));
+  }
+
+  private boolean hasAcceptedRequest(String jobName, @Nullable String requestId) {
     JobController job = jobsByName.get(jobName);
     if (job == null) return false;
     JobRecord record = job.getContext().getRecord();
@@ -615,10 +622,17 @@ final class Leader {
                     .thenApply(_ -> savepoint));
   }
 
+  CompletableFuture<Void> collectDefinitions() {
+    return CompletableFuture.allOf(
+        jobsByName.values().stream()
+            .map(job -> new JobOperations(job).collectDefinitions())
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   JobOperations findJob(String name) {
     String claimFailure = claimFailuresByName.get(name);
     if (claimFailure != null)
-      throw new RequestException(RequestException.Reason.REFUSED, claimFailure);
+      throw new RequestException(RequestException.Reason.UNLOADED, claimFailure);
     JobController job = findConfiguredJob(name);
     if (job == null)
       throw new RequestException(RequestException.Reason.NOT_FOUND, "There is no job " + name);

@@ -503,12 +503,14 @@ final class RequestIdTest {
           run.sleepFor(Duration.ofSeconds(2));
           run.cluster.getService("objects").startWriteOutage(leaderName);
           CompletableFuture<Void> repetition = leader.submitJob(SUBMISSION, "submit");
+          CompletableFuture<Boolean> isAccepted = leader.hasAcceptedRequest(JOB_NAME, "submit");
           run.sleepFor(Duration.ofMinutes(5));
           run.cluster.getService("objects").endOutage(leaderName);
           run.sleepFor(Duration.ofMinutes(2));
 
           assertThat(firstAttempt).isCompleted();
           assertThat(repetition).isCompleted();
+          assertThat(isAccepted).isCompletedWithValue(true);
         });
   }
 

@@ -51,6 +51,9 @@ final class DefinitionCollector {
   private boolean isRunning;
   private int submissionCount;
 
+  /** Completes with whether the latest step has succeeded. */
+  private CompletableFuture<Boolean> latestStep = CompletableFuture.completedFuture(true);
+
   DefinitionCollector(JobContext job) {
     this.job = job;
     objects =
@@ -103,6 +106,15 @@ final class DefinitionCollector {
     }
   }
 
+  /** Runs the steps that are due without waiting for ticks, until none is left or one fails. */
+  CompletableFuture<Void> finishCollection() {
+    collectIfDue();
+    CompletableFuture<Void> completed = CompletableFuture.completedFuture(null);
+    return isRunning
+        ? latestStep.thenCompose(hasSucceeded -> hasSucceeded ? finishCollection() : completed)
+        : completed;
+  }
+
   /** The record of a copied cluster does not know which definitions the original needs. */
   private void deleteGarbage(Collection<String> dataNames) {
     List<String> garbage = findGarbage();
@@ -148,6 +160,8 @@ final class DefinitionCollector {
 
   private <T> void runStep(Callable<T> action, Consumer<T> resultHandler) {
     isRunning = true;
+    CompletableFuture<Boolean> step = new CompletableFuture<>();
+    latestStep = step;
     job.leader()
         .loop()
         .runBlocking(
@@ -155,12 +169,14 @@ final class DefinitionCollector {
             result -> {
               isRunning = false;
               resultHandler.accept(result);
+              step.complete(true);
             },
             failure -> {
               LOG.debug(
                   "Cannot collect the definitions of job {}", job.getRecord().name(), failure);
               needsListing = true;
               job.leader().loop().scheduleEvent(RETRY_DELAY, () -> isRunning = false);
+              step.complete(false);
             });
   }
 

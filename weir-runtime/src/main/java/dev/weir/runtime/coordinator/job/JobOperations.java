@@ -462,6 +462,10 @@ public record JobOperations(JobController controller) {
         : CompletableFuture.completedFuture(null);
   }
 
+  public CompletableFuture<Void> collectDefinitions() {
+    return controller.getDefinitions().finishCollection();
+  }
+
   public CheckpointLocation locateLatestCheckpoint() {
     return getRecord().locateLatestCheckpoint();
   }

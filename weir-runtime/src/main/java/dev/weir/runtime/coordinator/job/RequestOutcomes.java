@@ -47,6 +47,13 @@ public final class RequestOutcomes<T extends @Nullable Object> {
     return result;
   }
 
+  /** Completes normally when the attempt in progress with {@code requestId}, if any, has ended. */
+  public CompletableFuture<Void> awaitAttempt(String jobName, @Nullable String requestId) {
+    CompletableFuture<T> result =
+        requestId == null ? null : pendingResults.get(new RequestKey(jobName, requestId));
+    return result == null ? CompletableFuture.completedFuture(null) : result.handle((_, _) -> null);
+  }
+
   /** Each failure of the result is a {@code CompletionException} with the operation's as cause. */
   private CompletableFuture<T> startOperation(Supplier<CompletableFuture<T>> operation) {
     return CompletableFuture.completedFuture(operation).thenCompose(Supplier::get);
