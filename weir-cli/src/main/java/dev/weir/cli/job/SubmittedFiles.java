@@ -21,6 +21,8 @@ public final class SubmittedFiles {
   private static final Pattern DESCRIPTOR_PATTERN =
       Pattern.compile("/dev/stdin|(/dev|/proc/.+)/fd/\\d+");
   private static final Path NULL_DEVICE = Path.of("/dev/null");
+  private static final String MISSING_FILE_FORMAT =
+      "%s does not exist on this machine; the job keeps the submitted content.%n";
 
   /** The number of symbolic links that Linux follows in one path. */
   private static final int MAX_LINK_COUNT = 40;
@@ -55,7 +57,8 @@ public final class SubmittedFiles {
 
   /**
    * Keeps the submitted content of each stream that none of {@code newFlags} names, because in this
-   * process its path gives other bytes. {@code keptFlags} are the job's other flags.
+   * process its path gives other bytes. {@code keptFlags} are the job's other flags. A missing file
+   * of those may have been a stream, and is kept too.
    */
   public void keepStreams(
       JobDefinition definition,
@@ -64,9 +67,15 @@ public final class SubmittedFiles {
       PrintStream log) {
     for (Map.Entry<String, byte[]> file : definition.files().entrySet()) {
       Path path = Path.of(file.getKey());
-      if (!isStream(path)) continue;
       Optional<String> keptFlag = findFlag(keptFlags, definition, path);
       Optional<String> newFlag = findFlag(newFlags, definition, path);
+      if (!isStream(path)) {
+        if (keptFlag.isPresent() && newFlag.isEmpty() && Files.notExists(path)) {
+          contentsByPath.put(path, file.getValue());
+          log.printf(MISSING_FILE_FORMAT, path);
+        }
+        continue;
+      }
       if (newFlag.isEmpty()) {
         contentsByPath.put(path, file.getValue());
         keptFlag.ifPresent(
@@ -114,9 +123,7 @@ public final class SubmittedFiles {
             "%s has changed since it was submitted, so this is an upgrade.%n", file.getKey());
         hasChangedFile = true;
       } catch (NoSuchFileException _) {
-        log.printf(
-            "%s does not exist on this machine; the job keeps the submitted content.%n",
-            file.getKey());
+        log.printf(MISSING_FILE_FORMAT, file.getKey());
       } catch (IOException exception) {
         throw new ConfigurationException(
             "Cannot compare %s with the content that was submitted: %s"

@@ -74,6 +74,18 @@ final class SubmittedFilesTest {
   }
 
   @Test
+  void keepsContentOfMissingFileUnlessNewFlagNamesIt(@TempDir Path directory) throws IOException {
+    Path path = directory.resolve("deleted");
+    JobDefinition definition = createDefinition(path.toString(), "first");
+
+    files.keepStreams(definition, Map.of(), definition.flags(), System.err);
+    assertThatThrownBy(() -> files.loadFile(path)).isInstanceOf(IOException.class);
+
+    files.keepStreams(definition, definition.flags(), Map.of("rate", "2"), System.err);
+    assertThat(files.loadFile(path)).asString(UTF_8).isEqualTo("first");
+  }
+
+  @Test
   void acceptsNullDeviceForSeveralFlags() throws IOException {
     JobDefinition definition = createDefinition("/dev/null", "");
 

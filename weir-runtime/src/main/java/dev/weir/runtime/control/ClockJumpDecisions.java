@@ -60,12 +60,14 @@ public final class ClockJumpDecisions {
             .formatted(key));
   }
 
-  /** Returns {@code key} without leading zeros in its partition and offset. */
+  /** Returns a text that is equal for all spellings of {@code key}. */
   public static String normalizeKey(String key) {
     Matcher matcher = RECORD_PATTERN.matcher(key);
     return matcher.matches()
         ? matcher.group(1) + matcher.group(2) + ":" + Long.parseLong(matcher.group(3))
-        : key;
+        : parseRange(key, true)
+            .map(range -> range.fromMillis() + ".." + range.toMillis())
+            .orElse(key);
   }
 
   /** Returns the partition numbers in the decisions on single records, of whichever source. */

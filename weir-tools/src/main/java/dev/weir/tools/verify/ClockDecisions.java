@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 public final class ClockDecisions {
   private static final Pattern DECISION =
       Pattern.compile(
-          "(?:(?<partition>[0-9]{1,9}):(?<offset>[0-9]{1,18})|(?<from>.+)\\.\\.(?<to>.+))=(?<action>accept|reject)");
+          "(?:(?<partition>[0-9]{1,9}):(?<offset>[0-9]{1,18})|(?<from>.+)\\.\\.(?<to>.+))=(?<action>accept|reject|unset)");
 
   /** What the operator decided about a record. */
   enum Decision {
@@ -38,7 +38,7 @@ public final class ClockDecisions {
         addDecision(value);
       } catch (IllegalArgumentException | DateTimeException | ArithmeticException exception) {
         throw new ConfigurationException(
-            "Invalid --on-clock-jump=%s: expected PARTITION:OFFSET, or FROM..TO with ISO 8601 instants and FROM <= TO, followed by =accept or =reject"
+            "Invalid --on-clock-jump=%s: expected PARTITION:OFFSET, or FROM..TO with ISO 8601 instants and FROM <= TO, followed by =accept, =reject or =unset"
                 .formatted(value),
             exception);
       }
@@ -65,7 +65,11 @@ public final class ClockDecisions {
     Matcher matcher = DECISION.matcher(value);
     if (!matcher.matches()) throw new IllegalArgumentException(value);
     Decision decision =
-        matcher.group("action").equals("accept") ? Decision.ACCEPT : Decision.REJECT;
+        switch (matcher.group("action")) {
+          case "accept" -> Decision.ACCEPT;
+          case "reject" -> Decision.REJECT;
+          default -> Decision.NONE;
+        };
     if (matcher.group("partition") != null) {
       decisionsByPosition.put(
           new Position(
@@ -79,6 +83,7 @@ public final class ClockDecisions {
             Instant.parse(matcher.group("from")).toEpochMilli(),
             Instant.parse(matcher.group("to")).toEpochMilli());
     if (range.from() > range.to()) throw new IllegalArgumentException(value);
-    decisionsByRange.put(range, decision);
+    if (decision == Decision.NONE) decisionsByRange.remove(range);
+    else decisionsByRange.put(range, decision);
   }
 }

@@ -112,6 +112,21 @@ class ClockModelTest {
   }
 
   @Test
+  void removesUnsetDecisions() {
+    ClockDecisions decisions =
+        new ClockDecisions(
+            List.of(
+                "0:1=reject",
+                "0:1=unset",
+                formatRange(0, 9, "accept"),
+                formatRange(1, 2, "reject"),
+                formatRange(1, 2, "unset")));
+
+    assertThat(decisions.findRecordDecision(0, 1)).isEqualTo(ClockDecisions.Decision.NONE);
+    assertThat(decisions.findRangeDecision(toMillis(1))).isEqualTo(ClockDecisions.Decision.ACCEPT);
+  }
+
+  @Test
   void appliesShortestRangeToRecordsThatStartClockOrExceedLimit() {
     model =
         createModel(
