@@ -22,7 +22,4 @@ The expected failure `kafka/stray-first-record-closes-windows` shows the later w
 A barrier that waits for the fetch is the failed attempt above, and does not help with a later write. Until the second record exists, the input equals a correct one whose partition is ahead,
 and for that the contract requires the windows to close. So the watermark cannot be held either.
 
-**Also open.** `6e56040` did not save which record started a clock, so `SavedClocks` infers it only from a position one after the start. With an invalid record before the stray one,
-or a transaction marker after it, the upgraded job did not halt, and an alarm was missing. Without either it halted. This has no test, because it needs that revision.
-
 **Test.** `SavedClocksTest.publishesNoBacklogBeforeStrayFirstRecordIsCompared` and `stopsWhileRecordAfterPlausibleFirstRecordIsUnavailable`.

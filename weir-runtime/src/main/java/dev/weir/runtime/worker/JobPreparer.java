@@ -202,7 +202,8 @@ final class JobPreparer {
             new ClockJumpDecisions(
                 previous == null || origin != null
                     ? Map.of()
-                    : previous.settings().clockJumpDecisions()));
+                    : previous.settings().clockJumpDecisions()),
+            findOldFirstOffsets());
     List<SourceSnapshot> sources = new ArrayList<>();
     for (SourceNode<?> node : job.plan().listSources())
       sources.add(callServer(() -> discoverPartitions(node, clocks)));
@@ -277,6 +278,21 @@ final class JobPreparer {
     return manifest.createRef(
         name,
         savedRef == null ? platform.scheduler().getEpochMillis() : savedRef.triggerEpochMillis());
+  }
+
+  private Map<String, Map<Integer, Long>> findOldFirstOffsets() throws IOException {
+    Map<String, Map<Integer, Long>> offsetsBySource = new HashMap<>();
+    if (saved == null || !SavedClocks.predatesFirstOffsets(saved.shape())) return offsetsBySource;
+    for (SourceSnapshot source : saved.sources()) {
+      for (SourceNode<?> node : job.plan().listSources()) {
+        if (node.isTable() || !node.name().equals(source.name())) continue;
+        offsetsBySource.put(
+            node.name(),
+            callServer(
+                () -> FirstRecordSearch.findFirstOffsets(node, source, platform.scheduler())));
+      }
+    }
+    return offsetsBySource;
   }
 
   private boolean isInputReplaced() {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -41,13 +42,18 @@ final class SavedClocks {
   /** The saved first records whose clock values are discarded, as {@code PARTITION:OFFSET}. */
   private final Set<String> discardedRecords = new HashSet<>();
 
+  /** The results of {@link FirstRecordSearch}, if the checkpoint predates first offsets. */
+  private final Map<String, Map<Integer, Long>> firstOffsetsBySource;
+
   SavedClocks(
       ExecutionPlan plan,
       @Nullable CheckpointManifest saved,
       @Nullable CheckpointManifest restorePoint,
       ClockJumpDecisions decisions,
-      ClockJumpDecisions previousDecisions) {
+      ClockJumpDecisions previousDecisions,
+      Map<String, Map<Integer, Long>> firstOffsetsBySource) {
     this.plan = plan;
+    this.firstOffsetsBySource = firstOffsetsBySource;
     previousSources = restorePoint == null ? List.of() : restorePoint.sources();
     operators = saved == null ? List.of() : saved.operators();
     List<SourceSnapshot> savedSources =
@@ -67,11 +73,10 @@ final class SavedClocks {
       sources.add(applyRejections(source, sources.size(), decisions));
   }
 
-  private static boolean predatesFirstOffsets(JobShape shape) {
+  static boolean predatesFirstOffsets(JobShape shape) {
     return shape.clockJumpDecisions() == null;
   }
 
-  /** Before manifest version 5, only a position one after the start shows a first record. */
   private List<SourceSnapshot> listSources(
       CheckpointManifest saved, ClockJumpDecisions previousDecisions) {
     if (!predatesFirstOffsets(saved.shape())) return saved.sources();
@@ -91,11 +96,13 @@ final class SavedClocks {
    */
   private SourceSnapshot inferFirstOffsets(
       SourceSnapshot source, int sourceIndex, ClockJumpDecisions previousDecisions) {
+    Map<Integer, Long> firstOffsets = firstOffsetsBySource.getOrDefault(source.name(), Map.of());
     long lowestClock =
         new SourceSnapshot(
                 source.name(),
                 source.partitions().stream()
-                    .filter(partition -> !isAfterFirstOffset(partition))
+                    .filter(
+                        partition -> !firstOffsets.containsKey(partition.position().partition()))
                     .toList())
             .computeLowestClock();
     long maxJumpMillis =
@@ -106,6 +113,11 @@ final class SavedClocks {
             .orElse(Long.MAX_VALUE);
     List<PartitionState> partitions = new ArrayList<>();
     for (PartitionState partition : source.partitions()) {
+      Long firstOffset = firstOffsets.get(partition.position().partition());
+      if (firstOffset == null) {
+        partitions.add(partition);
+        continue;
+      }
       boolean isTrusted =
           lowestClock != EventTime.NO_CLOCK
               && (partition.clock() <= lowestClock
@@ -113,13 +125,10 @@ final class SavedClocks {
       String name =
           PartitionState.formatName(sourceIndex, source.name(), partition.position().partition());
       boolean wasRejected =
-          !previousDecisions
-              .getRecordDecisions(name)
-              .getOrDefault(partition.position().startOffset(), true);
+          !previousDecisions.getRecordDecisions(name).getOrDefault(firstOffset, true);
       partitions.add(
-          isAfterFirstOffset(partition)
-                  && (wasClockDiscarded(source, partition) || !(isTrusted || wasRejected))
-              ? partition.withFirstOffset(partition.position().startOffset())
+          wasClockDiscarded(source, partition) || !(isTrusted || wasRejected)
+              ? partition.withFirstOffset(firstOffset)
               : partition);
     }
     return new SourceSnapshot(source.name(), partitions);
@@ -132,13 +141,6 @@ final class SavedClocks {
         .flatMap(previous -> previous.partitions().stream())
         .filter(previous -> previous.position().partition() == partition.position().partition())
         .anyMatch(previous -> previous.watermark() < partition.watermark());
-  }
-
-  private static boolean isAfterFirstOffset(PartitionState partition) {
-    PartitionPosition position = partition.position();
-    return partition.clock() != EventTime.NO_CLOCK
-        && !position.isFinished()
-        && position.offset() == position.startOffset() + 1;
   }
 
   /** Before manifest version 5, tasks expired state at their first watermark too. */

@@ -16,7 +16,10 @@ import dev.weir.api.sink.RowFormat;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.ReadStatus;
+import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
@@ -64,6 +67,10 @@ final class JobPreparerTest {
   private ObjectNode manifestJson;
   private Map<String, Boolean> decisions = Map.of();
   private int partitionCount = 1;
+
+  /** The records of each partition, by offset: a clock value, {@code invalid} or {@code marker}. */
+  private List<String> logEntries = List.of();
+
   private Duration maxClockJump = Duration.ofHours(1);
   private boolean allowsNewParameters;
   private long nowNanos;
@@ -220,6 +227,28 @@ final class JobPreparerTest {
     decisions = Map.of("0:0", false);
     assertThatThrownBy(() -> prepareJob(Map.of(), null))
         .hasMessageContaining("0:0=reject: the job watermark has followed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "9 marker 1, 0",
+    "invalid 9 1, 1",
+    "9 invalid unreadable, 0",
+    "9 1 1,",
+    "9 9,",
+    "1 9,",
+    "1 marker,",
+    "unreadable 9,"
+  })
+  void readsOldPartitionAgainToFindItsOnlyClockValue(String log, Long expectedOffset)
+      throws IOException {
+    logEntries = List.of(log.split(" "));
+    ((ObjectNode) manifestJson.at("/shape")).remove("clockJumpDecisions");
+    ((ObjectNode) manifestJson.at("/sources/0/partitions/0/position")).put("offset", 2);
+    ((ObjectNode) manifestJson.at("/sources/0/partitions/0")).put("clock", 9).put("watermark", 9);
+    saveCheckpoint("data/two-offsets", decodeManifest());
+
+    assertThat(listPreparedPartitions().getFirst().firstOffset()).isEqualTo(expectedOffset);
   }
 
   @ParameterizedTest
@@ -394,10 +423,37 @@ final class JobPreparerTest {
           if (method.getName().equals("isBounded")) return false;
           if (method.getName().equals("describeLocation")) return "input";
           if (nowNanos < outageEndNanos) throw new IOException("The broker is down");
+          if (method.getName().equals("openReader")) return new LogReader();
           return IntStream.range(0, partitionCount)
               .mapToObj(partition -> new PartitionPosition(partition, 0, false, ""))
               .toList();
         });
+  }
+
+  private final class LogReader implements SourceReader<Long> {
+    private int offset;
+
+    @Override
+    public ReadStatus readRecords(
+        int partition, int maxRecordCount, RecordConsumer<Long> consumer) {
+      if (offset == logEntries.size()) return ReadStatus.CAUGHT_UP;
+      boolean isConsumed =
+          switch (logEntries.get(offset)) {
+            case "marker" -> true;
+            case "invalid" -> consumer.acceptInvalidRecord(offset, "invalid");
+            case String value -> consumer.acceptRecord(offset, Long.valueOf(value));
+          };
+      if (isConsumed) offset++;
+      return ReadStatus.FETCHING;
+    }
+
+    @Override
+    public PartitionPosition getPosition(int partition) {
+      return new PartitionPosition(partition, offset, false, "");
+    }
+
+    @Override
+    public void close() {}
   }
 
   private static Sink createSink() {
