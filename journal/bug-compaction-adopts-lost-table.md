@@ -7,7 +7,7 @@ halted the job. Published rows were exact.
 **Cause.** A snapshot checked its runs only against new reports, and before it adopted finished compactions. Also, the leader reports a table of a
 running step by its reserved name, which did not match a table that a later upload try had stored.
 
-**Fix.** A snapshot first adopts compactions, and then checks its runs against all reports. `SuspectObjects` matches every try of a reported name.
+**Fix.** A snapshot first adopts compactions, and then checks its runs against all reports. `SuspectObjects` matched every try of a reported name, which [a later fix](bug-adoption-rereads-retried-tables.md) replaced.
 An intact table is still read only once for each report.
 
 **Rejected.** Abandoning a compaction that has a reported table would also discard intact work, because the name of a failed first try is reported too.

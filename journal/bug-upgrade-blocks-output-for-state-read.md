@@ -13,5 +13,6 @@ In the simulator, a stop whose check took more than 10 minutes restarted the job
 
 **Considered.** A bound on the read, a check after the switch, or undoing the verification would each confirm a savepoint that may be damaged, which is worse than the pause.
 The workers could verify the last tables in parallel. That needs a change of the protocol, and was not tried.
+Postponing compactions during the passes would not shorten the pause, because the snapshots of such a job alone write faster than the leader reads.
 
 **Tests.** `SavedStateTest.stopContinuesBeyondTheCheckpointTimeoutWhileItsReadsComplete`. The expected failure `stores/upgrade-blocks-output-for-state-read` shows the pause.

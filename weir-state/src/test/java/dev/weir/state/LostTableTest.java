@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No snapshot references a table that is known to be missing or damaged. */
 class LostTableTest {
   private static final long MEMORY_BYTES = 1 << 20;
+
+  private record PlannedStep(PendingSnapshot snapshot, String reservedName, int keyCount) {}
 
   @Test
   void failsSnapshotOfTheNextAttemptAfterALookupHasMissedATable() throws IOException {
@@ -110,31 +113,15 @@ class LostTableTest {
     try (TestStores stores = new TestStores(directory, MEMORY_BYTES, 8 * MEMORY_BYTES)) {
       TestTask task = stores.restoreTask();
       List<String> lostNames = new ArrayList<>();
-      List<String> reservedNames = new ArrayList<>();
-      int keyCount = 0;
-      while (reservedNames.isEmpty()) {
-        assertThat(keyCount).isLessThan(100_000);
-        stores.runBackgroundJobs();
-        for (int index = 0; index < 2000; index++) {
-          task.selectKey(keyCount);
-          task.values().getFirst().setValue(createValue(keyCount++));
-        }
-        PendingSnapshot snapshot = stores.copySnapshot();
-        snapshot.uploadSnapshot();
-        reservedNames.addAll(new TreeSet<>(snapshot.listReferencedObjects()));
-        reservedNames.removeAll(stores.objects.triedNames);
-      }
-      String reservedName = reservedNames.getFirst();
-      String storedName = reservedName + (failsFirstTry ? "-try2" : "");
+      PlannedStep step = writeUntilStepIsPlanned(stores, task);
+      String storedName = step.reservedName() + (failsFirstTry ? "-try2" : "");
       AtomicBoolean failsNextPut = new AtomicBoolean(failsFirstTry);
       stores.objects.failsPut = () -> failsNextPut.getAndSet(false);
       stores.objects.beforePut =
           () -> {
             if (stores.objects.objects.remove(storedName) == null) return;
             lostNames.add(storedName);
-            // The leader knows a table of a running step by its reserved name.
-            if (isReportedBeforeAdoption)
-              stores.backend.reportSuspectObjects(List.of(reservedName));
+            if (isReportedBeforeAdoption) stores.backend.reportSuspectObjects(lostNames);
             for (int index = 0; index < 2; index++)
               assertThatNoException().isThrownBy(() -> stores.copySnapshot().uploadSnapshot());
           };
@@ -153,11 +140,43 @@ class LostTableTest {
       assertThat(snapshot.listReferencedObjects())
           .doesNotContain(storedName)
           .anyMatch(name -> name.contains("repair-"));
-      TestTask restored = stores.restoreTask();
-      for (int key = 0; key < keyCount; key++) {
-        restored.selectKey(key);
-        assertThat(restored.values().getFirst().getValue()).isEqualTo(createValue(key));
-      }
+      assertValues(stores.restoreTask(), step.keyCount());
+    }
+  }
+
+  @Test
+  void adoptsTableOfALaterTryWithoutReadingIt() throws IOException {
+    try (TestStores stores = new TestStores(null, MEMORY_BYTES, 0)) {
+      String reservedName = writeUntilStepIsPlanned(stores, stores.restoreTask()).reservedName();
+      AtomicBoolean failsNextPut = new AtomicBoolean(true);
+      stores.objects.failsPut = () -> failsNextPut.getAndSet(false);
+      stores.runBackgroundJobs();
+      stores.backend.reportSuspectObjects(List.of(reservedName));
+
+      assertThat(measureSnapshotReadBytes(stores)).isZero();
+      assertThat(stores.objects.objects).containsKey(reservedName + "-try2");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void requiresOnlyARecoveryIfTheSavedCheckpointDoesNotNeedALostTable(
+      boolean isAdoptedBySpill, boolean isDamaged) throws IOException {
+    try (TestStores stores = new TestStores(null, MEMORY_BYTES, 0)) {
+      TestTask task = stores.restoreTask();
+      PlannedStep step = writeUntilStepIsPlanned(stores, task);
+      stores.saveSnapshot(step.snapshot());
+      if (isAdoptedBySpill) stores.spillState();
+      if (isDamaged) stores.objects.objects.get(step.reservedName())[0] ^= 1;
+      else stores.objects.objects.remove(step.reservedName());
+      stores.backend.reportSuspectObjects(List.of(step.reservedName()));
+
+      assertThatThrownBy(stores::takeCheckpoint)
+          .isInstanceOf(IllegalStateException.class)
+          .hasMessageContaining(step.reservedName())
+          .hasNoCause();
+      assertValues(stores.restoreTask(), step.keyCount());
+      Snapshots.verifySnapshot(stores.objects, stores.takeCheckpoint());
     }
   }
 
@@ -217,6 +236,32 @@ class LostTableTest {
       assertThat(Snapshots.verifySnapshot(unreliable, handle))
           .isEqualTo(Snapshots.verifySnapshot(stores.objects, handle));
       assertThat(readOffsets).hasSizeGreaterThan(1);
+    }
+  }
+
+  /** Uploads snapshots of new keys until one has planned a compaction step, which has not run. */
+  private static PlannedStep writeUntilStepIsPlanned(TestStores stores, TestTask task)
+      throws IOException {
+    for (int keyCount = 0; ; ) {
+      assertThat(keyCount).isLessThan(100_000);
+      stores.runBackgroundJobs();
+      for (int index = 0; index < 2000; index++) {
+        task.selectKey(keyCount);
+        task.values().getFirst().setValue(createValue(keyCount++));
+      }
+      PendingSnapshot snapshot = stores.copySnapshot();
+      snapshot.uploadSnapshot();
+      SortedSet<String> reservedNames = new TreeSet<>(snapshot.listReferencedObjects());
+      reservedNames.removeAll(stores.objects.triedNames);
+      if (!reservedNames.isEmpty())
+        return new PlannedStep(snapshot, reservedNames.getFirst(), keyCount);
+    }
+  }
+
+  private static void assertValues(TestTask task, int keyCount) {
+    for (int key = 0; key < keyCount; key++) {
+      task.selectKey(key);
+      assertThat(task.values().getFirst().getValue()).isEqualTo(createValue(key));
     }
   }
 

@@ -85,6 +85,13 @@ final class TestStores implements AutoCloseable {
     return snapshot;
   }
 
+  void spillState() throws IOException {
+    stores.getLast().beginSpill(checkpoint + 1);
+    PendingSnapshot spill = null;
+    while (spill == null) spill = stores.getLast().continueSnapshot();
+    spill.uploadSnapshot();
+  }
+
   StateHandle saveSnapshot(PendingSnapshot snapshot) throws IOException {
     StateHandle handle = snapshot.uploadSnapshot();
     savedHandles = List.of(handle);

@@ -4,15 +4,18 @@ import dev.weir.state.storage.ObjectCopy;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A job's objects as one process uses them. It records the writes and counts the requests. */
@@ -23,12 +26,19 @@ public final class ObjectTracker implements ObjectStore {
   private final AtomicLong storedObjectCount = new AtomicLong();
   private Set<String> previousReferences = Set.of();
 
+  /** The later tries that the store has confirmed since the previous {@link #takeChanges}. */
+  private final List<String> newRetryNames = new ArrayList<>();
+
+  /** The earlier ones that a running compaction step may have stored. */
+  private final List<String> retryNames = new ArrayList<>();
+
   public ObjectTracker(ObjectStore store) {
     this.store = store;
   }
 
   /** Returns the changes since the previous call, given all names that are now referenced. */
-  public synchronized ObjectChanges takeChanges(Set<String> referencedNames) {
+  public synchronized ObjectChanges takeChanges(Set<String> snapshotNames) {
+    Set<String> referencedNames = addConfirmedRetries(snapshotNames);
     ObjectChanges changes =
         new ObjectChanges(
             List.copyOf(writtenNames),
@@ -37,6 +47,21 @@ public final class ObjectTracker implements ObjectStore {
     writtenNames.clear();
     previousReferences = referencedNames;
     return changes;
+  }
+
+  /**
+   * Returns {@code snapshotNames} with the confirmed try of each reserved name, so that the leader
+   * knows each table by its stored name. A new name remains for one more call in any case, because
+   * a spill may start a step before the previous checkpoint is acknowledged.
+   */
+  private Set<String> addConfirmedRetries(Set<String> snapshotNames) {
+    Predicate<String> isReserved = name -> snapshotNames.contains(UploadNames.getFirstName(name));
+    retryNames.removeIf(isReserved.negate());
+    retryNames.addAll(newRetryNames);
+    newRetryNames.clear();
+    Set<String> names = new HashSet<>(snapshotNames);
+    retryNames.stream().filter(isReserved).forEach(names::add);
+    return names;
   }
 
   /**
@@ -91,6 +116,7 @@ public final class ObjectTracker implements ObjectStore {
               bytes,
               length);
       storedObjectCount.incrementAndGet();
+      if (!name.equals(UploadNames.getFirstName(name))) recordConfirmedRetry(name);
       return name;
     } finally {
       recordWrites(triedNames);
@@ -131,6 +157,10 @@ public final class ObjectTracker implements ObjectStore {
   public void deleteObjects(Collection<String> names) throws IOException {
     countRequests("delete", names.size());
     store.deleteObjects(names);
+  }
+
+  private synchronized void recordConfirmedRetry(String name) {
+    newRetryNames.add(name);
   }
 
   private synchronized void recordWrites(List<String> names) {

@@ -66,6 +66,9 @@ public final class SnapshotWriter {
   private volatile @Nullable StoredRoot previousNestedRoot;
   private volatile @Nullable Upload latestUpload;
 
+  /** The runs of the latest checkpoint, which is saved before the next one's upload starts. */
+  private volatile List<Run> checkpointRuns;
+
   /** The spill since the previous checkpoint, whose byte counts include those of earlier ones. */
   private volatile @Nullable StateHandle latestSpill;
 
@@ -86,6 +89,7 @@ public final class SnapshotWriter {
     this.account = account;
     localCopies = new LocalCopies(spec, resources);
     runSet = new RunSet(runs.stream().mapToInt(Run::getMaxSequence).max().orElse(0), runs);
+    checkpointRuns = runSet.getAllRuns();
     compactions =
         new CompactionScheduler(
             new Compaction.Context(
@@ -276,7 +280,13 @@ public final class SnapshotWriter {
       Predicate<String> isSuspect = name -> suspects.isReportedAfter(name, checkedReportCount);
       // All reports apply, because a table may be reported before its compaction is adopted.
       Map<Run, Run> replacements =
-          new TableRepair(spec.jobId(), suspects, getReader(), objects, createName("repair-"))
+          new TableRepair(
+                  spec.jobId(),
+                  suspects,
+                  getReader(),
+                  objects,
+                  new HashSet<>(checkpointRuns),
+                  createName("repair-"))
               .repairRuns(runs);
       runs.replaceAll(run -> replacements.getOrDefault(run, run));
       compactions.replaceRuns(replacements);
@@ -363,6 +373,7 @@ public final class SnapshotWriter {
       List<Run> droppedRuns = new ArrayList<>(runSet.getAllRuns());
       droppedRuns.removeAll(new HashSet<>(runs));
       runSet = new RunSet(state.sequence(), runs);
+      if (!state.isSpill()) checkpointRuns = runs;
       RunSet.listTables(droppedRuns).forEach(resources.tableCache()::removeIndex);
       compactionSteps.forEach(resources.compactionQueue()::submitJob);
     }

@@ -1,6 +1,5 @@
 package dev.weir.state.snapshot;
 
-import dev.weir.state.storage.UploadNames;
 import dev.weir.state.table.TableLocation;
 import java.util.Collection;
 import java.util.HashMap;
@@ -9,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The objects that a read or a listing has found missing or damaged. It belongs to the worker, so
@@ -25,17 +23,14 @@ public final class SuspectObjects {
   /** The latest report of an object, and its tables that were found intact after that report. */
   private record Report(long number, Set<TableId> verifiedTables) {}
 
-  /** The key is the name of the first try, by which the leader knows a running step's table. */
   private final SequencedMap<String, Report> reportsByName = new LinkedHashMap<>();
-
   private final Map<String, Long> verifiedTableCountsByJobId = new HashMap<>();
   private long reportCount;
 
   public synchronized void reportNames(Collection<String> names) {
     reportCount++;
     for (String name : names) {
-      reportsByName.putLast(
-          UploadNames.getFirstName(name), new Report(reportCount, new HashSet<>()));
+      reportsByName.putLast(name, new Report(reportCount, new HashSet<>()));
       if (reportsByName.size() > MAX_NAME_COUNT) reportsByName.pollFirstEntry();
     }
   }
@@ -44,19 +39,15 @@ public final class SuspectObjects {
     return reportCount;
   }
 
-  private @Nullable Report findReport(String name) {
-    return reportsByName.get(UploadNames.getFirstName(name));
-  }
-
   /** Returns whether a report after the first {@code checkedCount} ones has {@code name}. */
   synchronized boolean isReportedAfter(String name, long checkedCount) {
-    Report report = findReport(name);
+    Report report = reportsByName.get(name);
     return report != null && report.number() > checkedCount;
   }
 
   /** Returns whether the table's object was reported, and the table was not verified since. */
   synchronized boolean needsVerification(String jobId, TableLocation location) {
-    Report report = findReport(location.objectName());
+    Report report = reportsByName.get(location.objectName());
     return report != null
         && !report.verifiedTables().contains(new TableId(jobId, location.offset()));
   }
@@ -64,7 +55,7 @@ public final class SuspectObjects {
   /** Records an intact table. {@code startCount} is {@link #getReportCount} before its read. */
   synchronized void recordVerification(String jobId, TableLocation location, long startCount) {
     verifiedTableCountsByJobId.merge(jobId, 1L, Long::sum);
-    Report report = findReport(location.objectName());
+    Report report = reportsByName.get(location.objectName());
     if (report != null && report.number() <= startCount)
       report.verifiedTables().add(new TableId(jobId, location.offset()));
   }

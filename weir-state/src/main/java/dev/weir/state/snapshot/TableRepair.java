@@ -10,12 +10,15 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a snapshot from referencing a table that is known to be lost.
+ * Keeps a snapshot from referencing a table that is known to be lost. Only a loss in the saved
+ * checkpoint needs a backup, because a recovery computes the content of every other table again.
  *
+ * @param savedRuns the runs that a recovery would restore
  * @param namePrefix starts the name of each table that is uploaded again
  */
 record TableRepair(
@@ -23,6 +26,7 @@ record TableRepair(
     SuspectObjects suspects,
     TableReader reader,
     SnapshotObjects objects,
+    Set<Run> savedRuns,
     String namePrefix) {
   private static final Logger LOG = LoggerFactory.getLogger(TableRepair.class);
 
@@ -30,8 +34,10 @@ record TableRepair(
    * Verifies the tables in suspect objects, uploads the local copy of each one that is missing or
    * damaged, and returns the replacement of each affected run. It may be repeated after a failure.
    *
-   * @throws ObjectNotFoundException if a missing table has no intact local copy
-   * @throws CorruptObjectException if a damaged table has no intact local copy
+   * @throws ObjectNotFoundException if a missing table of {@code savedRuns} has no intact local
+   *     copy
+   * @throws CorruptObjectException if a damaged table of {@code savedRuns} has no intact local copy
+   * @throws IllegalStateException if any other lost table has none, which requires a recovery
    */
   Map<Run, Run> repairRuns(List<Run> runs) throws IOException {
     Map<Run, Run> replacements = new HashMap<>();
@@ -47,7 +53,12 @@ record TableRepair(
           suspects.recordVerification(jobId, table.getLocation(), reportCount);
         } catch (ObjectNotFoundException | CorruptObjectException loss) {
           byte[] copy = reader.readLocalTable(table);
-          if (copy == null) throw loss;
+          if (copy == null) {
+            if (savedRuns.contains(run)) throw loss;
+            // A CorruptObjectException as the cause would halt the job.
+            throw new IllegalStateException(
+                loss.getMessage() + ". The saved checkpoint does not need that object.");
+          }
           LOG.warn("{}; uploading its local copy under a new name", loss.getMessage());
           newLocations.put(
               table.getLocation(),

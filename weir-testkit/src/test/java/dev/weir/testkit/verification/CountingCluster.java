@@ -58,9 +58,13 @@ final class CountingCluster implements AutoCloseable {
   int burstRowCount;
 
   CountingCluster(long diskBudgetBytes) {
+    this(16 << 20, diskBudgetBytes);
+  }
+
+  CountingCluster(long memoryBudgetBytes, long diskBudgetBytes) {
     cluster =
         new SimulatedCluster(
-            loop, new ClusterSettings(1, 1, 1, 16 << 20, diskBudgetBytes, 256 << 10));
+            loop, new ClusterSettings(1, 1, 1, memoryBudgetBytes, diskBudgetBytes, 256 << 10));
     clusters.add(cluster);
     source = cluster.addSource(false);
   }

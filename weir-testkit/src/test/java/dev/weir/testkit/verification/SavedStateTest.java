@@ -25,8 +25,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -324,6 +326,39 @@ final class SavedStateTest {
   }
 
   @Test
+  void recoversIfTableOfAnUnfinishedCompactionIsLostWithoutALocalCopy() {
+    // With this memory budget, tables are so small that a compaction takes several steps.
+    runScript(
+        new CountingCluster(256 << 10, 0),
+        objects -> {
+          Supplier<Optional<String>> compactedName =
+              () ->
+                  listObjects(objects).stream()
+                      .map(ObjectInfo::name)
+                      .filter(name -> name.contains("-merge"))
+                      .findFirst();
+          run.addNumbers(KEY_COUNT, 2 * KEY_COUNT, Duration.ofSeconds(55));
+          run.loop.waitUntil(() -> compactedName.get().isPresent(), Duration.ofMinutes(1));
+          String name = compactedName.get().orElseThrow();
+          deleteObjects(objects, List.of(name));
+          // The next step waits for its read, while a failed deletion causes a listing.
+          run.cluster.getService("objects").setReadDelay("worker0", Duration.ofSeconds(8));
+          run.cluster.getStoredObjects().setRefusesDeletions(true);
+          run.sleepFor(Duration.ofSeconds(3));
+          run.cluster.getStoredObjects().setRefusesDeletions(false);
+          run.cluster.getService("objects").setReadDelay("worker0", Duration.ZERO);
+
+          run.waitForRows(run.getSink(), 2 * KEY_COUNT);
+          assertThat(run.waitForStatus(_ -> true).recoveries())
+              .filteredOn(recovery -> !recovery.isPlanned())
+              .singleElement()
+              .matches(recovery -> recovery.cause().contains(name));
+          run.stopJob();
+          assertSavepointIntact(objects);
+        });
+  }
+
+  @Test
   void collectsLaterObjectsAndReportsADamagedSavepoint() {
     runScript(
         0,
@@ -367,7 +402,11 @@ final class SavedStateTest {
   }
 
   private void runScript(long diskBudgetBytes, Consumer<ObjectStore> script) {
-    try (CountingCluster opened = new CountingCluster(diskBudgetBytes)) {
+    runScript(new CountingCluster(diskBudgetBytes), script);
+  }
+
+  private void runScript(CountingCluster opened, Consumer<ObjectStore> script) {
+    try (opened) {
       run = opened;
       run.runScript(
           () -> {
