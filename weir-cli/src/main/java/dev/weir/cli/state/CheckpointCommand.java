@@ -6,11 +6,12 @@ import dev.weir.cli.client.Result;
 import dev.weir.cli.cluster.ClusterDirectory;
 import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
+import dev.weir.cli.console.Failures;
 import dev.weir.cli.http.ApiClient;
-import dev.weir.cli.http.ApiMessages.LatestCheckpoint;
 import dev.weir.cli.run.RunStores;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.concurrent.Retrier.IoCall;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.JobDefinition;
@@ -23,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -85,25 +87,34 @@ abstract class CheckpointCommand implements Callable<Integer> {
     }
   }
 
-  /** A running job deletes a checkpoint's objects once it has a later one, so a read may repeat. */
   private Result readFromCluster() throws IOException {
     try (ApiClient client = cluster.connectClient();
         ThreadScheduler scheduler = new ThreadScheduler(/* taskThreadCount= */ 1);
         ObjectStore objects =
             openStore(client.locateLatestCheckpoint(jobName).snapshots(), scheduler)) {
-      for (int attempt = 1; ; attempt++) {
-        JobDefinition definition = client.getSubmission(jobName).definition();
-        LatestCheckpoint latest = client.locateLatestCheckpoint(jobName);
-        try {
-          return readLocation(definition, objects, latest.location());
-        } catch (IOException | UncheckedIOException exception) {
-          if (client.locateLatestCheckpoint(jobName).equals(latest)) throw exception;
-          if (attempt == MAX_ATTEMPT_COUNT) {
-            throw new IOException(
-                "Reading failed on %d checkpoints, which the job replaced meanwhile; stop the job and try again: %s"
-                    .formatted(attempt, exception.getMessage()),
-                exception);
-          }
+      return readLatest(
+          () -> client.locateLatestCheckpoint(jobName),
+          latest ->
+              () ->
+                  readLocation(
+                      client.getSubmission(jobName).definition(), objects, latest.location()));
+    }
+  }
+
+  /** A running job deletes a checkpoint's objects once it has a later one, so a read may repeat. */
+  static <L, T> T readLatest(IoCall<L> locator, Function<L, IoCall<T>> reader) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      L latest = locator.call();
+      try {
+        return reader.apply(latest).call();
+      } catch (IOException | UncheckedIOException exception) {
+        if (Failures.getExitCode(exception) == ExitCode.UNAVAILABLE
+            || locator.call().equals(latest)) throw exception;
+        if (attempt == MAX_ATTEMPT_COUNT) {
+          throw new IOException(
+              "Reading failed on %d checkpoints, which the job replaced meanwhile; stop the job and try again: %s"
+                  .formatted(attempt, exception.getMessage()),
+              exception);
         }
       }
     }

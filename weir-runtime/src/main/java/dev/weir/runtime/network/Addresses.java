@@ -7,7 +7,7 @@ import java.net.InetSocketAddress;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Parses and formats {@code host:port} addresses. An IPv6 host is in brackets. */
+/** Parses and formats {@code host:port} addresses. An IPv6 host before a port is in brackets. */
 final class Addresses {
   private static final Pattern ADDRESS_PATTERN =
       Pattern.compile("([\\w.-]+|\\[[\\p{XDigit}:.]+])(?::(\\d{1,5}))?");
@@ -17,7 +17,11 @@ final class Addresses {
 
   /** Parses without a name look-up. A {@code defaultPort} of 0 makes the port mandatory. */
   static InetSocketAddress parseAddress(String address, int defaultPort) throws IOException {
-    Matcher matcher = ADDRESS_PATTERN.matcher(address);
+    Matcher matcher =
+        ADDRESS_PATTERN.matcher(
+            !address.startsWith("[") && NetUtil.isValidIpV6Address(address)
+                ? "[" + address + "]"
+                : address);
     if (matcher.matches()) {
       String host = matcher.group(1).replace("[", "").replace("]", "");
       int port = matcher.group(2) == null ? defaultPort : Integer.parseInt(matcher.group(2));

@@ -40,14 +40,16 @@ public sealed interface Report {
   /**
    * Follows every second ping, from the worker's event loop. {@code isDraining} tells whether any
    * leader has sent a drain command. {@code processorShare} is the fraction of the machine's
-   * processor time that the process has used since the previous heartbeat.
+   * processor time that the process has used since the previous heartbeat. {@code clockMillis} is
+   * its monotonic clock.
    */
   record Heartbeat(
       List<AttemptMetrics> attempts,
       Map<String, Long> staleWriteCounts,
       boolean isDraining,
       Readiness readiness,
-      double processorShare)
+      double processorShare,
+      @Nullable Long clockMillis)
       implements Report {}
 
   /**

@@ -57,13 +57,28 @@ final class ForkBaseline {
             Map.of(),
             Map.of(),
             Map.of(),
-            restorePoint.shape().clockJumpDecisions()),
+            !origin.isInputReplaced() && SavedClocks.predatesFirstOffsets(shape)
+                ? null
+                : restorePoint.shape().clockJumpDecisions()),
         sources,
-        operators,
+        origin.isInputReplaced() ? operators : restoreWatermarks(operators, parent),
         List.of());
   }
 
-  /** A version may have removed or relocated a source that has read nothing. */
+  private static List<OperatorSnapshot> restoreWatermarks(
+      List<OperatorSnapshot> operators, CheckpointManifest parent) {
+    return operators.stream()
+        .flatMap(
+            operator ->
+                parent.operators().stream()
+                    .filter(saved -> saved.name().equals(operator.name()))
+                    .map(saved -> saved.withHandles(operator.handles())))
+        .toList();
+  }
+
+  /**
+   * A version may have discarded a clock, or removed or relocated a source that has read nothing.
+   */
   private static List<SourceSnapshot> selectSources(
       CheckpointManifest restorePoint, CheckpointManifest parent, JobRecord.Origin origin) {
     Map<String, SourceSnapshot> sourcesByName = new LinkedHashMap<>();
@@ -71,8 +86,7 @@ final class ForkBaseline {
         selectElements(restorePoint.sources(), parent.sources(), SourceSnapshot::name))
       sourcesByName.put(source.name(), source);
     for (SourceSnapshot source : parent.sources()) {
-      if (!origin.isInputReplaced() && !source.isTable() && source.hasReadNothing())
-        sourcesByName.put(source.name(), source);
+      if (!origin.isInputReplaced() && !source.isTable()) sourcesByName.put(source.name(), source);
     }
     return List.copyOf(sourcesByName.values());
   }

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -158,7 +159,8 @@ public final class Worker implements AutoCloseable {
             reportedStaleWriteCounts,
             isDraining,
             preloader.checkReadiness(),
-            prober.measureProcessorShare()));
+            prober.measureProcessorShare(),
+            TimeUnit.NANOSECONDS.toMillis(context.platform().scheduler().getNanos())));
   }
 
   private Optional<WorkerAttempt> findAttempt(AttemptId id) {

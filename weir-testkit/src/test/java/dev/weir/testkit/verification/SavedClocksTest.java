@@ -63,6 +63,7 @@ final class SavedClocksTest {
   private SimulatedSink otherSink;
   private String jobName = "clocks";
   private long delayMillis = 100;
+  private int minWorkerCount = 1;
   private Map<String, Boolean> decisions = Map.of();
   private Consumer<Pipeline> graph = pipeline -> addFunction("a", read(pipeline, "first", first));
 
@@ -258,6 +259,34 @@ final class SavedClocksTest {
           submitJob(null);
           assertThat(readTimes("a-on-time")).containsExactly(STRAY_TIME, 1000L, 1200L, 1400L);
           assertThat(readTimes("a")).containsExactly(1000L, 1200L);
+        });
+  }
+
+  @Test
+  void forkWithoutCheckpointRegainsTheClockOfAWithdrawnRejection() {
+    runScript(
+        () -> {
+          first.addPartition(createEntries(STRAY_TIME, 1000), 20 * STEP.toNanos(), 2);
+          submitJob(null);
+          assertThat(loop.waitUntil(() -> !readTimes("a-on-time").isEmpty(), STEP.multipliedBy(20)))
+              .isTrue();
+          SavepointOrigin origin = new SavepointOrigin(jobName, stopJob(), false, false);
+          assertThat(readTimes("a-on-time")).containsExactly(STRAY_TIME);
+          jobName = "copy";
+          sink = otherSink;
+          decisions = Map.of("0:0", false);
+          minWorkerCount = 2;
+          submitJob(origin);
+          assertThat(
+                  client.sendRequest(
+                      control -> control.cancelJob(jobName).thenApply(_ -> true), STEP))
+              .isPresent();
+
+          decisions = Map.of();
+          minWorkerCount = 1;
+          submitJob(null);
+          loop.sleepFor(20 * STEP.toNanos());
+          assertHaltedAt("0");
         });
   }
 
@@ -548,7 +577,7 @@ final class SavedClocksTest {
         new JobSubmission(
             jobName,
             new JobDefinition("clocks", null, Map.of(), "/", Map.of()),
-            new JobSettings(2, 1000, 1, decisions),
+            new JobSettings(2, 1000, minWorkerCount, decisions),
             true,
             origin);
     assertThat(

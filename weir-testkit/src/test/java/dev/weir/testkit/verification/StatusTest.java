@@ -7,11 +7,14 @@ import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobStatus.RecoveryStatus;
+import dev.weir.runtime.control.JobSubmission;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -154,6 +157,33 @@ final class StatusTest {
           endSupplier = () -> new EndOffset(0, 10, 0);
           run.sleepFor(Duration.ofSeconds(2));
           assertThat(run.getStatus().lagMillis()).isLessThan(2000);
+        });
+  }
+
+  /** Each simulated node has its own clock skew. */
+  @Test
+  void continuesLagOfWaitingJobUnderANewLeader() {
+    run.runScript(
+        () -> {
+          run.addNumbers(10, Duration.ofMillis(1));
+          JobSubmission submission = CopyingCluster.createSubmission(2, Map.of());
+          JobSettings settings =
+              new JobSettings(2, 1000, getClusterStatus().workers().size(), Map.of());
+          run.sendRequest(
+              control ->
+                  control.submitJob(
+                      new JobSubmission(
+                          CopyingCluster.JOB_NAME,
+                          submission.definition(),
+                          settings,
+                          false,
+                          null)));
+          run.sleepFor(Duration.ofSeconds(30));
+          run.cluster.restartNode("worker0", Duration.ofHours(1));
+          run.cluster.restartNode(run.getLeaderName(), Duration.ofHours(1));
+          run.sleepFor(Duration.ofSeconds(30));
+
+          assertThat(run.getStatus().lagMillis()).isBetween(29_000L, 33_000L);
         });
   }
 

@@ -50,7 +50,7 @@ public final class WorkerSession {
   private long failedPreparationNanos = Long.MIN_VALUE;
   private Report.Heartbeat heartbeat =
       new Report.Heartbeat(
-          List.of(), Map.of(), false, new Report.Readiness(List.of(), List.of()), 0);
+          List.of(), Map.of(), false, new Report.Readiness(List.of(), List.of()), 0, null);
 
   /** {@code failureHandler} gets the report that takes the place of an unsendable command. */
   WorkerSession(Connection connection, Report.WorkerHello hello, Consumer<Report> failureHandler) {

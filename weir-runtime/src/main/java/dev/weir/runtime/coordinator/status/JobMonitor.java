@@ -9,10 +9,13 @@ import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.context.HistoryStore;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.context.JobHistory;
+import dev.weir.runtime.coordinator.membership.WorkerSession;
+import dev.weir.runtime.protocol.AttemptMetrics.InputSample;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +87,7 @@ public final class JobMonitor {
       runningTickCount = 0;
       bottleneck = new SteadyMessage();
     }
+    if (store.isLoaded() && runningTickCount == 0) alignClock();
     if (store.isLoaded() && !trackPublication() && attempt != null) recordSamples();
     boolean isLagDue =
         runningTickCount % LONG_PERIOD_TICKS == SHORT_PERIOD_TICKS
@@ -159,6 +163,17 @@ public final class JobMonitor {
         new LagStatus(
             job.leader().platform().scheduler().getEpochMillis(), lag.computeLagMillis(origin)));
     return true;
+  }
+
+  /** Without a running attempt, only the heartbeats have the workers' clocks. */
+  private void alignClock() {
+    List<InputSample> samples = new ArrayList<>();
+    for (WorkerSession worker : job.leader().workers().listResponsive()) {
+      Long clockMillis = worker.getHeartbeat().clockMillis();
+      if (clockMillis != null)
+        samples.add(new InputSample(worker.getAddress().instanceId(), clockMillis, Map.of()));
+    }
+    lag.alignClock(samples);
   }
 
   private void recordSamples() {

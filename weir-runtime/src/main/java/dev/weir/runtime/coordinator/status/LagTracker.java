@@ -56,6 +56,7 @@ final class LagTracker {
   private Map<String, Long> earlierClockOffsets = Map.of();
   private Map<String, WorkerClock> workerClocks = Map.of();
   private boolean hasSamples;
+  private long maxSkewMillis = Long.MIN_VALUE;
 
   /** {@code firstCheckpoint} is the first one that this leader may trigger. */
   LagTracker(LongSupplier leaderClock, long firstCheckpoint) {
@@ -75,7 +76,7 @@ final class LagTracker {
   void recordSamples(List<InputSample> samples) {
     if (samples.isEmpty()) return;
     latestSamples = samples;
-    if (!hasSamples) alignClock(samples);
+    alignClock(samples);
     long nowMillis = getJobMillis();
     Map<String, WorkerClock> previousClocks = workerClocks;
     workerClocks = new TreeMap<>();
@@ -94,8 +95,12 @@ final class LagTracker {
     }
   }
 
-  /** A sample is read some time after it was taken, so the largest skew is the most exact. */
-  private void alignClock(List<InputSample> samples) {
+  /**
+   * Takes only the clocks of {@code samples}. A sample is read some time after it was taken, so the
+   * largest skew is the most exact.
+   */
+  void alignClock(List<InputSample> samples) {
+    if (hasSamples) return;
     samples.stream()
         .filter(sample -> earlierClockOffsets.containsKey(sample.instanceId()))
         .mapToLong(
@@ -104,7 +109,11 @@ final class LagTracker {
                     + earlierClockOffsets.getOrDefault(sample.instanceId(), 0L)
                     - leaderClock.getAsLong())
         .max()
-        .ifPresent(skewMillis -> skewsByFirstCheckpoint.put(firstCheckpoint, skewMillis));
+        .ifPresent(
+            skewMillis -> {
+              maxSkewMillis = Math.max(maxSkewMillis, skewMillis);
+              skewsByFirstCheckpoint.put(firstCheckpoint, maxSkewMillis);
+            });
   }
 
   private void recordEnd(String source, EndOffset end, long nowMillis) {
