@@ -4,6 +4,7 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ final class CsvFile<T> extends TextFile<T> {
       if (scanIntegers(lines)) return decoder.decodeIntegers();
       List<String> cells = readCells(lines);
       if (!applyHeader(cells, lines, /* isSaved= */ false)) {
+        if (endsWithAppendedHeader(cells)) throw createEmbeddedHeaderException(lines);
         return decoder.decodeCells(
             cells, lines.getBuffer(), lines.getLineOffset(), checkLineLength(lines));
       }
@@ -124,11 +126,43 @@ final class CsvFile<T> extends TextFile<T> {
           new CsvQuoteScanner(header.separator(), header.fieldIndexes().size());
       lines.joinQuotedLines(scanner);
       hasLineBreak = scanner.hasLineBreak() && scanner.isWellFormed();
-      if (!hasLineBreak) throw exception;
+      if (!hasLineBreak) {
+        checkMalformedLine(lines);
+        throw exception;
+      }
       if (mayLackQuoting() && scanner.isReadableWithoutQuoting())
         throw createQuotingException(lines);
       return splitLine(lines);
     }
+  }
+
+  /** A header that is appended to a quoted cell makes the line's quoting malformed. */
+  private void checkMalformedLine(LineReader lines) {
+    if (lines.isLineOversized()) return;
+    List<String> cells = header.splitWithoutQuotes(lines.getLineText());
+    if (header.mayRecur(cells, fieldNames) || endsWithAppendedHeader(cells))
+      throw createEmbeddedHeaderException(lines);
+  }
+
+  /** Such a header's first name, which may be the job's only field, ends a cell of the record. */
+  private boolean endsWithAppendedHeader(List<String> cells) {
+    int startIndex = cells.size() - columnNames.size();
+    if (startIndex <= 0 || columnNames.size() == 1) return false;
+    String joinedCell = cells.get(startIndex).strip().replace("\"", "");
+    List<String> names = new ArrayList<>(cells.subList(startIndex, cells.size()));
+    for (String fieldName : fieldNames) {
+      names.set(0, joinedCell.substring(Math.max(0, joinedCell.length() - fieldName.length())));
+      if (hasAllColumnNames(names)) return true;
+    }
+    return false;
+  }
+
+  private ConfigurationException createEmbeddedHeaderException(LineReader lines) {
+    return new ConfigurationException(
+        ("%s: the line %s at byte %d contains a second CSV header, after a record without a line end or with malformed quoting, so the columns below it are unknown."
+                + " Save each export as a file of its own with RFC 4180 quoting, and start a new job.")
+            .formatted(
+                fileName, TextFields.quoteText(lines.getLineText()), lines.getLinePosition()));
   }
 
   private ConfigurationException createQuotingException(LineReader lines) {
@@ -214,12 +248,21 @@ final class CsvFile<T> extends TextFile<T> {
         partialHeader = candidate;
         partialHeaderLine = line;
       }
-      if (!isValidRecord(lines)) continue;
+      if (!startsValidRecord(lines, endPosition)) continue;
       if (CsvHeader.isSeparatorLine(line)) continue;
       throw new ConfigurationException(
           "%s: the line %s above the CSV header is a valid record; move it below the header, or remove it"
               .formatted(fileName, TextFields.quoteText(line)));
     }
+  }
+
+  /** The record must end by {@code endPosition}. The current line stays. */
+  private boolean startsValidRecord(LineReader lines, long endPosition) throws IOException {
+    lines.joinQuotedLines(CsvQuoteScanner.createHeaderScanner(header.separator()));
+    boolean isValid = lines.getNextPosition() <= endPosition && isValidRecord(lines);
+    lines.seekTo(lines.getLinePosition());
+    lines.readLine();
+    return isValid;
   }
 
   private boolean isValidRecord(LineReader lines) {

@@ -77,7 +77,7 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
     if (nameCount == fieldNames.size() && hasSameCount) {
       return candidate.checkUniqueColumns(fileName, fieldNames);
     }
-    if (2 * nameCount < fieldNames.size() || (nameCount == 1 && hasSameCount)) return null;
+    if (!mayRecur(cells, fieldNames)) return null;
     throw new ConfigurationException(
         ("%s: the line %s is a second CSV header with other columns: it has %d cells and names %d"
                 + " fields; expected %d cells and the fields %s. Save each export as a file of its"
@@ -89,6 +89,23 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
                 nameCount,
                 fieldIndexes.size(),
                 String.join(", ", fieldNames)));
+  }
+
+  /** Returns whether {@code cells} name too many fields to be taken for a record. */
+  boolean mayRecur(List<String> cells, List<String> fieldNames) {
+    int nameCount =
+        fieldNames.size()
+            - matchCells(cells, separator, fieldNames).findMissingNames(fieldNames).size();
+    return 2 * nameCount >= fieldNames.size()
+        && nameCount > (cells.size() == fieldIndexes.size() ? 1 : 0);
+  }
+
+  /** Removes quotes and byte order marks from {@code line}, and splits it at each separator. */
+  List<String> splitWithoutQuotes(String line) {
+    return List.of(
+        line.replace("\"", "")
+            .replace("\ufeff", "")
+            .split(Pattern.quote(String.valueOf(separator)), -1));
   }
 
   /** Returns the current record, if it has several cells that name at least half of the fields. */
@@ -117,12 +134,7 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
    */
   boolean isReadableWithoutQuoting(LineReader lines, List<String> fieldNames) {
     List<List<String>> rows =
-        lines
-            .getLineText()
-            .replace("\"", "")
-            .lines()
-            .map(line -> List.of(line.split(Pattern.quote(String.valueOf(separator)), -1)))
-            .toList();
+        lines.getLineText().replace("\"", "").lines().map(this::splitWithoutQuotes).toList();
     return rows.size() > 1
         && rows.getFirst().size() == rows.getLast().size()
         && matchCells(rows.getFirst(), separator, fieldNames)

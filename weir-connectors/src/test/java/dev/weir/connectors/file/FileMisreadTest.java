@@ -106,6 +106,47 @@ class FileMisreadTest {
     assertRefused(directory, List.of(), "lacks one of the columns");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv", "a.csv.gz"})
+  void refusesRecordWithLineBreakAboveHeader(String fileName) throws IOException {
+    String export = "id,note,amount\n2,x,3\n";
+    writeFile(directory.resolve(fileName), "1,\"a\r\n\nb\",4\n" + export);
+    assertRefused(directory, List.of(), "above the CSV header is a valid record");
+    writeFile(directory.resolve(fileName), "\"Export\nJanuary\",,\n" + export);
+    assertThat(readPartitions(directory).getFirst()).containsExactly("0:2/3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,2,\"Doe, J\"amount,id,note",
+        "1,2,\"Doe\"\ufeff\"amount\",\"id\",\"note\"",
+        "1,2,\"Doamount,id,note",
+        "1,\"2\"x,Doeamount,id,note",
+        "amount,id,\"note"
+      })
+  void haltsAtHeaderInLineWithMalformedQuoting(String line) throws IOException {
+    writeFile(directory.resolve("a.csv"), "id,amount,note\n" + line + "\n4,3,x\n");
+    assertThatThrownBy(() -> readPartitions(directory))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("contains a second CSV header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,xText,id", "1,\"x, y\"text,id", "1,\"x\"\"text\",\"id\""})
+  void haltsAtAppendedHeaderThatStartsWithOnlyField(String line) {
+    assertThatThrownBy(() -> readRecords(Text.class, "a.csv", "id,text\n" + line + "\ny,2\n"))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("contains a second CSV header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,2,\"id", "1,2,\"the \"id\", and the \"amount\" differ\""})
+  void rejectsMalformedRecordThatMentionsFields(String line) throws IOException {
+    writeFile(directory.resolve("a.csv"), "id,amount,note\n" + line + "\n3,4,x\n");
+    assertThat(readPartitions(directory).getFirst()).containsExactly("0:invalid", "1:3/4");
+  }
+
   @Test
   void haltsAtOnlyFieldsNameInTheOtherOfTwoColumns() throws IOException {
     assertThatThrownBy(() -> readRecords(Text.class, "a.csv", "text,a\nx,1\nb,text\n2,y\n"))

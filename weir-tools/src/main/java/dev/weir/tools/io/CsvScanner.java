@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
@@ -107,9 +108,14 @@ final class CsvScanner {
       return false;
     List<String> names =
         convertToNames(cells.isEmpty() ? splitCells(line, new StringReader(line + "\n")) : cells);
+    boolean isMalformed = names.isEmpty();
+    if (isMalformed) {
+      String[] parts = line.replaceAll("[\"\uFEFF]", "").split(Pattern.quote(separator), -1);
+      names = convertToNames(Stream.of(parts).map(String::strip).toList());
+    }
     long nameCount = fieldNames.stream().filter(names::contains).count();
     if (nameCount < 2 || 2 * nameCount < fieldNames.size()) return false;
-    if (nameCount < fieldNames.size() || names.size() != header.size()) {
+    if (isMalformed || nameCount < fieldNames.size() || names.size() != header.size()) {
       throw new ConfigurationException(
           "%s has a later header whose columns differ from the first one's: %s"
               .formatted(file, line));

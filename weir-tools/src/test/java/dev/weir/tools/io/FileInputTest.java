@@ -177,6 +177,13 @@ class FileInputTest {
   }
 
   @Test
+  void refusesHeaderThatFollowsQuotedCell() throws IOException {
+    writeFile("a.csv", "%1$s,note\n1,,,,,\"Doe, J\"note,%1$s\nx,2,,,,\n".formatted(HEADER));
+
+    assertThatThrownBy(this::readMeterIds).hasMessageContaining("has a later header");
+  }
+
+  @Test
   void skipsByteOrderMarkOfEachRecord() throws IOException {
     writeFile("a.csv", HEADER + "\n\uFEFF1,,,,\n\uFEFF\"2\",,,,\n\uFEFF\n");
     writeFile("b.jsonl", "\n\uFEFF{\"meter_id\":3}");
