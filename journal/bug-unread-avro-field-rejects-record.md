@@ -10,7 +10,7 @@ Two further results were wrong: a `Refund` with a null required field became a `
 **Fix.** [One rule](../docs/kafka-input.md#sealed-interfaces), also in a union: the name selects the record, and the job halts if the fields suggest another. The option `avro-selection` then says which decides.
 This charge causes no halt, because its schema cannot hold a `Refund`. Falling back to the named record whenever the other is invalid was rejected, since it would bill an invalid refund of a shared schema.
 
-Protobuf and JSON values have no name, and their schemas are not read. Two listed schema ids therefore do not tell two records apart, which the manual now says.
+Protobuf and JSON values have no name, and their schemas are not read. For them, [the location names each id's record](bug-protobuf-default-selects-other-record.md).
 
 **Cost.** Two more kinds of input halt until the option is set: a shared schema with the larger record's name, and a union's branch with a conflict. Speed was not measured.
 

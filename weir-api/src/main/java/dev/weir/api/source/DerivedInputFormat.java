@@ -5,7 +5,10 @@ import dev.weir.api.internal.FieldDetails;
 import dev.weir.api.internal.RecordReflection;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The format that {@link RecordDerivation} creates. It is a template of {@link ClassCopies}, with
@@ -34,6 +37,20 @@ final class DerivedInputFormat<T> implements InputFormat<T> {
   @Override
   public List<String> getTypeNames() {
     return records.stream().map(Class::getSimpleName).toList();
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // Each record is a subtype of T.
+  public Map<String, InputFormat<T>> getPermittedFormats() {
+    if (records.size() == 1) return Map.of();
+    Map<String, InputFormat<T>> formats = new TreeMap<>();
+    for (Class<?> record : records) {
+      boolean isUnique = Collections.frequency(getTypeNames(), record.getSimpleName()) == 1;
+      formats.put(
+          isUnique ? record.getSimpleName() : record.getName(),
+          RecordDerivation.deriveFormat((Class<T>) record));
+    }
+    return formats;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.weir.api.source;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Turns input records into objects. One instance may serve several threads. */
@@ -24,7 +25,8 @@ public interface InputFormat<T> {
    * #forRecord}. An input record becomes the one with the fewest components that has a component
    * for each present field, and among several of those the first in {@code permits}. An Avro record
    * with the name of one of them becomes that one, and halts the job if its fields suggest another;
-   * see {@link KafkaOptions#withAvroSelection}.
+   * see {@link KafkaOptions#withAvroSelection}. Protobuf or JSON with a schema id becomes the
+   * record that the location's option {@code schema-ids} names.
    *
    * @throws dev.weir.api.ConfigurationException if {@code type} permits anything but records, or
    *     two records with the same field names
@@ -69,6 +71,14 @@ public interface InputFormat<T> {
    */
   default List<String> getTypeNames() {
     return List.of();
+  }
+
+  /**
+   * Returns, by unqualified name, a format that reads only one of the records of {@link
+   * #forSealedInterface}. The result is empty unless there are several.
+   */
+  default Map<String, InputFormat<T>> getPermittedFormats() {
+    return Map.of();
   }
 
   /**

@@ -1,7 +1,9 @@
 package dev.weir.api.source;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,15 @@ public record MessageFormat<V, T>(InputFormat<V> valueFormat, Message.Mapper<V, 
   @Override
   public Optional<ProtobufSchema> getProtobufSchema() {
     return valueFormat.getProtobufSchema();
+  }
+
+  @Override
+  public Map<String, InputFormat<T>> getPermittedFormats() {
+    Map<String, InputFormat<T>> formats = new TreeMap<>();
+    valueFormat
+        .getPermittedFormats()
+        .forEach((name, permitted) -> formats.put(name, permitted.mapMessages(mapper)));
+    return formats;
   }
 
   @Override

@@ -1,7 +1,9 @@
 package dev.weir.api.source;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** The format of {@link InputFormat#withProtobufSchema}. */
 record ProtobufInputFormat<T>(InputFormat<T> format, ProtobufSchema schema)
@@ -13,6 +15,13 @@ record ProtobufInputFormat<T>(InputFormat<T> format, ProtobufSchema schema)
   @Override
   public List<String> getTypeNames() {
     return format.getTypeNames();
+  }
+
+  @Override
+  public Map<String, InputFormat<T>> getPermittedFormats() {
+    Map<String, InputFormat<T>> formats = new TreeMap<>(format.getPermittedFormats());
+    formats.replaceAll((_, permitted) -> permitted.withProtobufSchema(schema));
+    return formats;
   }
 
   @Override

@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.apache.avro.Schema;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
@@ -76,16 +78,39 @@ public final class Framing {
   }
 
   /**
-   * Returns {@code decoder}, which throws {@link UnknownSchemaException} for data whose id is not
-   * one of {@code knownIds}, the value of the option {@code optionName}.
+   * Returns a decoder that selects the job's record by the schema id, since Protobuf and JSON data
+   * do not name it. It throws {@link UnknownSchemaException} unless the options tell the record.
+   *
+   * @param recordNamesById the value of the option {@code optionName}; a name may be empty
    */
   public static <T> RecordDecoder<T> requireSchemaIds(
-      RecordDecoder<T> decoder, Set<Integer> knownIds, String optionName) {
-    int[] sortedIds = knownIds.stream().mapToInt(Integer::intValue).sorted().toArray();
+      InputFormat<T> format,
+      Function<InputFormat<T>, RecordDecoder<T>> decoderFactory,
+      Map<Integer, String> recordNamesById,
+      String optionName,
+      AvroSelection selection) {
+    Map<String, InputFormat<T>> permittedFormats = format.getPermittedFormats();
+    Map<String, RecordDecoder<T>> decodersByName = new HashMap<>();
+    permittedFormats.forEach(
+        (name, permitted) -> decodersByName.put(name, decoderFactory.apply(permitted)));
+    if (permittedFormats.isEmpty() || selection.rule() == AvroSelection.Rule.FIELDS)
+      decodersByName.put("", decoderFactory.apply(format));
+    int[] sortedIds =
+        recordNamesById.keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
+    List<String> recordNames = List.copyOf(new TreeMap<>(recordNamesById).values());
     return (bytes, offset, length) -> {
       int schemaId = readSchemaId(bytes, offset, length);
-      if (Arrays.binarySearch(sortedIds, schemaId) < 0)
-        throw new UnknownSchemaException(schemaId, optionName);
+      int idIndex = Arrays.binarySearch(sortedIds, schemaId);
+      if (idIndex < 0) throw new UnknownSchemaException(schemaId, optionName);
+      RecordDecoder<T> decoder = decodersByName.get(recordNames.get(idIndex));
+      if (decoder == null) {
+        throw UnknownSchemaException.createForUnknownRecord(
+            schemaId,
+            recordNames.get(idIndex),
+            permittedFormats.keySet(),
+            optionName,
+            selection.optionName());
+      }
       return decoder.decodeRecord(bytes, offset, length);
     };
   }

@@ -1,6 +1,8 @@
 package dev.weir.connectors.registry;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A record can be neither decoded nor rejected until an operator has said whether its schema id is
@@ -36,6 +38,31 @@ public final class UnknownSchemaException extends RuntimeException {
 
   private UnknownSchemaException(String message) {
     super(message);
+  }
+
+  /** {@code recordName} is the one that the option gives for {@code schemaId}, or empty. */
+  static UnknownSchemaException createForUnknownRecord(
+      int schemaId,
+      String recordName,
+      Set<String> permittedNames,
+      String optionName,
+      String selectionOptionName) {
+    if (permittedNames.isEmpty()) {
+      return new UnknownSchemaException(
+          "the job's type has no records to select from; resume the job with %1$d instead of %1$d:%2$s in the location's option %3$s"
+              .formatted(schemaId, recordName, optionName));
+    }
+    return new UnknownSchemaException(
+        ("the record has schema id %1$d, and the job's sealed interface has %2$s; resume the job with %3$s in the location's option %4$s,"
+                + " or, if that schema serves several records, with %1$d in it and %5$s=fields")
+            .formatted(
+                schemaId,
+                recordName.isEmpty() ? "several records" : "no record " + recordName,
+                permittedNames.stream()
+                    .map(name -> schemaId + ":" + name)
+                    .collect(Collectors.joining(" or ")),
+                optionName,
+                selectionOptionName));
   }
 
   static UnknownSchemaException createForAmbiguousBranch(

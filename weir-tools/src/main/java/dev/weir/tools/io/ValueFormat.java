@@ -23,9 +23,10 @@ public enum ValueFormat {
 
   /** Returns the format in the option {@code format} of {@code location}, or else the flag's. */
   public static ValueFormat selectFormat(String location, String flagValue) {
-    if (location.matches("kafka://.*[?&](message-index|invalid-schema-ids)=.*"))
+    if (location.matches(
+        "kafka://.*[?&]((message-index|invalid-schema-ids)=|schema-ids=[^&]*(:|%3[Aa])).*"))
       throw new ConfigurationException(
-          "The verifier cannot read an input with the option message-index or invalid-schema-ids");
+          "The verifier cannot read an input with the option message-index or invalid-schema-ids, or with a record's name in schema-ids");
     Matcher option = FORMAT_OPTION.matcher(location);
     String name = option.find() ? option.group(1) : flagValue;
     return switch (name) {

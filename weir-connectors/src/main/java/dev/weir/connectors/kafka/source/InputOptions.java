@@ -99,6 +99,23 @@ public final class InputOptions {
     }
   }
 
+  /** Returns the record's name by schema id. It is empty for an id that has none. */
+  static Map<Integer, String> parseRecordNames(String text) {
+    String expectation = "expected ID[:RECORD][,ID[:RECORD]], with one record for each id";
+    Map<Integer, String> namesById = new HashMap<>();
+    for (String entry : text.split(",", -1)) {
+      String[] parts = entry.split(":", 2);
+      String name = parts.length == 1 ? "" : parts[1];
+      try {
+        if (!namesById.computeIfAbsent(Integer.valueOf(parts[0]), _ -> name).equals(name))
+          throw new IllegalArgumentException(expectation);
+      } catch (NumberFormatException _) {
+        throw new IllegalArgumentException(expectation);
+      }
+    }
+    return namesById;
+  }
+
   static List<Integer> parseMessageIndexes(String text) {
     if (!text.matches("\\d{1,9}(\\.\\d{1,9}){0,99}"))
       throw new IllegalArgumentException("expected INDEX[.INDEX]");

@@ -36,11 +36,12 @@ final class RecordDecoding<T> {
   /**
    * Which framed values, or keys, are of the job's type.
    *
-   * @param schemaIds the value of the option {@code idOptionName}, which is empty if that is absent
+   * @param recordNamesById the value of the option {@code idOptionName}, which is empty if that is
+   *     absent
    */
   private record MessageType(
       List<Integer> indexes,
-      Set<Integer> schemaIds,
+      Map<Integer, String> recordNamesById,
       String idOptionName,
       AvroSelection selection) {}
 
@@ -79,9 +80,11 @@ final class RecordDecoding<T> {
                 List.of(JSON, PROTOBUF, FRAMED_JSON, FRAMED_PROTOBUF, FRAMED_AVRO),
                 arguments)
             .orElse(valueFormatName);
-    valueType = getMessageType("message-index", "schema-ids", "avro-selection", arguments);
+    valueType =
+        getMessageType(valueFormatName, "message-index", "schema-ids", "avro-selection", arguments);
     keyType =
-        getMessageType("key-message-index", "key-schema-ids", "key-avro-selection", arguments);
+        getMessageType(
+            keyFormatName, "key-message-index", "key-schema-ids", "key-avro-selection", arguments);
     invalidIds = getSchemaIds("invalid-schema-ids");
     registry =
         options
@@ -172,23 +175,24 @@ final class RecordDecoding<T> {
       InputFormat<V> partFormat, String formatName, MessageType type) {
     if (!isFramed(formatName)) return createUnframedDecoder(partFormat, formatName);
     RecordDecoder<V> decoder =
-        switch (formatName) {
-          case FRAMED_JSON -> Framing.createJsonDecoder(createUnframedDecoder(partFormat, JSON));
-          case FRAMED_PROTOBUF ->
-              Framing.createProtobufDecoder(
-                  createUnframedDecoder(partFormat, PROTOBUF), type.indexes());
-          default ->
-              Framing.createAvroDecoder(
-                  partFormat,
-                  Objects.requireNonNull(registry),
-                  type.schemaIds(),
-                  invalidIds,
-                  type.idOptionName(),
-                  type.selection());
-        };
-    // Without the schema, only its id tells two types apart.
-    if (!formatName.equals(FRAMED_AVRO))
-      decoder = Framing.requireSchemaIds(decoder, type.schemaIds(), type.idOptionName());
+        formatName.equals(FRAMED_AVRO)
+            ? Framing.createAvroDecoder(
+                partFormat,
+                Objects.requireNonNull(registry),
+                type.recordNamesById().keySet(),
+                invalidIds,
+                type.idOptionName(),
+                type.selection())
+            : Framing.requireSchemaIds(
+                partFormat,
+                selected ->
+                    formatName.equals(FRAMED_JSON)
+                        ? Framing.createJsonDecoder(createUnframedDecoder(selected, JSON))
+                        : Framing.createProtobufDecoder(
+                            createUnframedDecoder(selected, PROTOBUF), type.indexes()),
+                type.recordNamesById(),
+                type.idOptionName(),
+                type.selection());
     return Framing.rejectSchemaIds(decoder, invalidIds);
   }
 
@@ -207,14 +211,21 @@ final class RecordDecoding<T> {
   }
 
   private MessageType getMessageType(
+      String formatName,
       String indexOptionName,
       String idOptionName,
       String selectionOptionName,
       JobArguments arguments) {
+    Map<Integer, String> recordNamesById =
+        options.findOption(idOptionName, InputOptions::parseRecordNames).orElse(Map.of());
+    if (formatName.equals(FRAMED_AVRO)
+        && !recordNamesById.values().stream().allMatch(String::isEmpty))
+      throw options.createError(
+          idOptionName, "expected ID[,ID], because an Avro schema names its record");
     return new MessageType(
         findSavedOption(indexOptionName, InputOptions::parseMessageIndexes, arguments)
             .orElse(Framing.FIRST_MESSAGE_INDEXES),
-        getSchemaIds(idOptionName),
+        recordNamesById,
         idOptionName,
         getAvroSelection(selectionOptionName));
   }

@@ -57,6 +57,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Messages, tables, start positions, registry formats and consumer groups, on one broker. */
 final class KafkaInputOptionsTest {
@@ -618,6 +619,48 @@ final class KafkaInputOptionsTest {
   record Charge(long cents) implements Payment {}
 
   record Refund(long cents, @Nullable String reason) implements Payment {}
+
+  /**
+   * Id 1 is a charge with an unread field, id 2 a refund without a reason, and id 3 serves both.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"confluent-protobuf", "confluent-json"})
+  void selectsPermittedRecordBySchemaId(String formatName) throws Exception {
+    boolean isJson = formatName.endsWith("json");
+    String withReason = isJson ? "{\"cents\":5,\"reason\":\"a\"}" : "\0\10\5\22\1a";
+    String withoutReason = isJson ? "{\"cents\":5}" : "\0\10\5";
+    topic.createTopic(1);
+    try (var producer = topic.createProducer(Map.of())) {
+      for (String data :
+          List.of("\2" + withoutReason, "\1" + withReason, "\3" + withReason, "\3" + withoutReason))
+        sendRecords(producer, "\0\0\0\0\2" + withoutReason, "\0\0\0\0" + data);
+    }
+    InputFormat<Payment> payments =
+        InputFormat.forSealedInterface(Payment.class)
+            .withProtobufSchema(
+                new ProtobufSchema()
+                    .withField(ProtobufSchema.Type.INT64, "cents", 1)
+                    .withField(ProtobufSchema.Type.STRING, "reason", 2));
+    InputFormat<String> format =
+        payments.mapMessages(message -> message.getValue().getClass().getSimpleName());
+    InputFormat<String> keyedFormat =
+        format.mapMessages(
+            catchAll(message -> message.decodeKey(format) + ":" + message.getValue()));
+    String query = "?format=" + formatName + "&schema-ids=";
+    assertHaltsAt(
+        query + "1,2", format, 0, "2:Charge or 2:Refund in the location's option schema-ids");
+    assertHaltsAt(query + "2:Refnud&avro-selection=fields", format, 0, "has no record Refnud");
+    query += "1:Charge,2:Refund,3";
+    assertHaltsAt(query, format, 2, "avro-selection=fields");
+    query += "&avro-selection=fields&key-schema-ids=2";
+    assertHaltsAt(query, keyedFormat, 0, "2:Refund in the location's option key-schema-ids");
+    try (ReaderDriver driver =
+        new ReaderDriver(createStream(query + ":Refund", keyedFormat, "direct"))) {
+      assertThat(driver.readToOffset(0, 4))
+          .containsExactly(
+              "0=Refund:Refund", "1=Refund:Charge", "2=Refund:Refund", "3=Refund:Charge");
+    }
+  }
 
   @Test
   void haltsAtAmbiguousAvroRecordUnlessAnOptionDecides(@TempDir Path directory) throws Exception {
