@@ -31,6 +31,14 @@ public interface ConnectorFactory {
     return createSource(location, format, arguments);
   }
 
+  /**
+   * Describes the options of an input's {@code location} that affect results. The text is saved
+   * with the job, and changes only through a savepoint.
+   */
+  default String describeSavedOptions(String location) {
+    return "";
+  }
+
   default Sink createSink(String location, JobArguments arguments) {
     throw new ConfigurationException("A %s location cannot be an output".formatted(getScheme()));
   }

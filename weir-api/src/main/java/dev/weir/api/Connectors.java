@@ -29,7 +29,8 @@ public final class Connectors {
   public static <T> Source<T> createSource(
       JobArguments arguments, String flagName, InputFormat<T> format, KafkaOptions defaults) {
     String location = defaults.applyToLocation(arguments.getRequiredSetting(flagName));
-    return findFactory(flagName, location).createSource(location, format, arguments);
+    return prepareSourceFactory(arguments, flagName, location)
+        .createSource(location, format, arguments);
   }
 
   /** Returns a source of JSON or CSV records in the format of {@link InputFormat#forRecord}. */
@@ -75,7 +76,8 @@ public final class Connectors {
       InputFormat<TableChange<K, V>> format,
       KafkaOptions defaults) {
     String location = defaults.applyToLocation(arguments.getRequiredSetting(flagName));
-    return findFactory(flagName, location).createTableSource(location, format, arguments);
+    return prepareSourceFactory(arguments, flagName, location)
+        .createTableSource(location, format, arguments);
   }
 
   /** Returns the sink at the location in the flag {@code flagName}, usually {@code output}. */
@@ -104,6 +106,13 @@ public final class Connectors {
   private static String parseScheme(String location) {
     int schemeEnd = location.indexOf("://");
     return schemeEnd < 0 ? FILE_SCHEME : location.substring(0, schemeEnd);
+  }
+
+  private static ConnectorFactory prepareSourceFactory(
+      JobArguments arguments, String flagName, String location) {
+    ConnectorFactory factory = findFactory(flagName, location);
+    arguments.saveInputOptions(flagName, factory.describeSavedOptions(location));
+    return factory;
   }
 
   private static ConnectorFactory findFactory(String flagName, String location) {

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * through a savepoint. A <em>setting</em> does not, and may change at any restart.
  */
 public final class JobArguments {
+  /** With a flag's name, the key of its input's options in {@link #getParameterTexts}. */
+  public static final String INPUT_OPTIONS_PREFIX = "options of --";
+
   private static final int MAX_FILE_BYTES = 16 << 20;
 
   /** Returns the content of the file that a flag names. */
@@ -42,6 +45,7 @@ public final class JobArguments {
   private final SortedMap<String, String> parameterTexts = new TreeMap<>();
   private final SortedMap<String, String> refusalsOfNewValues = new TreeMap<>();
   private final Map<String, Long> fileBytesByName = new TreeMap<>();
+  private final Map<String, Set<String>> optionTextsByFlag = new TreeMap<>();
   private @Nullable Set<String> savedParameterNames;
 
   /** Creates arguments whose relative paths and files are those of this process. */
@@ -155,6 +159,16 @@ public final class JobArguments {
     refusalsOfNewValues.put(name, message);
   }
 
+  /**
+   * Saves the options that affect the results of a source at the flag {@code flagName}. {@link
+   * Connectors} calls it for each source.
+   */
+  public void saveInputOptions(String flagName, String optionsText) {
+    Set<String> texts = optionTextsByFlag.computeIfAbsent(flagName, _ -> new TreeSet<>());
+    texts.add(optionsText.isEmpty() ? "(none)" : optionsText);
+    parameterTexts.put(INPUT_OPTIONS_PREFIX + flagName, String.join(" and ", texts));
+  }
+
   /** Returns the messages of {@link #refuseNewValue}, by parameter. */
   public SortedMap<String, String> getRefusalsOfNewValues() {
     return Collections.unmodifiableSortedMap(refusalsOfNewValues);
@@ -202,7 +216,10 @@ public final class JobArguments {
     return Collections.unmodifiableSortedMap(parameters);
   }
 
-  /** Returns the texts from which {@link #getParameters} were parsed. */
+  /**
+   * Returns the texts from which {@link #getParameters} were parsed, and those of {@link
+   * #saveInputOptions}.
+   */
   public SortedMap<String, String> getParameterTexts() {
     return Collections.unmodifiableSortedMap(parameterTexts);
   }

@@ -32,6 +32,11 @@ public final class KafkaConnectorFactory implements ConnectorFactory {
   }
 
   @Override
+  public String describeSavedOptions(String location) {
+    return new InputOptions(location).describeSavedOptions();
+  }
+
+  @Override
   public Sink createSink(String location, JobArguments arguments) {
     return new KafkaSink(
         KafkaLocation.parseLocation(location),

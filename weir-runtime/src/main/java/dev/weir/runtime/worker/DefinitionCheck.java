@@ -3,6 +3,7 @@ package dev.weir.runtime.worker;
 import static java.util.Collections.frequency;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobArguments;
 import dev.weir.runtime.checkpoint.JobShape;
 import java.util.Arrays;
 import java.util.List;
@@ -50,7 +51,24 @@ final class DefinitionCheck {
           "The parameter --%s=%s differs from the saved value %s."
               .formatted(name, hasIdentity ? text : value, hasIdentity ? savedText : savedValue));
     }
-    return Optional.empty();
+    return savedTexts == null
+        ? Optional.empty()
+        : findChangedInputOptions(savedTexts, job.parameterTexts());
+  }
+
+  /** Two inputs may share a parameter's name. An added or removed input has nothing to compare. */
+  private static Optional<String> findChangedInputOptions(
+      Map<String, String> savedTexts, Map<String, String> texts) {
+    return texts.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(JobArguments.INPUT_OPTIONS_PREFIX))
+        .filter(
+            entry ->
+                !entry.getValue().equals(savedTexts.getOrDefault(entry.getKey(), entry.getValue())))
+        .findFirst()
+        .map(
+            entry ->
+                "The %s, %s, differ from the saved value %s."
+                    .formatted(entry.getKey(), entry.getValue(), savedTexts.get(entry.getKey())));
   }
 
   /**

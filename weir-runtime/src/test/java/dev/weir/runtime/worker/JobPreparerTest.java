@@ -182,6 +182,25 @@ final class JobPreparerTest {
         .hasMessageContaining("--factors=3,2 differs");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changesInputOptionsOnlyWithNewParameters(boolean isOldCheckpoint) throws IOException {
+    if (!isOldCheckpoint) {
+      saveCheckpoint(
+          "data/prepared",
+          CheckpointManifest.FORMAT.readDocument(
+              jobObjects, prepareJob(Map.of(), null).manifestObject()));
+    }
+    Map<String, String> flags = Map.of("input-options", "format=json");
+    assertThatThrownBy(() -> prepareJob(flags, null))
+        .hasMessageContaining(
+            "options of --input, format=json, differ from the saved value (none)");
+    assertThat(prepareJob(Map.of("added-options", "format=json"), null).checkpoint()).isEqualTo(1);
+
+    allowsNewParameters = true;
+    assertThat(prepareJob(flags, null).checkpoint()).isEqualTo(1);
+  }
+
   @Test
   void returnsToTheParametersOfOldCheckpoint() throws IOException {
     Map<String, String> flags = Map.of("divisor", "0");
@@ -385,6 +404,10 @@ final class JobPreparerTest {
 
   private Pipeline buildPipeline(JobArguments arguments) {
     var _ = arguments.findSetting("note");
+    arguments.saveInputOptions("input", arguments.findSetting("input-options").orElse(""));
+    arguments
+        .findSetting("added-options")
+        .ifPresent(text -> arguments.saveInputOptions("added", text));
     var _ = arguments.getLong("divisor", 1);
     var _ = arguments.getParameter("factors", "2,3", text -> text.split(","));
     Pipeline pipeline = new Pipeline(createSink());

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A parsed {@code kafka://HOST:PORT/TOPIC?NAME=VALUE&...}. No message quotes a value, which may
@@ -54,6 +55,13 @@ public final class InputOptions {
       }
       if (valuesByName.put(pair[0], pair[1]) != null) throw createError(pair[0], "it is repeated");
     }
+  }
+
+  /** Returns the options that {@link RecordDecoding} saves, in a fixed order. */
+  public String describeSavedOptions() {
+    return Stream.of("format", "key-format", "message-index", "key-message-index")
+        .flatMap(name -> findOption(name, text -> name + "=" + text).stream())
+        .collect(Collectors.joining("&"));
   }
 
   KafkaLocation getLocation() {

@@ -102,6 +102,25 @@ final class KafkaSourceArgumentsTest {
   }
 
   @Test
+  void savesTheOptionsOfEachInputOfOneTopic() {
+    JobArguments arguments =
+        new JobArguments(
+            Map.of(
+                "first",
+                    "kafka://host:1/t?key-message-index=2&message-index=1&key-format=json&format=json",
+                "second", "kafka://host:1/t?format=confluent-json&schema-ids=1",
+                "third", "kafka://host:1/t?group=a"));
+    for (String flagName : List.of("first", "second", "third")) {
+      var _ = Connectors.createSource(arguments, flagName, new TextFormat());
+    }
+    assertThat(arguments.getParameterTexts())
+        .containsEntry(
+            "options of --first", "format=json&key-format=json&message-index=1&key-message-index=2")
+        .containsEntry("options of --second", "format=confluent-json")
+        .containsEntry("options of --third", "(none)");
+  }
+
+  @Test
   void refusesUnknownFormatAndReader() {
     assertThatThrownBy(() -> createSource("kafka://host:1/t", "direct", "input-format", "avro"))
         .hasMessage(
