@@ -8,6 +8,8 @@
 Each range read of the frozen pair took 2.0 to 3.4 s, none failed, and the other pair was not slowed. That delay is [MinIO's own](frozen-store.md).
 The checkpoint waits for the sum of such reads over all records ahead of its barrier, which is [K16](bug-K16-late-readings-delay-alignment.md).
 
-**Open.** The client has no faster way to those objects, so it needs the same fix as K16. Two earlier attempts did not reproduce it, with jobs that had little to read.
+**Open.** The fix of K16 shortens the wait. The first checkpoint now aligns in 9 to 12 s, and later ones in up to 6 s. What remains is the depth of one lookup:
+it reads several table indexes and then a block in sequence, each in 3 s, and the first in 6 s. No limit on queued records can shorten that.
+Parallel lookups also repeat a read: 181 slow reads were of at most five indexes. Reading a lookup's indexes in parallel, and each only once, was not tried.
 
-**Test.** The known issue `stores/frozen-store-stops-checkpoints`. A disk cache of 1 KiB stands for the empty disk.
+**Test.** The known issue `stores/frozen-store-stops-checkpoints`. A disk cache of 1 KiB stands for the empty disk. Its two checkpoints now end near its limit of 15 s, and it failed two of three runs.

@@ -17,17 +17,39 @@ and no disk, tables, faults, operations or clock jumps. The last three rows cove
 
 The geometric mean of that time rose by 10 ± 5%, and that of the time of the last publication by 5 ± 3% (two standard errors).
 
-**Cause.** As with [late readings](bug-K16-late-readings-delay-alignment.md), the records ahead of a barrier are bounded, but their time is not. A task returns credit while
-its records are still deferred, so the source continues as if they were processed. In seed 2212 it sent 2,043 records between two heartbeats. With this budget nearly every record needs remote reads, and many need a spill.
+**Cause.** A trace of each task's time showed three causes. With this budget, nearly every record and timer needs remote reads.
+
+1. As with [late readings](bug-K16-late-readings-delay-alignment.md), a task returned credit for deferred records. In seed 2958076, 975 records took 49 s ahead of one barrier.
+2. The smallest load of timers, 256 bytes, exceeded the share below which a store evicts nothing. So the timers were evicted before they fired, and were read again.
+   Seeds 8000 and 2081817 scanned the runs two to four times for each timer, instead of once for up to eight.
+3. All timers that one watermark makes due fire ahead of the next barrier, and no flow control limits their number.
 
 The cause of the increase is not established. On 107 of the seeds, disabling the [spill inside a call](bug-K20-state-memory-exceeded.md) shortened the longest time by 8 ± 8%,
 and disabling the eviction of marked rows by 0 ± 9%. Seeds failed in both variants, and the memory bound needs both mechanisms.
 
-**Open.** Two changes were tried on the 12 failing seeds, and neither was kept.
+**Fix.** Only the first cause is fixed, as for the late readings.
+The longest checkpoints of seeds 2958076, 9891, 1718467 and 8000 fell from at least 71, 32, 167 and 31 s to 23, 12, 30 and 28 s. They pass, the last two narrowly. Seed 2081817 still fails.
+
+**Not kept.** For the second cause, `TimerTree.shouldEvict` also required more clean bytes than `2 * computeLoadBytes()`. The longest checkpoint of seed 8000 then took 4.5 s.
+But `StoreModelTest` ran out of heap in `matchesModelWithSpillsInsideChanges` once, and did not end in four minutes in a second run. Without the change it passes in 127 s.
+The change alters that test's random draws, and so the budgets after a restart; whether that is the cause was not established.
+These are the first 200 seeds of the selection above.
+
+| A seed's longest checkpoint | c57a0cd | With the fix and that change |
+| --- | --- | --- |
+| Median | 1.5 s | 1.2 s |
+| 90th percentile | 15.1 s | 7.8 s |
+| 99th percentile | 158 s | 23 s |
+| Seeds above 15 s | 21 | 3 |
+| Failed seeds | 6 | 1 |
+
+**Open.** The second and third causes remain. At the end of the input of seed 1718467, all windows close: their timers take 21 s, and the checkpoint about 30 s, even with that change.
+A bound needs a barrier that passes due timers. These changes were not kept either. The first two ran on the 12 failing seeds, before the fix.
 
 | Attempt | Result |
 | --- | --- |
 | Credit waits for all deferred records | 2 seeds still fail. A remote read would also count as queue time, whose target is 75 ms, so a slower store would shrink the send window. That cost was not measured |
 | The same, but only after a spill for this or the previous checkpoint | At least 8 seeds still fail |
+| Loads of at least 1 KiB of timers | Seed 1718467 still fails with one of three schedules |
 
-**Test.** The known issue `stores/small-memory-delays-checkpoint` runs three of the seeds. The simulator's check is unchanged.
+**Test.** `UncachedStateTest` covers the first cause. The known issue `stores/small-memory-delays-checkpoint` runs three seeds. The simulator's check is unchanged.

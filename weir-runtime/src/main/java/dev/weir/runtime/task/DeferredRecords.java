@@ -37,6 +37,10 @@ final class DeferredRecords<T> {
     return recordCount == 0;
   }
 
+  int getRecordCount() {
+    return recordCount;
+  }
+
   boolean isFull() {
     return recordCount >= MAX_RECORD_COUNT || byteCount >= MAX_BYTE_COUNT;
   }

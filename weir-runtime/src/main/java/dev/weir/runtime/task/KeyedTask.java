@@ -48,6 +48,7 @@ public final class KeyedTask<K, T, R> extends Task {
   private final TaskTables tables;
   private final BatchReader reader = new BatchReader();
   private final DeferredRecords<T> deferred = new DeferredRecords<>(this::wakeUp);
+  private final PendingCredits credits = new PendingCredits(getNanos());
   private final KeyedOperator<K, T, R> operator;
   private Phase phase = Phase.POLLING;
   private @Nullable Batch batch;
@@ -99,7 +100,8 @@ public final class KeyedTask<K, T, R> extends Task {
     if (isBackPressured(store.needsCheckpoint() || tables.needsCheckpoint(checkpoint)))
       return false;
     if (spiller.tryBeginSpill(checkpoint)) return true;
-    if (operator.processLoadedKey()) return true;
+    if (processLoadedKey()) return true;
+    if (canSkipWatermark()) phase = Phase.POLLING;
     return switch (phase) {
       case POLLING -> pollInput();
       case PROCESSING_BATCH -> !deferred.isFull() && processBatch(Objects.requireNonNull(batch));
@@ -107,6 +109,29 @@ public final class KeyedTask<K, T, R> extends Task {
           deferred.canFireTimers() && fireTimers(Objects.requireNonNull(progress));
       case RUNNING_CALLBACKS -> runCallbacks(Objects.requireNonNull(progress));
     };
+  }
+
+  private boolean processLoadedKey() {
+    int previousCount = deferred.getRecordCount();
+    if (!operator.processLoadedKey()) return false;
+    credits.countProcessedRecords(previousCount - deferred.getRecordCount(), getNanos());
+    returnDueCredits();
+    return true;
+  }
+
+  private void returnDueCredits() {
+    while (credits.pollDueRequest(getNanos())) environment.exchange().returnCredit(stage, task);
+  }
+
+  /**
+   * Returns whether the current watermark waits for deferred records, and a triggered barrier will
+   * replace it. Otherwise the remote reads behind each queued watermark would run in sequence.
+   */
+  private boolean canSkipWatermark() {
+    return phase == Phase.FIRING_TIMERS
+        && !deferred.isEmpty()
+        && !Objects.requireNonNull(progress).isBarrier()
+        && environment.gate().isTriggered(checkpoint);
   }
 
   private boolean pollInput() {
@@ -119,7 +144,8 @@ public final class KeyedTask<K, T, R> extends Task {
       progress = next;
       phase = Phase.FIRING_TIMERS;
     } else if (message instanceof ExchangeMessage.CreditRequest) {
-      environment.exchange().returnCredit(stage, task);
+      credits.addRequest(deferred.getRecordCount());
+      returnDueCredits();
     }
     return message != null;
   }

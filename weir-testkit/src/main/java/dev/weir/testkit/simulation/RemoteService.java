@@ -32,6 +32,8 @@ public final class RemoteService {
   private Consumer<String> callObserver = _ -> {};
   private final Map<String, Long> readDelayNanosByNode = new HashMap<>();
   private double faultProbability;
+  private long readPeriodNanos;
+  private long lastReadEndNanos;
   private long freezeEndNanos;
   private long slowdownEndNanos;
   private long slowdownMaxLatencyNanos;
@@ -94,7 +96,16 @@ public final class RemoteService {
     readDelayNanosByNode.put(nodeName, delay.toNanos());
   }
 
+  /** Makes the server answer only one read of a range in each {@code period}, in order. */
+  public void setReadPeriod(Duration period) {
+    readPeriodNanos = period.toNanos();
+  }
+
   void delayRead() {
+    if (readPeriodNanos > 0) {
+      lastReadEndNanos = Math.max(lastReadEndNanos, loop.getNanos()) + readPeriodNanos;
+      loop.sleepFor(lastReadEndNanos - loop.getNanos());
+    }
     Long delayNanos = readDelayNanosByNode.get(loop.getCurrentProcess().getNodeName());
     if (delayNanos != null) loop.sleepFor(delayNanos);
   }
