@@ -41,11 +41,16 @@ final class FileCursor<T> {
   private final InputFile file;
   private final String fileName;
   private final MeteredSource bytes;
-  private final TextFile<T> text;
+  private final InputFormat<T> format;
   private final LineReader lines;
   private final Executor longReadExecutor;
   private final Runnable dataListener;
   private @Nullable LongRead<T> longRead;
+
+  /** Null after {@link #releaseText}, until the next read restores it. */
+  private @Nullable TextFile<T> text;
+
+  private long releasedHeaderPosition;
   private long offset;
   private boolean isFinished;
 
@@ -59,6 +64,7 @@ final class FileCursor<T> {
       Runnable dataListener)
       throws IOException {
     this.file = file;
+    this.format = format;
     this.offset = offset;
     this.longReadExecutor = longReadExecutor;
     this.dataListener = dataListener;
@@ -86,16 +92,17 @@ final class FileCursor<T> {
     } else {
       long byteCount = 0;
       for (int recordCount = 0; recordCount < maxRecordCount && !isFinished; recordCount++) {
+        TextFile<T> openText = text == null ? restoreText() : text;
         bytes.setLimit(MAX_SEARCH_BYTES);
         long bytePosition = lines.getNextPosition();
-        long headerPosition = text.getHeaderPosition();
+        long headerPosition = openText.getHeaderPosition();
         try {
-          if (!offerOutcome(readOutcome(), consumer)) {
+          if (!offerOutcome(readOutcome(openText), consumer)) {
             lines.seekTo(lines.getLinePosition());
             break;
           }
         } catch (MeteredSource.LimitException _) {
-          beginLongRead(bytePosition, headerPosition);
+          beginLongRead(openText, bytePosition, headerPosition);
           return ReadStatus.FETCHING;
         }
         byteCount += MAX_SEARCH_BYTES - bytes.getRemainingBytes();
@@ -104,18 +111,38 @@ final class FileCursor<T> {
     }
     if (!isFinished) return ReadStatus.AVAILABLE;
     releaseBuffer();
+    releaseText();
     bytes.releaseResources();
     return ReadStatus.FINISHED;
   }
 
   PartitionPosition getPosition(int partition) {
-    FilePosition position =
-        new FilePosition(
-            fileName,
-            file.fingerprint(),
-            longRead == null ? lines.getNextPosition() : longRead.bytePosition(),
-            longRead == null ? text.getHeaderPosition() : longRead.headerPosition());
-    return new PartitionPosition(partition, offset, isFinished, position.formatDetails());
+    return new PartitionPosition(partition, offset, isFinished, getFilePosition().formatDetails());
+  }
+
+  private FilePosition getFilePosition() {
+    if (longRead != null)
+      return new FilePosition(
+          fileName, file.fingerprint(), longRead.bytePosition(), longRead.headerPosition());
+    long headerPosition = text == null ? releasedHeaderPosition : text.getHeaderPosition();
+    return new FilePosition(fileName, file.fingerprint(), lines.getNextPosition(), headerPosition);
+  }
+
+  int countTextBytes() {
+    return text == null ? 0 : text.estimateHeapBytes();
+  }
+
+  /** An unfinished gzip file keeps its text, since it would be decompressed again to restore it. */
+  void releaseText() {
+    if (text == null || longRead != null || (bytes.isSequential() && !isFinished)) return;
+    releasedHeaderPosition = text.getHeaderPosition();
+    text = null;
+  }
+
+  private TextFile<T> restoreText() throws IOException {
+    bytes.setLimit(Long.MAX_VALUE);
+    text = file.restoreText(bytes, format, getFilePosition());
+    return text;
   }
 
   int countReleasableBytes() {
@@ -135,7 +162,7 @@ final class FileCursor<T> {
   }
 
   /** Only blank lines and headers precede the record, and reading those again changes nothing. */
-  private void beginLongRead(long bytePosition, long headerPosition) {
+  private void beginLongRead(TextFile<T> openText, long bytePosition, long headerPosition) {
     bytes.setLimit(Long.MAX_VALUE);
     lines.seekTo(bytePosition);
     lines.releaseBuffer();
@@ -143,7 +170,7 @@ final class FileCursor<T> {
         CompletableFuture.supplyAsync(
             () -> {
               try {
-                Outcome<T> result = readOutcome();
+                Outcome<T> result = readOutcome(openText);
                 lines.releaseBuffer();
                 return result;
               } catch (IOException exception) {
@@ -167,9 +194,9 @@ final class FileCursor<T> {
     }
   }
 
-  private Outcome<T> readOutcome() throws IOException {
+  private Outcome<T> readOutcome(TextFile<T> openText) throws IOException {
     try {
-      return new Outcome<>(text.readRecord(lines), null);
+      return new Outcome<>(openText.readRecord(lines), null);
     } catch (InvalidRecordException exception) {
       return new Outcome<>(null, String.valueOf(exception.getMessage()));
     } catch (ConfigurationException exception) {

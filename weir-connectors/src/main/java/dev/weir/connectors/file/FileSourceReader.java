@@ -29,8 +29,12 @@ final class FileSourceReader<T> implements SourceReader<T> {
 
   private static final AtomicLong PROCESS_BYTES = new AtomicLong();
 
+  /** The part of {@link #PROCESS_BYTES} that is headers and decoders. They get half the budget. */
+  private static final AtomicLong PROCESS_TEXT_BYTES = new AtomicLong();
+
   private final Map<Integer, FileCursor<T>> cursorsByPartition = new HashMap<>();
   private int retainedBytes;
+  private long textBytes;
 
   /** It has one thread, and so one more read buffer, and only while it is in use. */
   private final ExecutorService longReadExecutor =
@@ -49,6 +53,7 @@ final class FileSourceReader<T> implements SourceReader<T> {
   /** Adds a cursor that has no releasable bytes. */
   void addCursor(int partition, FileCursor<T> cursor) {
     cursorsByPartition.put(partition, cursor);
+    retainTextWithinBudget(cursor);
   }
 
   @Override
@@ -56,12 +61,29 @@ final class FileSourceReader<T> implements SourceReader<T> {
       throws IOException {
     FileCursor<T> cursor = getCursor(partition);
     addRetainedBytes(-cursor.countReleasableBytes());
+    addTextBytes(-cursor.countTextBytes());
     ReadStatus status = cursor.readRecords(maxRecordCount, consumer);
+    retainTextWithinBudget(cursor);
     long freeBytes =
         Math.min(MAX_RETAINED_BYTES - retainedBytes, MAX_PROCESS_BYTES - PROCESS_BYTES.get());
     if (cursor.countReleasableBytes() > freeBytes) cursor.releaseBuffer();
     addRetainedBytes(cursor.countReleasableBytes());
     return status;
+  }
+
+  private void retainTextWithinBudget(FileCursor<T> cursor) {
+    long freeBytes =
+        Math.min(
+            MAX_PROCESS_BYTES / 2 - PROCESS_TEXT_BYTES.get(),
+            MAX_PROCESS_BYTES - PROCESS_BYTES.get());
+    if (cursor.countTextBytes() > freeBytes) cursor.releaseText();
+    addTextBytes(cursor.countTextBytes());
+  }
+
+  private void addTextBytes(long byteCount) {
+    textBytes += byteCount;
+    PROCESS_TEXT_BYTES.addAndGet(byteCount);
+    PROCESS_BYTES.addAndGet(byteCount);
   }
 
   private void addRetainedBytes(int byteCount) {
@@ -77,6 +99,7 @@ final class FileSourceReader<T> implements SourceReader<T> {
   @Override
   public void close() {
     addRetainedBytes(-retainedBytes);
+    addTextBytes(-textBytes);
     cursorsByPartition.values().forEach(FileCursor::releaseResources);
   }
 

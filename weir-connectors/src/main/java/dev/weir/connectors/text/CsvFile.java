@@ -13,12 +13,17 @@ final class CsvFile<T> extends TextFile<T> {
   /** Files with these separators are often written without quoting. */
   private static final String UNQUOTED_SEPARATORS = "\t|";
 
+  /** A name's string and array, at an object alignment of 64 bytes, and the column's indexes. */
+  private static final int COLUMN_HEAP_BYTES = 160;
+
   private final String fileName;
   private final InputFormat<T> format;
   private final List<String> fieldNames;
 
   /** The cells of the first header, those of unknown columns included. */
   private final List<String> columnNames;
+
+  private final int headerHeapBytes;
 
   private CsvHeader header;
   private long headerPosition;
@@ -32,6 +37,7 @@ final class CsvFile<T> extends TextFile<T> {
     columnNames =
         new CsvSplitter(header.separator())
             .splitLine(lines.getLineText()).stream().map(String::strip).toList();
+    headerHeapBytes = COLUMN_HEAP_BYTES * columnNames.size() + 2 * (int) lines.getLineLength();
     this.fileName = fileName;
     this.format = format;
     this.header = header;
@@ -65,6 +71,11 @@ final class CsvFile<T> extends TextFile<T> {
       }
     }
     return null;
+  }
+
+  @Override
+  public int estimateHeapBytes() {
+    return super.estimateHeapBytes() + headerHeapBytes;
   }
 
   @Override

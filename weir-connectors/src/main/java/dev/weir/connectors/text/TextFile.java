@@ -57,6 +57,11 @@ public abstract sealed class TextFile<T> permits CsvFile, JsonLinesFile {
   public abstract @Nullable T readRecord(LineReader lines)
       throws IOException, InvalidRecordException;
 
+  /** Estimates the heap size of this object, with its decoder and header. */
+  public int estimateHeapBytes() {
+    return 2 << 10;
+  }
+
   /** Returns the position of the last recurring header that was read, or 0 if there was none. */
   public long getHeaderPosition() {
     return 0;

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +56,21 @@ class FileMemoryTest {
       Files.copy(original, directory.resolve(index + extension));
     }
     assertThat(readInChildProcess()).isEqualTo("valid_count=" + 2 * fileCount);
+  }
+
+  /**
+   * The first headers are distinct. The second has another column order, which must be restored.
+   */
+  @Test
+  void retainsNoHeaderOfEachFile() throws Exception {
+    for (int index = 0; index < 600; index++) {
+      String names = (",column_" + index).repeat(1_000).substring(1);
+      String cells = ",".repeat(1_000);
+      writeFile(
+          directory.resolve(index + ".csv"),
+          "id,note,%1$s\n1,a%2$s\nnote,id,%1$s\nb,2%2$s\nc,3%2$s\n".formatted(names, cells));
+    }
+    assertThat(readInChildProcess()).isEqualTo("valid_count=1800");
   }
 
   private String readInChildProcess() throws Exception {
