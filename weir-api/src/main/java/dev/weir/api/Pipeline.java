@@ -153,7 +153,7 @@ public final class Pipeline {
   int addNode(Node node) {
     if (!NAME_PATTERN.matcher(node.name()).matches()) {
       throw new ConfigurationException(
-          "Invalid name \"%s\": expected 1 to 63 letters, digits, '-' or '_'"
+          "Invalid name \"%s\": expected 1 to 63 letters, digits, '-' or '_', starting with a letter or digit"
               .formatted(node.name()));
     }
     if (nodes.stream()

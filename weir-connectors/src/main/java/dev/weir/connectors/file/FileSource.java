@@ -63,12 +63,24 @@ public final class FileSource<T> implements Source<T> {
     List<FilePosition> savedFiles =
         savedPositions.stream().map(FilePosition::parseDetails).toList();
     checkFileNames(listFiles(directory -> isAddedOutput(directory, savedFiles)), savedFiles);
-    for (int index = 0; index < savedFiles.size(); index++) {
-      InputFile file = verifyFile(savedFiles.get(index));
-      // An upgrade may read other fields.
-      if (!savedPositions.get(index).isFinished()) checkHeader(file, savedFiles.get(index));
-    }
+    checkSavedFiles(savedPositions);
     return savedPositions;
+  }
+
+  /** A running job ignores a file that was added. */
+  @Override
+  public void checkReachable(List<PartitionPosition> savedPositions) throws IOException {
+    if (savedPositions.isEmpty()) Source.super.checkReachable(savedPositions);
+    else checkSavedFiles(savedPositions);
+  }
+
+  private void checkSavedFiles(List<PartitionPosition> savedPositions) throws IOException {
+    for (PartitionPosition position : savedPositions) {
+      FilePosition savedFile = FilePosition.parseDetails(position);
+      InputFile file = verifyFile(savedFile);
+      // An upgrade may read other fields.
+      if (!position.isFinished()) checkHeader(file, savedFile);
+    }
   }
 
   private void checkHeader(InputFile file, FilePosition savedFile) throws IOException {

@@ -276,6 +276,17 @@ class FileMisreadTest {
   }
 
   @Test
+  void probesOnlySavedFiles() throws IOException {
+    Path file = writeFile(directory.resolve("a.csv"), "id,amount\n1,2\n");
+    List<PartitionPosition> positions = createSource(directory).discoverPartitions(List.of());
+    writeFile(directory.resolve("b.csv"), "id,amount\n3,4\n");
+    createSource(directory).checkReachable(positions);
+    Files.delete(file);
+    assertThatThrownBy(() -> createSource(directory).checkReachable(positions))
+        .hasMessageContaining("a.csv");
+  }
+
+  @Test
   void haltsAtFinishedFileThatVersion1Misread() throws IOException {
     Path file = writeFile(directory.resolve("a.csv"), "id,amount\namount,id\n2,1\n");
     String details =

@@ -50,7 +50,7 @@ public record JobSubmission(
   public JobSubmission {
     if (!isValidName(name)) {
       throw new ConfigurationException(
-          "Invalid job name: expected 1 to 63 letters, digits, '.', '-' or '_'");
+          "Invalid job name: expected 1 to 63 letters, digits, '.', '-' or '_', starting with a letter or digit");
     }
   }
 

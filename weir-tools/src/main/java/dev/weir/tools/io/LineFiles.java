@@ -18,7 +18,7 @@ import java.util.zip.GZIPInputStream;
 /** Lists and reads text files. */
 final class LineFiles {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
-  private static final int MAX_RECORD_BYTES = 1 << 20;
+  static final int MAX_RECORD_BYTES = 1 << 20;
 
   /** Replaces bytes that are not UTF-8. No valid text has this unpaired surrogate. */
   private static final char MALFORMED_MARK = '\uDFFF';

@@ -58,6 +58,7 @@ public final class ReadingDecoder {
   }
 
   static Reading decodeJson(byte[] bytes) {
+    if (bytes.length > LineFiles.MAX_RECORD_BYTES) return Reading.MALFORMED;
     try {
       return decodeJson(
           StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());

@@ -194,6 +194,15 @@ class FileInputTest {
   }
 
   @Test
+  void invalidatesJsonValueAboveRecordLimit() {
+    String value = "{\"meter_id\":4}" + " ".repeat((1 << 20) - 14);
+
+    assertThat(ValueFormat.JSON.decodeValue(value.getBytes(UTF_8)).meterId()).isEqualTo(4);
+    assertThat(ValueFormat.JSON.decodeValue((value + " ").getBytes(UTF_8)))
+        .isSameAs(Reading.MALFORMED);
+  }
+
+  @Test
   void invalidatesJsonThatIsNotUtf8() throws IOException {
     byte[] latin1 = "{\"meter_id\":1,\"site\":\"Caf\u00e9\"}".getBytes(ISO_8859_1);
     Files.write(directory.resolve("a.jsonl"), latin1);
