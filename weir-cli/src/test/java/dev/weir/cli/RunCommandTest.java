@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunCommandTest extends ProcessTest {
   private static final String RUN_METER =
@@ -107,6 +109,28 @@ class RunCommandTest extends ProcessTest {
     waitForProgress(output);
     assertThat(weir.readJson("checkpoints counting --cluster state").get("savepoints")).isEmpty();
     assertThat(verifyOutput(output, 0).getLast().get("label").asText()).isEqualTo("second");
+  }
+
+  /** One checkpoint serves both requests. The process may exit before it has replied. */
+  @ParameterizedTest
+  @ValueSource(strings = {"savepoint", "stop"})
+  void keepsConfirmedSavepointThatSigtermShares(String operation) throws Exception {
+    String command = "run " + COUNTING_JOB + " --directory state --http-port 0";
+    Weir.Command terminated = weir.startCommand(command);
+    waitForProgress(output);
+    Path blockFile = Files.createFile(directory.resolve("block"));
+    Weir.Command request =
+        weir.startCommand(operation + " counting --cluster state --leader-timeout 3s");
+    weir.runCommand("jobs --cluster state");
+    terminated.process().destroy();
+    weir.runCommand("jobs --cluster state");
+    Files.delete(blockFile);
+    assertThat(terminated.waitForExit().error()).contains("Stopped at checkpoint");
+    if (request.waitForExit().exitCode() != 0) return;
+
+    weir.startCommand(command);
+    waitForProgress(output);
+    assertThat(weir.readJson("checkpoints counting --cluster state").get("savepoints")).hasSize(1);
   }
 
   @Test

@@ -42,6 +42,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,7 @@ public final class ApiRoutes {
   private final ObjectStore objects;
   private final String snapshotLocation;
   private volatile @Nullable ClusterControl control;
+  private volatile ObjLongConsumer<String> savepointListener = (_, _) -> {};
 
   public ApiRoutes(ObjectStore objects, String snapshotLocation) {
     this(objects, snapshotLocation, ADMISSION_TIMEOUT);
@@ -93,6 +95,11 @@ public final class ApiRoutes {
     transferBudget = new ByteBudget(Runtime.getRuntime().maxMemory() / 2, admissionTimeout);
     this.objects = objects;
     this.snapshotLocation = snapshotLocation;
+  }
+
+  /** {@code listener} gets the job's name and the number of each savepoint before its reply. */
+  public void setSavepointListener(ObjLongConsumer<String> listener) {
+    savepointListener = listener;
   }
 
   /** The coordinator is attached last, because it is created with the server's URL. */
@@ -126,9 +133,7 @@ public final class ApiRoutes {
     routes.post(PREFIX + "/jobs", respondToJson(JobSubmission.class, this::submitJob));
     addReadRoute(routes, job + "/submission", runOnOwnThread(this::sendSubmission));
     addReadRoute(routes, job + "/latest-checkpoint", respondWith(this::locateLatestCheckpoint));
-    routes.post(
-        job + "/savepoints",
-        respondWith(c -> getControl().createSavepoint(getJobName(c)).thenApply(Savepoint::new)));
+    routes.post(job + "/savepoints", respondWith(this::createSavepoint));
     routes.delete(job + "/savepoints/{savepoint}", respondWith(this::deleteSavepoint));
     routes.post(job + "/stop", respondWith(this::stopJob));
     routes.post(job + "/cancel", respondWith(this::cancelJob));
@@ -371,7 +376,19 @@ public final class ApiRoutes {
             name,
             () -> getControl().hasAcceptedRequest(name, requestId),
             queuedIds -> getControl().stopJob(name, queuedIds, requestId))
-        .thenApply(Savepoint::new);
+        .thenApply(savepoint -> confirmSavepoint(name, savepoint));
+  }
+
+  private CompletableFuture<Savepoint> createSavepoint(Context context) {
+    String name = getJobName(context);
+    return getControl()
+        .createSavepoint(name)
+        .thenApply(savepoint -> confirmSavepoint(name, savepoint));
+  }
+
+  private Savepoint confirmSavepoint(String jobName, long savepoint) {
+    savepointListener.accept(jobName, savepoint);
+    return new Savepoint(savepoint);
   }
 
   private CompletableFuture<Void> cancelJob(Context context) {

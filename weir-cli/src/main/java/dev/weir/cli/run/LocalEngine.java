@@ -20,6 +20,7 @@ import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,8 @@ public final class LocalEngine implements AutoCloseable {
       ClusterDirectory directory,
       int taskThreadCount,
       @Nullable Integer httpPort,
-      ProtocolObserver observer)
+      ProtocolObserver observer,
+      ObjLongConsumer<String> savepointListener)
       throws IOException, InterruptedException {
     this.directory = directory;
     this.observer = observer;
@@ -60,7 +62,10 @@ public final class LocalEngine implements AutoCloseable {
             new CoordinatorSettings(
                 "coordinator", ProcessHandle.current().pid(), url, /* resumesJobs= */ false));
     coordinator.start();
-    if (routes != null) routes.attachControl(coordinator);
+    if (routes != null) {
+      routes.setSavepointListener(savepointListener);
+      routes.attachControl(coordinator);
+    }
   }
 
   public ClusterControl getControl() {

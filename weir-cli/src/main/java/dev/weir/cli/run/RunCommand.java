@@ -74,18 +74,20 @@ public final class RunCommand implements Callable<Integer> {
       throw new CommandException(
           ExitCode.USAGE, "--min-workers is above 1, but weir run has one worker");
     }
+    TerminationSavepoint terminationSavepoint = new TerminationSavepoint(jobType, root);
     try (LocalEngine engine =
         new LocalEngine(
             new ClusterDirectory(root),
             resources.getCoreCount(),
             httpPort,
-            FaultTrigger.createObserver(faultTrigger))) {
+            FaultTrigger.createObserver(faultTrigger),
+            terminationSavepoint::retainSavepoint)) {
       List<JobStatus> jobs = selectOwnJob(engine.waitUntilLeader().jobs());
       // A saved job has run without the flag, and must be able to resume.
       if (jobs.isEmpty() || isUpgrade) options.checkFlagsUnambiguous();
       for (JobStatus job : jobs) {
         if (isUpgrade && job.state() == JobState.HALTED)
-          TerminationHook.stopHaltedJob(engine.getControl(), job, root);
+          TerminationHook.stopHaltedJob(engine.getControl(), job, terminationSavepoint);
         // A decision on a record stands, also when the record is replayed in a later run.
         defaults =
             new JobSettings(
@@ -101,7 +103,9 @@ public final class RunCommand implements Callable<Integer> {
       JobSettings settings = options.overrideSettings(defaults);
       try {
         runJob(
-            engine.getControl(), new JobSubmission(jobType, definition, settings, isUpgrade, null));
+            engine.getControl(),
+            new JobSubmission(jobType, definition, settings, isUpgrade, null),
+            terminationSavepoint);
       } finally {
         engine.collectDefinitions();
       }
@@ -121,11 +125,13 @@ public final class RunCommand implements Callable<Integer> {
     return ownJobs;
   }
 
-  private void runJob(ClusterControl control, JobSubmission submission)
+  private void runJob(
+      ClusterControl control, JobSubmission submission, TerminationSavepoint terminationSavepoint)
       throws IOException, InterruptedException {
     control.submitJob(submission).join();
-    try (TerminationHook hook = TerminationHook.installHook(control, jobType, root)) {
-      hook.deletePreviousSavepoint(getJob(control).savepoints());
+    try (TerminationHook hook =
+        TerminationHook.installHook(control, jobType, terminationSavepoint)) {
+      terminationSavepoint.deleteRecordedSavepoint(control, getJob(control).savepoints());
       JobStatus job = JobWatcher.waitUntilEnded(() -> getJob(control), POLL_INTERVAL, System.err);
       if (!hook.waitIfRunning() || job.state() != JobState.STOPPED) {
         System.out.println(JobWatcher.checkFinished(job, "of this run"));

@@ -7,10 +7,7 @@ import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.RequestException;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -24,23 +21,23 @@ final class TerminationHook implements AutoCloseable {
   /** A stop reads all state, which extends {@link #STOP_TIMEOUT} at this rate. */
   private static final long MIN_READ_BYTES_PER_SECOND = 10 << 20;
 
-  private static final String SAVEPOINT_FILE_NAME = "termination-savepoint";
-
   private final ClusterControl control;
   private final String jobName;
-  private final Path savepointFile;
+  private final TerminationSavepoint terminationSavepoint;
   private final Thread thread = new Thread(this::stopJob, "weir-stop");
   private volatile boolean isClosed;
   private volatile boolean isTerminating;
 
-  private TerminationHook(ClusterControl control, String jobName, Path stateDirectory) {
+  private TerminationHook(
+      ClusterControl control, String jobName, TerminationSavepoint terminationSavepoint) {
     this.control = control;
     this.jobName = jobName;
-    savepointFile = stateDirectory.resolve(SAVEPOINT_FILE_NAME);
+    this.terminationSavepoint = terminationSavepoint;
   }
 
-  static TerminationHook installHook(ClusterControl control, String jobName, Path stateDirectory) {
-    TerminationHook hook = new TerminationHook(control, jobName, stateDirectory);
+  static TerminationHook installHook(
+      ClusterControl control, String jobName, TerminationSavepoint terminationSavepoint) {
+    TerminationHook hook = new TerminationHook(control, jobName, terminationSavepoint);
     Runtime.getRuntime().addShutdownHook(hook.thread);
     return hook;
   }
@@ -48,29 +45,16 @@ final class TerminationHook implements AutoCloseable {
   /**
    * Stops a job whose run has ended by a halt as the hook would have, so that it can be upgraded.
    */
-  static void stopHaltedJob(ClusterControl control, JobStatus job, Path stateDirectory)
+  static void stopHaltedJob(
+      ClusterControl control, JobStatus job, TerminationSavepoint terminationSavepoint)
       throws IOException {
     try {
       long savepoint = control.stopJob(job.name()).join();
-      if (!job.savepoints().contains(savepoint))
-        Files.writeString(stateDirectory.resolve(SAVEPOINT_FILE_NAME), Long.toString(savepoint));
+      if (!job.savepoints().contains(savepoint)) terminationSavepoint.recordSavepoint(savepoint);
     } catch (CompletionException exception) {
       // With unpublished output, the job can still get a jar with the same parameters.
       if (!(exception.getCause() instanceof RequestException)) throw exception;
     }
-  }
-
-  /**
-   * Deletes the savepoint of the previous run's hook, which would keep a copy of the state forever.
-   */
-  void deletePreviousSavepoint(List<Long> savepoints) throws IOException {
-    if (!Files.exists(savepointFile)) return;
-    String number = Files.readString(savepointFile);
-    for (long savepoint : savepoints) {
-      if (number.equals(Long.toString(savepoint)))
-        control.deleteSavepoint(jobName, savepoint).join();
-    }
-    Files.delete(savepointFile);
   }
 
   /** Returns whether a signal has arrived; if so, only after the hook has ended. */
@@ -103,7 +87,7 @@ final class TerminationHook implements AutoCloseable {
     try {
       CompletableFuture<Long> stop = control.stopJob(jobName);
       long savepoint = stop.get(computeTimeoutSeconds(), TimeUnit.SECONDS);
-      Files.writeString(savepointFile, Long.toString(savepoint));
+      terminationSavepoint.recordSavepoint(savepoint);
       System.err.printf("Stopped at checkpoint %d. The same command resumes the job.%n", savepoint);
     } catch (ExecutionException | TimeoutException | InterruptedException | IOException failure) {
       System.err.printf(

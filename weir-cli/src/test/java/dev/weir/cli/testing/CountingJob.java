@@ -40,6 +40,7 @@ public final class CountingJob implements Job {
     long recordsPerSecond = arguments.getSetting("rate", "500", Long::valueOf);
     long slowKeyDelayNanos = arguments.getSetting("slow-key-delay-nanos", "0", Long::valueOf);
     Path failureFile = arguments.resolvePath("fail");
+    Path blockFile = arguments.resolvePath("block");
     Pipeline pipeline = new Pipeline(Connectors.createSink(arguments, "output"));
     pipeline
         .readSource(
@@ -59,6 +60,8 @@ public final class CountingJob implements Job {
                     if (number % 100 == 0 && Files.exists(failureFile)) {
                       throw new IllegalStateException(FAILURE_MARKUP);
                     }
+                    while (number % 100 == 0 && Files.exists(blockFile))
+                      LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
                     if (context.getKey() == 0) LockSupport.parkNanos(slowKeyDelayNanos);
                     long count = countState.getValueOrDefault(0L) + 1;
                     countState.setValue(count);
