@@ -255,7 +255,11 @@ public final class JobController implements AttemptListener {
                 new Command.LoadJob(job.getRecord().id(), configuration.definitionObject()))
         .ifPresent(job.leader().workers()::preloadJob);
     getUpgrade().ifPresent(this::checkUpgradeShortage);
-    if (!(phase instanceof Attempting(var attempt))) return;
+    if (!(phase instanceof Attempting(var attempt))) {
+      // The next attempt has the current settings and workers, so it needs no restart.
+      requests.failRequests(EnumSet.of(Kind.RESTART), "The job has no attempt to restart");
+      return;
+    }
     if (attempt.isRunning() && !requests.hasRequest(Kind.RESTART)) {
       placements
           .findReasonToMove(attempt.getWorkers(), supervisor.isLagHigh())

@@ -435,7 +435,9 @@ public record JobOperations(JobController controller) {
     return controller.trackCancel(result);
   }
 
-  /** A job that ends before its restart keeps the new parallelism, so that is no refusal. */
+  /**
+   * A job whose attempt ends before the restart keeps the new parallelism, so that is no refusal.
+   */
   public CompletableFuture<Void> rescaleJob(int parallelism, @Nullable String requestId) {
     if (getRecord().hasRequestId(requestId)) return CompletableFuture.completedFuture(null);
     JobSettings settings = getJob().getConfiguration().settings().withParallelism(parallelism);
