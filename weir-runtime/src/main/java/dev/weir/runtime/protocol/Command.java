@@ -166,8 +166,12 @@ public sealed interface Command {
   record Trigger(AttemptId attempt, long checkpoint, long publishedCheckpoint, boolean isLast)
       implements AttemptCommand {}
 
-  /** Checks that the input is still that of {@code sources}, and looks for new partitions. */
-  record CheckInput(AttemptId attempt, List<SourceSnapshot> sources) implements AttemptCommand {}
+  /**
+   * Checks that the input is still that of {@code sources}, and looks for new partitions. {@code
+   * requestNanos} is on the leader's clock.
+   */
+  record CheckInput(AttemptId attempt, List<SourceSnapshot> sources, long requestNanos)
+      implements AttemptCommand {}
 
   /**
    * Begins the sink transaction of the checkpoint that follows the published one of {@code

@@ -120,6 +120,8 @@ public sealed interface Report {
    * The snapshots and staged output of all of the worker's tasks are durable.
    *
    * @param storeRequestCounts by method, since the previous acknowledgement
+   * @param watermarkAgeNanosBySource the time since the checkpoint's last advance of a partition's
+   *     watermark, for each unbounded stream that has had one in this attempt
    * @param haltMessage why a partition cannot be read further, or null
    */
   record Acknowledged(
@@ -131,6 +133,7 @@ public sealed interface Report {
       ObjectChanges objects,
       Map<String, Long> storeRequestCounts,
       CheckpointTimings timings,
+      Map<String, Long> watermarkAgeNanosBySource,
       @Nullable String haltMessage)
       implements AttemptReport {}
 
@@ -139,6 +142,10 @@ public sealed interface Report {
 
   /** The link to the worker at {@code peerIndex} broke, so frames may be lost. */
   record LinkFailed(AttemptId attempt, int peerIndex, String cause) implements AttemptReport {}
+
+  /** One source has passed the {@link Command.CheckInput} with {@code requestNanos}. */
+  record InputChecked(AttemptId attempt, String sourceName, long requestNanos)
+      implements AttemptReport {}
 
   /** A source has a new partition. */
   record InputGrew(AttemptId attempt) implements AttemptReport {}

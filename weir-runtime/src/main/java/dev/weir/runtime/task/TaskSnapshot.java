@@ -23,8 +23,16 @@ public record TaskSnapshot(
   /** What the task resumes from. */
   public sealed interface State {}
 
-  /** The partitions of a source task, and why one cannot be read further, if so. */
-  public record SourceState(List<PartitionState> partitions, @Nullable String haltMessage)
+  /**
+   * The partitions of a source task, and why one cannot be read further, if so.
+   *
+   * @param watermarkAdvanceNanos when a partition's watermark last advanced in this attempt; null
+   *     if none has, or if the source is bounded or a table
+   */
+  public record SourceState(
+      List<PartitionState> partitions,
+      @Nullable Long watermarkAdvanceNanos,
+      @Nullable String haltMessage)
       implements State {}
 
   /** The frozen store of a keyed task. */

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -59,6 +60,7 @@ final class CheckpointUploader {
   private final SortedMap<Long, SourceSnapshot> sourcesByTask = new TreeMap<>();
   private final SortedMap<Long, OperatorSnapshot> operatorsByTask = new TreeMap<>();
   private final SortedMap<Integer, List<StagedPart>> partsByObject = new TreeMap<>();
+  private final Map<String, Long> advanceNanosBySource = new TreeMap<>();
   private final Set<String> referencedNames = new HashSet<>();
   private final List<TaskPart> unsentParts = new ArrayList<>();
   private List<StagedPart> spilledParts = List.of();
@@ -109,6 +111,8 @@ final class CheckpointUploader {
     switch (snapshot.state()) {
       case TaskSnapshot.SourceState source -> {
         sourcesByTask.put(taskKey, new SourceSnapshot(stageName, source.partitions()));
+        if (source.watermarkAdvanceNanos() != null)
+          advanceNanosBySource.merge(stageName, source.watermarkAdvanceNanos(), Math::max);
         if (haltMessage == null) haltMessage = source.haltMessage();
         builtTaskCount++;
       }
@@ -238,9 +242,10 @@ final class CheckpointUploader {
 
   private void sendAcknowledgement() {
     environment.platform().observer().observeStep(ProtocolStep.SNAPSHOTS_UPLOADED);
-    long uploadMillis =
-        TimeUnit.NANOSECONDS.toMillis(
-            environment.platform().scheduler().getNanos() - lastSnapshotNanos);
+    long nowNanos = environment.platform().scheduler().getNanos();
+    long uploadMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastSnapshotNanos);
+    Map<String, Long> ageNanosBySource = new TreeMap<>(advanceNanosBySource);
+    ageNanosBySource.replaceAll((_, advanceNanos) -> nowNanos - advanceNanos);
     resultHandler.accept(
         new Report.Acknowledged(
             environment.layout().attempt(),
@@ -253,6 +258,7 @@ final class CheckpointUploader {
             objects.takeChanges(referencedNames),
             objects.takeRequestCounts(),
             timings.mergeWith(new CheckpointTimings(0, 0, 0, uploadMillis, "")),
+            ageNanosBySource,
             haltMessage));
   }
 }

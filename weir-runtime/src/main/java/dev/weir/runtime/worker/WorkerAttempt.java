@@ -3,10 +3,8 @@ package dev.weir.runtime.worker;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.PartitionPosition;
-import dev.weir.api.source.Source;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.JobRecord;
-import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.collection.ObjectTracker;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.JobScheduler;
@@ -42,10 +40,13 @@ import dev.weir.runtime.task.table.WorkerTables;
 import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -94,11 +95,12 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private Phase phase = Phase.RESTORING;
   private @Nullable CheckpointUploader uploader;
   private Report.@Nullable IntakeChanged reportedIntake;
-  private boolean isCheckingInput;
   private boolean hasReportedTables;
 
   /** Why the last input check failed. No task reports that if this worker reads no partition. */
-  private volatile @Nullable String inputCheckOutage;
+  private final Map<String, String> inputCheckOutagesBySource = new ConcurrentSkipListMap<>();
+
+  private final Set<String> sourcesUnderCheck = new HashSet<>();
 
   private int missingLinkCount = Integer.MAX_VALUE;
   private int linkWaitTickCount;
@@ -298,7 +300,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
       case Command.Start start -> startTasks(start.backlogFraction());
       case Command.CheckOutput check -> checkOutput(check.checkpoints());
       case Command.Trigger trigger -> triggerCheckpoint(trigger);
-      case Command.CheckInput check -> checkInput(check.sources());
+      case Command.CheckInput check -> checkInput(check);
       case Command.BeginPublication begin -> getParts().publisher().beginPublication(begin);
       case Command.WriteShards write -> getParts().publisher().writeShards(write);
       case Command.CommitPublication commit -> getParts().publisher().commitPublication(commit);
@@ -346,32 +348,35 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     tasks.getTasks().forEach(Task::wakeUp);
   }
 
-  private void checkInput(List<SourceSnapshot> savedSources) {
-    if (isCheckingInput) return;
-    isCheckingInput = true;
+  /** Checks each source on its own, so that an unreachable one delays no other. */
+  private void checkInput(Command.CheckInput check) {
     List<SourceNode<?>> nodes = getParts().environment().plan().listSources();
+    for (int index = 0; index < nodes.size(); index++)
+      checkSource(
+          nodes.get(index), check.sources().get(index).listPositions(), check.requestNanos());
+  }
+
+  private void checkSource(
+      SourceNode<?> node, List<PartitionPosition> positions, long requestNanos) {
+    if (!sourcesUnderCheck.add(node.name())) return;
     loop.runBlocking(
-        () -> {
-          boolean hasGrown = false;
-          for (int index = 0; index < nodes.size(); index++) {
-            List<PartitionPosition> positions = savedSources.get(index).listPositions();
-            Source<?> source = nodes.get(index).source();
-            hasGrown |=
-                !source.isBounded()
-                    && TableUpgrade.discoverPartitions(nodes.get(index), positions).size()
-                        > positions.size();
-          }
-          return hasGrown;
-        },
+        () ->
+            !node.source().isBounded()
+                && TableUpgrade.discoverPartitions(node, positions).size() > positions.size(),
         hasGrown -> {
-          isCheckingInput = false;
-          inputCheckOutage = null;
-          if (hasGrown) sendReport(new Report.InputGrew(getId()));
+          sourcesUnderCheck.remove(node.name());
+          inputCheckOutagesBySource.remove(node.name());
+          sendReport(
+              hasGrown
+                  ? new Report.InputGrew(getId())
+                  : new Report.InputChecked(getId(), node.name(), requestNanos));
         },
         thrown -> {
-          isCheckingInput = false;
+          sourcesUnderCheck.remove(node.name());
           Failure failure = Failure.classifyFailure("check the input", thrown);
-          inputCheckOutage = failure.message();
+          // Only the first worker gets the periodic checks, which clear the outage again.
+          if (deployment.workerIndex() == 0)
+            inputCheckOutagesBySource.put(node.name(), failure.message());
           if (failure.haltCount() > 0) handleFailure(failure);
         });
   }
@@ -410,7 +415,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     Optional<String> outage =
         retrier
             .findOutage()
-            .or(() -> Optional.ofNullable(inputCheckOutage))
+            .or(() -> inputCheckOutagesBySource.values().stream().findFirst())
             .or(context.platform().objects()::findOutage);
     if (current == null)
       return new AttemptMetrics(getId(), List.of(), outage.orElse(null), null, "", false, 0, null);

@@ -54,6 +54,7 @@ final class CopyingCluster {
   final ClusterClient client;
   final SimulatedSource<Long> input;
   final SimulatedSink output;
+  final SimulatedSource<TableChange<Long, Long>> table;
   Source<Long> source;
   Sink sink;
   LongConsumer recordObserver = _ -> {};
@@ -70,6 +71,7 @@ final class CopyingCluster {
     client = new ClusterClient(cluster);
     input = cluster.addSource(false);
     output = cluster.addSink(new SimulatedSink.Settings(1, false, 1));
+    table = cluster.addSource(false);
     source = input;
     sink = output;
   }
@@ -98,7 +100,6 @@ final class CopyingCluster {
   /** Runs {@code script} when the workers have connected. */
   void runScript(Runnable script) {
     try (cluster) {
-      SimulatedSource<TableChange<Long, Long>> table = cluster.addSource(false);
       cluster.startNodes(
           (_, _) -> {
             Pipeline pipeline = new Pipeline(sink);

@@ -136,6 +136,20 @@ final class TopicInspector {
     return entry;
   }
 
+  /**
+   * Like {@link #describeTopic}, but also asks the brokers in {@link MetadataCache}, and renews the
+   * entry. So it succeeds while the bootstrap servers are down, as a reader does.
+   */
+  TopicMetadata refreshTopic(List<KafkaPosition> positions) throws IOException {
+    MetadataCache.Entry entry =
+        MetadataCache.PROCESS.findEntry(
+            location, positions.getFirst().topic(), MonotonicTime.INSTANCE.milliseconds());
+    if (entry != null) client.setKnownBrokers(entry.metadata().brokers());
+    TopicMetadata metadata = describeTopic(positions);
+    MetadataCache.PROCESS.addEntry(location, metadata, MonotonicTime.INSTANCE.milliseconds());
+    return metadata;
+  }
+
   /** Halts the job if the topic is compacted, because a replay could then differ. */
   void checkCleanupPolicy() throws IOException {
     String policy = fetchConfig(TopicConfig.CLEANUP_POLICY_CONFIG);

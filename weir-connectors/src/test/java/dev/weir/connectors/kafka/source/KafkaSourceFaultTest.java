@@ -100,7 +100,14 @@ final class KafkaSourceFaultTest {
       assertThat(driver.reader.findOutage()).isEmpty();
     }
 
+    String firstServer = cluster.getBootstrapServers().split(",", -1)[0];
+    Source<String> singleServerSource =
+        TestTopic.createSource("kafka://" + firstServer + "/" + topic.name, "direct");
+    List<PartitionPosition> positions = singleServerSource.discoverPartitions(List.of());
+
     cluster.getBroker(0).kill();
+    // Checkpoints wait for this call, so it must not depend on the bootstrap server.
+    assertThat(singleServerSource.discoverPartitions(positions)).isEqualTo(positions);
     List<ReaderDriver> boundedDrivers = openDrivers(topic::createBoundedSource, boundedPositions);
     topic.waitForLeader(0, 1);
     assertThatThrownBy(() -> topic.createBoundedSource("direct").checkReachable(boundedPositions))

@@ -45,7 +45,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AttemptController {
   private static final int MAX_UNPUBLISHED_COUNT = 2;
-  private static final int INPUT_CHECK_TICKS = Timeouts.countTicks(Duration.ofSeconds(5));
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(10);
 
   private final JobContext job;
@@ -58,6 +57,7 @@ public final class AttemptController {
   private final CheckpointSchedule schedule;
   private final PublicationController publication;
   private final RecoveryTrace trace;
+  private final InputCheck inputCheck;
   private final BitSet restoredWorkers = new BitSet();
   private final BitSet workersWithTables = new BitSet();
   private final Map<String, RereadHistory> tableGenerations = new TreeMap<>();
@@ -66,8 +66,9 @@ public final class AttemptController {
   private @Nullable PendingCheckpoint pending;
   private boolean isOutputChecked;
   private boolean isSaveCheckRunning;
+  private boolean isManifestDue;
+  private boolean hasEndedTableLoad;
   private long nextCheckpoint;
-  private int tickCount;
   private int pendingTickCount;
   private List<Long> checkpointProgress = List.of();
 
@@ -97,6 +98,7 @@ public final class AttemptController {
             id.epoch() > 1,
             workers.size());
     trace = new RecoveryTrace(job);
+    inputCheck = new InputCheck(id, workers, this::listSavedSources, job.leader()::getNanos);
     publication =
         new PublicationController(job, id, placement, workers, loop, retrier, listener, trace);
     nextCheckpoint = job.getRecord().checkpoints().nextCheckpoint();
@@ -168,7 +170,7 @@ public final class AttemptController {
         if (pending != null
             && pending.addAcknowledgement(workerIndex, acknowledgement, job.leader().getNanos())) {
           trace.recordAcknowledged(acknowledgement.checkpoint(), worker.getName());
-          storeManifest(pending);
+          isManifestDue = true;
         }
       }
       case Report.Failed failed -> {
@@ -177,6 +179,7 @@ public final class AttemptController {
       }
       case Report.LinkFailed failed ->
           listener.handleBrokenLink(worker, workers.get(failed.peerIndex()), failed.cause());
+      case Report.InputChecked checked -> inputCheck.recordPass(checked);
       case Report.InputGrew _ -> listener.handleNewPartition();
       case Report.PublicationReport step -> publication.handleReport(workerIndex, step);
     }
@@ -200,15 +203,39 @@ public final class AttemptController {
   private void recordTablesLoaded(int workerIndex, Report.TablesLoaded loaded) {
     tableGenerations.putAll(loaded.generations());
     workersWithTables.set(workerIndex);
-    if (workersWithTables.cardinality() < workers.size()) return;
+  }
+
+  private void endTableLoadIfDue() {
+    if (hasEndedTableLoad || workersWithTables.cardinality() < workers.size()) return;
+    if (!inputCheck.areTablesChecked()) {
+      inputCheck.requestExtraCheck();
+      return;
+    }
+    hasEndedTableLoad = true;
     broadcastCommand(new Command.EndTableLoad(id, nextCheckpoint, tableGenerations));
     schedule.requestCheckpoint(nextCheckpoint);
   }
 
+  private void storeManifestIfDue() {
+    if (!isManifestDue) return;
+    if (findUncheckedSource().isPresent()) {
+      inputCheck.requestExtraCheck();
+      return;
+    }
+    isManifestDue = false;
+    storeManifest(Objects.requireNonNull(pending));
+  }
+
+  /** Returns a source for whose check the acknowledged checkpoint waits. */
+  private Optional<String> findUncheckedSource() {
+    return isManifestDue
+        ? inputCheck.findUncheckedSource(Objects.requireNonNull(pending).getAdvanceNanosBySource())
+        : Optional.empty();
+  }
+
   /** Returns whether the job's streams wait until its tables are read to their ends. */
   public boolean isLoadingTables() {
-    return workersWithTables.cardinality() < workers.size()
-        && listSavedSources().stream().anyMatch(SourceSnapshot::isTable);
+    return !hasEndedTableLoad && listSavedSources().stream().anyMatch(SourceSnapshot::isTable);
   }
 
   /** Triggers the next checkpoint as soon as possible. */
@@ -217,17 +244,17 @@ public final class AttemptController {
     advanceProtocol();
   }
 
-  /**
-   * Starts the publication and the checkpoint that are due. A publication needs no restored task.
-   */
+  /** Starts the steps that are due. A publication and an input check need no restored task. */
   public void advanceProtocol() {
     if (savedManifest == null || !isOutputChecked) return;
     publication.publishNext();
+    storeManifestIfDue();
     JobRecord record = job.getRecord();
+    if (!record.goal().state().isActive() || listener.isLastCheckpointSaved()) return;
+    inputCheck.requestPeriodicCheck();
+    endTableLoadIfDue();
     if (!isRunning()
         || pending != null
-        || !record.goal().state().isActive()
-        || listener.isLastCheckpointSaved()
         || record.checkpoints().unpublished().size() >= MAX_UNPUBLISHED_COUNT
         || !schedule.isDue(nextCheckpoint, job.leader().getNanos())) {
       return;
@@ -316,10 +343,6 @@ public final class AttemptController {
       return;
     }
     advanceProtocol();
-    if (++tickCount % INPUT_CHECK_TICKS == 0)
-      workers
-          .getFirst()
-          .sendCommand(new Command.CheckInput(id, Objects.requireNonNull(savedManifest).sources()));
     if (pending != null
         && !awaitsServer()
         && ++pendingTickCount > Timeouts.countTicks(CHECKPOINT_TIMEOUT)) {
@@ -382,13 +405,19 @@ public final class AttemptController {
   }
 
   /**
-   * Describes the checkpoint in flight, if it has waited for a worker or for {@link SaveCheck} for
-   * longer than {@code thresholdMillis}.
+   * Describes the checkpoint in flight, if it has waited for a worker, {@link InputCheck} or {@link
+   * SaveCheck} for longer than {@code thresholdMillis}.
    */
   public Optional<String> findSlowCheckpoint(long thresholdMillis) {
     if (pending == null
         || job.leader().getMillisSince(pending.getTriggerNanos()) <= thresholdMillis)
       return Optional.empty();
+    if (isManifestDue)
+      return findUncheckedSource()
+          .map(
+              name ->
+                  "Checkpoint %d waits until a worker has checked source %s for new partitions."
+                      .formatted(nextCheckpoint - 1, name));
     if (isSaveCheckRunning)
       return Optional.of(
           "Checkpoint %d waits until the leader has verified its state in the snapshot store."

@@ -37,6 +37,7 @@ final class PendingCheckpoint {
   private final long triggerEpochMillis;
   private final int workerCount;
   private final SortedMap<Integer, Report.Acknowledged> acknowledgements = new TreeMap<>();
+  private final Map<String, Long> advanceNanosBySource = new TreeMap<>();
   private long acknowledgedNanos;
 
   PendingCheckpoint(long checkpoint, int workerCount, Scheduler scheduler) {
@@ -59,7 +60,16 @@ final class PendingCheckpoint {
     if (acknowledgement.checkpoint() != checkpoint
         || acknowledgements.putIfAbsent(workerIndex, acknowledgement) != null) return false;
     acknowledgedNanos = nowNanos;
+    acknowledgement
+        .watermarkAgeNanosBySource()
+        .forEach(
+            (name, ageNanos) -> advanceNanosBySource.merge(name, nowNanos - ageNanos, Math::max));
     return acknowledgements.size() == workerCount;
+  }
+
+  /** Returns the latest time at which each unbounded stream's watermark may have advanced. */
+  Map<String, Long> getAdvanceNanosBySource() {
+    return advanceNanosBySource;
   }
 
   OptionalInt findMissingWorker() {

@@ -498,7 +498,9 @@ public final class JobController implements AttemptListener {
 
   @Override
   public void handleNewPartition() {
-    job.history().recordRestart("The input has a new partition", true);
+    // An attempt may find the partition during its restore; that recovery keeps its cause.
+    if (job.history().findOpenRecovery().isEmpty())
+      job.history().recordRestart("The input has a new partition", true);
     var _ = startPreparation(Preparation.createForNewPartition(job.getConfiguration()));
   }
 

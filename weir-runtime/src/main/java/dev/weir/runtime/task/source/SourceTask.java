@@ -60,6 +60,7 @@ public final class SourceTask<T> extends Task {
   private int nextCursorIndex;
   private int readRecordCount = 16;
   private long sentPaceWatermark = Long.MAX_VALUE;
+  private @Nullable Long watermarkAdvanceNanos;
 
   public SourceTask(
       TaskEnvironment environment,
@@ -268,6 +269,7 @@ public final class SourceTask<T> extends Task {
   private boolean readPartition(SourceReader<T> openReader, int index) throws IOException {
     PartitionCursor<T> cursor = cursors.get(index);
     long previousPace = cursor.getPaceWatermark();
+    long previousWatermark = cursor.getWatermark();
     long startNanos = getNanos();
     long startByteCount = chain.countShuffledBytes();
     int count;
@@ -277,6 +279,7 @@ public final class SourceTask<T> extends Task {
       throw adaptHalt(halt);
     }
     recordCount += count;
+    if (cursor.getWatermark() > previousWatermark) watermarkAdvanceNanos = getNanos();
     if (count > 0)
       resizeReads(count, getNanos() - startNanos, chain.countShuffledBytes() - startByteCount);
     if (cursor.getHaltMessage() != null) environment.gate().requestCheckpoint(checkpoint);
@@ -360,7 +363,8 @@ public final class SourceTask<T> extends Task {
     sendProgress(checkpoint);
     completeCheckpoint(
         checkpoint++,
-        new TaskSnapshot.SourceState(partitions, haltMessage),
+        new TaskSnapshot.SourceState(
+            partitions, isTable || source.isBounded() ? null : watermarkAdvanceNanos, haltMessage),
         new CheckpointTimings(startDelayMillis, 0, 0, 0, ""));
   }
 

@@ -63,7 +63,8 @@ class LargeCommandTest implements Connection {
             new PartitionPosition(0, 0, false, "x".repeat(1 << 20)), 0, 0, null, null);
     return new Command.CheckInput(
         ATTEMPT,
-        List.of(new SourceSnapshot("input", Collections.nCopies(mebibyteCount, partition))));
+        List.of(new SourceSnapshot("input", Collections.nCopies(mebibyteCount, partition))),
+        0);
   }
 
   @Override

@@ -1,0 +1,168 @@
+package dev.weir.testkit.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.api.source.Source;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A fault must not let the known partitions leave an added one behind. */
+final class AddedPartitionTest {
+  private static final List<String> WORKERS = List.of("worker0", "worker1");
+  private static final List<String> COORDINATORS = List.of("coordinator0", "coordinator1");
+  private static final List<String> NODES =
+      List.of("coordinator0", "coordinator1", "worker0", "worker1");
+  private static final Duration OUTAGE = Duration.ofSeconds(41);
+  private static final int RECORDS_PER_SECOND = 10;
+
+  enum Fault {
+    WORKER_LOSS,
+    COORDINATOR_LOSS,
+    RESTART_OF_ALL,
+    PAUSE_OF_ALL,
+    SHORT_ATTEMPTS,
+    SOURCE_OUTAGE,
+    SINK_OUTAGE,
+    SNAPSHOT_STORE_OUTAGE,
+    METADATA_OUTAGE
+  }
+
+  private final CopyingCluster run = new CopyingCluster(2);
+  private List<String> workersWithoutDiscovery = List.of();
+
+  @ParameterizedTest
+  @EnumSource
+  void addsPartitionBeforeTheBacklogOfAFaultIsSaved(Fault fault) {
+    runJob(
+        () -> {
+          long endOffset = run.input.getReadableEndOffset(0);
+          run.input.addPartition(List.of(), 1, 1);
+          injectFault(fault);
+          run.waitForRows(1000);
+
+          assertThat(run.output.getPublications())
+              .map(publication -> publication.commit().offsets())
+              .filteredOn(offsets -> !offsets.containsKey("1"))
+              .allMatch(offsets -> offsets.get("0") <= endOffset + 7 * RECORDS_PER_SECOND);
+        });
+  }
+
+  @Test
+  void loadsAddedPartitionOfATableBeforeAnyStreamRecord() {
+    run.hasTable = true;
+    runJob(
+        () -> {
+          injectFault(Fault.WORKER_LOSS);
+          long endOffset = run.input.getReadableEndOffset(0);
+          run.table.addPartition(List.of(), 1, 1);
+          run.waitForRows(1000);
+
+          assertThat(run.output.getPublications())
+              .map(publication -> publication.commit().offsets())
+              .filteredOn(offsets -> offsets.get("0") > endOffset)
+              .allMatch(offsets -> offsets.containsKey("table/1"));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publishesWhileOneWorkerCannotDiscoverPartitions(boolean hangs) {
+    interceptDiscovery(hangs);
+    runJob(
+        () -> {
+          workersWithoutDiscovery = List.of("worker0");
+          for (int second = 0; second < 60; second++) {
+            run.sleepFor(Duration.ofSeconds(1));
+            assertThat(run.input.getReadableEndOffset(0) - countRows())
+                .isLessThan(4 * RECORDS_PER_SECOND);
+          }
+        });
+  }
+
+  @Test
+  void publishesWhatWasReadBeforeAnOutageOfTheSource() {
+    runJob(
+        () -> {
+          startOutage("objects", Duration.ofSeconds(20));
+          run.sleepFor(Duration.ofSeconds(3));
+          long endOffset = run.input.getReadableEndOffset(0);
+          run.sleepFor(Duration.ofSeconds(1));
+          startOutage("source", Duration.ofMinutes(1));
+          run.sleepFor(Duration.ofSeconds(50));
+
+          assertThat(countRows()).isGreaterThanOrEqualTo(endOffset);
+        });
+  }
+
+  @Test
+  void waitsAndNamesTheCauseWhileNoWorkerCanDiscoverPartitions() {
+    interceptDiscovery(true);
+    runJob(
+        () -> {
+          workersWithoutDiscovery = WORKERS;
+          run.sleepFor(Duration.ofSeconds(60));
+          assertThat(run.getStatus().message()).contains("source input for new partitions");
+
+          workersWithoutDiscovery = List.of();
+          run.waitForRows(1000);
+        });
+  }
+
+  private void interceptDiscovery(boolean hangs) {
+    run.source =
+        CopyingCluster.interceptMethod(
+            Source.class,
+            run.source,
+            "discoverPartitions",
+            (_, original) -> {
+              if (!workersWithoutDiscovery.contains(run.loop.getCurrentProcess().getNodeName()))
+                return original.call();
+              if (hangs) run.sleepFor(Duration.ofSeconds(90));
+              throw new IOException("Connection reset");
+            });
+  }
+
+  private long countRows() {
+    return CountingCluster.readRows(run.output, "rows").size();
+  }
+
+  private void injectFault(Fault fault) {
+    switch (fault) {
+      case WORKER_LOSS -> WORKERS.forEach(node -> run.cluster.restartNode(node, OUTAGE));
+      case COORDINATOR_LOSS -> COORDINATORS.forEach(node -> run.cluster.restartNode(node, OUTAGE));
+      case RESTART_OF_ALL -> NODES.forEach(node -> run.cluster.restartNode(node, OUTAGE));
+      case PAUSE_OF_ALL -> NODES.forEach(node -> run.cluster.pauseNode(node, OUTAGE));
+      case SHORT_ATTEMPTS -> {
+        for (int index = 0; index < 12; index++) {
+          run.cluster.restartNode(WORKERS.get(index % 2), Duration.ofMillis(100));
+          run.sleepFor(Duration.ofSeconds(3));
+        }
+      }
+      case SOURCE_OUTAGE -> startOutage("source", OUTAGE);
+      case SINK_OUTAGE -> startOutage("sink", OUTAGE);
+      case SNAPSHOT_STORE_OUTAGE -> startOutage("objects", OUTAGE);
+      case METADATA_OUTAGE -> startOutage("metadata", OUTAGE);
+    }
+  }
+
+  private void startOutage(String serviceName, Duration duration) {
+    for (String node : NODES)
+      run.cluster.getService(serviceName).startOutage(node, duration.toNanos());
+  }
+
+  private void runJob(Runnable script) {
+    run.hasEventTime = true;
+    run.runScript(
+        () -> {
+          run.addNumbers(1000, Duration.ofSeconds(1000 / RECORDS_PER_SECOND));
+          run.submitJob(2);
+          run.sleepFor(Duration.ofSeconds(11));
+          script.run();
+        });
+  }
+}
