@@ -89,7 +89,7 @@ final class Database implements AutoCloseable {
   static Database openConnection(
       PostgresLocation location, @Nullable String password, Duration checkInterval)
       throws SQLException {
-    String applicationName = "weir-" + UUID.randomUUID();
+    String applicationName = createApplicationName();
     return openConnection(
         location,
         password,
@@ -129,13 +129,38 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /**
+   * Connects for a reachability check. The server ends the connection after 5 s without a complete
+   * request: the client's close does not arrive behind a packet that is always dropped, so repeated
+   * checks would exhaust {@code max_connections}.
+   */
+  static Database openProbeConnection(PostgresLocation location, @Nullable String password)
+      throws SQLException {
+    Database database =
+        openConnection(location, password, createApplicationName(), createCheckWatchdog());
+    try {
+      database.executeStatement(
+          "SELECT set_config(name, '5s', false) FROM pg_settings WHERE name = 'idle_session_timeout'");
+      return database;
+    } catch (SQLException exception) {
+      database.close();
+      throw exception;
+    }
+  }
+
+  private static String createApplicationName() {
+    return "weir-" + UUID.randomUUID();
+  }
+
+  private static CallWatchdog createCheckWatchdog() {
+    return new CallWatchdog(STALL_QUERY_CHECK_INTERVAL, () -> Optional.of("the server is silent"));
+  }
+
   /** Asks on a second connection why the backend of {@code applicationName} does not work. */
   private static Optional<String> findStall(
       PostgresLocation location, @Nullable String password, String applicationName) {
-    CallWatchdog watchdog =
-        new CallWatchdog(STALL_QUERY_CHECK_INTERVAL, () -> Optional.of("the server is silent"));
     try (Database database =
-        openConnection(location, password, applicationName + "-check", watchdog)) {
+        openConnection(location, password, applicationName + "-check", createCheckWatchdog())) {
       List<String> stalls =
           database.queryValues(
               """

@@ -7,6 +7,7 @@ import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.SessionContext;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
+import dev.weir.connectors.ProbeSize;
 import dev.weir.connectors.chunk.CompressedChunkEncoder;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -87,6 +88,21 @@ final class PostgresSink implements Sink {
   public Optional<CommitRecord> readLastCommit() throws IOException {
     try (Database database = Database.openConnection(location, password)) {
       return new ProgressTable(database, location.schema()).readLastCommit();
+    } catch (SQLException exception) {
+      throw Database.convertFailure(location, exception);
+    }
+  }
+
+  /** The commit record and the columns are the largest responses that a session needs. */
+  @Override
+  public void checkReachable(List<OutputSchema<?>> streams) throws IOException {
+    try (Database database = Database.openProbeConnection(location, password)) {
+      var _ = new ProgressTable(database, location.schema()).readLastCommit();
+      for (StreamTable table : describeTables(streams).values()) {
+        var _ = table.listExistingColumns(database);
+      }
+      // A parameter would be in a second message, for which idle_session_timeout does not run.
+      database.executeStatement("SELECT /*" + " ".repeat(ProbeSize.FULL_PACKET_BYTES) + "*/ 1");
     } catch (SQLException exception) {
       throw Database.convertFailure(location, exception);
     }

@@ -179,15 +179,19 @@ final class StreamTable {
                 quoteName(Objects.requireNonNull(primaryKeyName))));
   }
 
-  /** Binary COPY has no types, so a column of another type of equal size would get wrong values. */
-  private void checkColumns(Database database) throws SQLException {
-    List<String> existingColumns =
-        database.queryValues(
-            """
+  /** Returns the name and the type of each column. */
+  List<String> listExistingColumns(Database database) throws SQLException {
+    return database.queryValues(
+        """
             SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute
             WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped
             """,
-            table);
+        table);
+  }
+
+  /** Binary COPY has no types, so a column of another type of equal size would get wrong values. */
+  private void checkColumns(Database database) throws SQLException {
+    List<String> existingColumns = listExistingColumns(database);
     checkNoTextTimes(existingColumns);
     List<String> missingColumns = new ArrayList<>();
     typesByColumn.forEach(

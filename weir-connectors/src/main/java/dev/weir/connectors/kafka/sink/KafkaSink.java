@@ -10,6 +10,8 @@ import dev.weir.api.sink.SessionContext;
 import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
+import dev.weir.connectors.ProbeSize;
+import dev.weir.connectors.kafka.BrokerLinkProbe;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.NativeCodecs;
@@ -33,15 +35,17 @@ import dev.weir.connectors.kafka.sink.writer.SharedTransactionWriter;
 import dev.weir.connectors.kafka.sink.writer.TransactionHandle;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.requests.MetadataRequest;
-import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
  * Publishes each stream to the topic {@code PREFIX.<stream>} and commit records to {@code
@@ -135,19 +139,34 @@ public final class KafkaSink implements Sink {
       Map<String, OutputTopic> topics =
           new OutputTopics(settings.location(), client)
               .describeTopics(streams, JobHaltedException::new);
-      new CommittedRecordReader(client).readLogEnds(OutputTopic.listPartitions(topics.values()));
-      client.executeWithRetries(
-          "reach the transaction coordinator",
-          () ->
-              client.executeRequest(
-                  client.findCoordinator(settings.getTransactionalId()),
-                  new MetadataRequest.Builder(List.of(), false),
-                  MetadataResponse.class));
+      List<TopicPartition> partitions = OutputTopic.listPartitions(topics.values());
+      new CommittedRecordReader(client).readLogEnds(partitions);
+      checkBrokerLinks(client, partitions);
       NativeCodecs.PROCESS.loadCodec(settings.compression().type().id);
       for (OutputTopic topic : topics.values()) {
         NativeCodecs.PROCESS.loadAwaitedCodecs(topic.name());
       }
     }
+  }
+
+  /** Sends no large request twice, because a broker keeps the connection of each that stalls. */
+  private void checkBrokerLinks(RetryingClient client, List<TopicPartition> partitions)
+      throws IOException {
+    Set<Node> brokers =
+        client.executeWithRetries(
+            "find the leaders and the transaction coordinator",
+            () -> {
+              Set<Node> nodes = new HashSet<>(client.groupByLeader(partitions).keySet());
+              Node coordinator = client.findCoordinator(settings.getTransactionalId());
+              if (nodes.stream().noneMatch(node -> node.id() == coordinator.id()))
+                nodes.add(coordinator);
+              return nodes;
+            });
+    BrokerLinkProbe.checkLinks(
+        client.getBrokerClient(),
+        settings.getCommitsTopicName(),
+        brokers.stream().collect(Collectors.toMap(node -> node, _ -> ProbeSize.FULL_PACKET_BYTES)),
+        RetryingClient.REQUEST_TIMEOUT);
   }
 
   @Override

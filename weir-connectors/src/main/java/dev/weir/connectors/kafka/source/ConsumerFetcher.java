@@ -108,7 +108,7 @@ final class ConsumerFetcher extends Fetcher {
   /** The result of the last {@link #verifyTopic}. */
   private @Nullable TopicMetadata verifiedMetadata;
 
-  /** The queues for whose position the leader has returned no batch, although its log goes on. */
+  /** The queues for whose position no batch has arrived, although the log goes on. */
   private final Set<PartitionQueue> unreadableQueues = new HashSet<>();
 
   /** The addresses of the brokers in the latest metadata, or else the location's servers. */
@@ -416,10 +416,16 @@ final class ConsumerFetcher extends Fetcher {
       KafkaPosition position = queue.getFetchPosition().toPosition();
       if (endOffsets.getOrDefault(position.partition(), 0L) > position.offset()
           && stallDetector.detectStall(position.partition(), nowMillis)) {
-        if (TopicInspector.findFirstBatch(inspector.fetchBatches(metadata, position, 1))
-            .isEmpty()) {
-          unreadableQueues.add(queue);
-          recordFailure(queue, InputFailures.describeMissingBatch(position.offset()));
+        try {
+          inspector.checkLeaderLinks(metadata, partitions);
+          if (TopicInspector.findFirstBatch(inspector.fetchBatches(metadata, position, 1))
+              .isEmpty()) {
+            unreadableQueues.add(queue);
+            recordFailure(queue, InputFailures.describeMissingBatch(position.offset()));
+          }
+        } catch (IOException exception) {
+          unreadableQueues.add(queue); // The next small response must not clear the failure.
+          throw exception;
         }
         LOG.warn(
             "Replacing the consumer of {}, which does not return the available records", location);

@@ -125,10 +125,10 @@ public final class KafkaSource<T> implements Source<T> {
   public void checkReachable(List<PartitionPosition> savedPositions) throws IOException {
     try (BrokerClient client = new BrokerClient(location, config)) {
       TopicInspector inspector = new TopicInspector(client, location);
-      inspector.listOffsets(
-          inspector.describeConfirmedTopic(decodePositions(savedPositions)),
-          savedPositions.stream().map(PartitionPosition::partition).toList(),
-          ListOffsetsRequest.EARLIEST_TIMESTAMP);
+      TopicMetadata metadata = inspector.describeConfirmedTopic(decodePositions(savedPositions));
+      List<Integer> partitions = savedPositions.stream().map(PartitionPosition::partition).toList();
+      inspector.listOffsets(metadata, partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+      inspector.checkLeaderLinks(metadata, partitions);
     }
     decoding.checkRegistryReachable();
     InputMemory.PROCESS.codecs.loadAwaitedCodecs(location.name());

@@ -2,6 +2,7 @@ package dev.weir.connectors.kafka.source;
 
 import dev.weir.api.JobHaltedException;
 import dev.weir.connectors.kafka.BrokerClient;
+import dev.weir.connectors.kafka.BrokerLinkProbe;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.MetadataLookup;
 import dev.weir.connectors.kafka.MonotonicTime;
@@ -61,6 +62,9 @@ final class TopicInspector {
 
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final short LAST_FETCH_VERSION_WITH_NAMES = 12;
+
+  /** The size of one partition's entry in a fetch request. */
+  private static final int FETCH_PARTITION_BYTES = 33;
 
   /** The last leader epoch that is not above a requested one, and the offset after it. */
   record EpochEnd(int epoch, long offset) {}
@@ -219,6 +223,16 @@ final class TopicInspector {
       }
     }
     return offsetsByPartition;
+  }
+
+  /** Checks that the link to each leader carries a fetch of all of its {@code partitions}. */
+  void checkLeaderLinks(TopicMetadata metadata, Collection<Integer> partitions) throws IOException {
+    Map<Node, Integer> paddingBytesByBroker = new HashMap<>();
+    for (int partition : partitions) {
+      paddingBytesByBroker.merge(
+          getLeader(metadata, partition).broker(), FETCH_PARTITION_BYTES, Integer::sum);
+    }
+    BrokerLinkProbe.checkLinks(client, topicName, paddingBytesByBroker, REQUEST_TIMEOUT);
   }
 
   /**

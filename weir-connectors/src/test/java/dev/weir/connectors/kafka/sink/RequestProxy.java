@@ -56,6 +56,8 @@ public final class RequestProxy implements AutoCloseable {
   private final Queue<ApiKeys> requestKeys = new ConcurrentLinkedQueue<>();
   private volatile int brokerPort;
   private volatile Duration largeFrameDuration = Duration.ZERO;
+  private volatile int maxRequestBytes = Integer.MAX_VALUE;
+  private volatile int maxResponseBytes = Integer.MAX_VALUE;
   private volatile boolean isDiscardingRequests;
   private volatile Consumer<AbstractResponse> coordinatorEditor;
 
@@ -128,6 +130,12 @@ public final class RequestProxy implements AutoCloseable {
     largeFrameDuration = duration;
   }
 
+  /** Closes a connection instead of forwarding a larger request or response. */
+  public void setFrameLimits(int maxRequestBytes, int maxResponseBytes) {
+    this.maxRequestBytes = maxRequestBytes;
+    this.maxResponseBytes = maxResponseBytes;
+  }
+
   void setDiscardingRequests(boolean isDiscardingRequests) {
     this.isDiscardingRequests = isDiscardingRequests;
   }
@@ -165,8 +173,11 @@ public final class RequestProxy implements AutoCloseable {
           return;
         }
         if (!isDiscardingRequests) {
+          if (request.length > maxRequestBytes) return;
           writeFrame(broker, request);
-          writeFrame(client, editResponse(request, readFrame(broker)));
+          byte[] response = editResponse(request, readFrame(broker));
+          if (response.length > maxResponseBytes) return;
+          writeFrame(client, response);
         }
       }
     } catch (IOException _) {

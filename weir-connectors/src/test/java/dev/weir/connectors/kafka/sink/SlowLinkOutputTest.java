@@ -25,6 +25,8 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A link on which one large batch takes longer than the timeout of any request. */
 class SlowLinkOutputTest extends TransactionLogFixture {
@@ -87,6 +89,23 @@ class SlowLinkOutputTest extends TransactionLogFixture {
     } finally {
       limitLink();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9000, 16384", "16384, 9000"})
+  void probeRequiresLargeRequestsAndResponses(int maxRequestBytes, int maxResponseBytes)
+      throws Exception {
+    TestOutput output = createProxiedOutput(createOutput("probe" + maxRequestBytes, "direct"));
+    try {
+      proxy.setFrameLimits(16 << 10, 16 << 10);
+      output.createSink().checkReachable(List.of(TestOutput.STREAM));
+      proxy.setFrameLimits(maxRequestBytes, maxResponseBytes);
+      assertThatThrownBy(() -> output.createSink().checkReachable(List.of(TestOutput.STREAM)))
+          .isInstanceOf(IOException.class);
+    } finally {
+      proxy.setFrameLimits(Integer.MAX_VALUE, Integer.MAX_VALUE);
+    }
+    assertThat(listSegments(output)).allSatisfy(segment -> assertThat(segment).isEmptyFile());
   }
 
   @Test

@@ -1,8 +1,10 @@
 package dev.weir.connectors.kafka.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.Source;
 import dev.weir.connectors.kafka.sink.RequestProxy;
 import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +35,11 @@ final class SlowLinkInputTest {
     proxy.setLargeFrameDuration(Duration.ofSeconds(12));
     cluster = proxy.startBroker(directory, Map.of());
     admin = TestTopic.createAdmin(cluster.getBootstrapServers());
+  }
+
+  @AfterEach
+  void removeFrameLimits() {
+    proxy.setFrameLimits(Integer.MAX_VALUE, Integer.MAX_VALUE);
   }
 
   @AfterAll
@@ -65,6 +73,47 @@ final class SlowLinkInputTest {
         new ReaderDriver(TestTopic.createSource(getSlowLocation(), "consumer"))) {
       assertThat(driver.readToOffset(0, 1)).isEqualTo(expectedRecords);
     }
+  }
+
+  @Test
+  void probeOfEmptyTopicRequiresLargeResponsesButNoLargeRequests() throws Exception {
+    assertProbeFailsOnlyWithLimits(1, Integer.MAX_VALUE, 9_000);
+    runProbe(1_400, Integer.MAX_VALUE);
+  }
+
+  @Test
+  void probeOfManyPartitionsRequiresLargeRequests() throws Exception {
+    assertProbeFailsOnlyWithLimits(48, 1_400, Integer.MAX_VALUE);
+  }
+
+  /** The first batch is small, so a fetch of that batch alone succeeds. */
+  @Test
+  void consumerReaderReportsOutageWhileLargeResponsesFail() throws Exception {
+    topic.createTopic(1).appendValues(0, List.of("small"));
+    topic.appendValues(0, List.of("x".repeat(10_000)));
+    proxy.setFrameLimits(Integer.MAX_VALUE, 9_000);
+    try (ReaderDriver driver =
+        new ReaderDriver(TestTopic.createSource(getSlowLocation(), "consumer"))) {
+      ReaderDriver.waitUntil("an outage is reported", () -> driver.reader.findOutage().isPresent());
+      removeFrameLimits();
+      assertThat(driver.readToOffset(0, 2)).hasSize(2);
+      assertThat(driver.reader.findOutage()).isEmpty();
+    }
+  }
+
+  private void assertProbeFailsOnlyWithLimits(
+      int partitionCount, int maxRequestBytes, int maxResponseBytes) throws Exception {
+    topic.createTopic(partitionCount);
+    runProbe(16 << 10, 16 << 10); // Larger frames would delay the probe on a slow link.
+    assertThatThrownBy(() -> runProbe(maxRequestBytes, maxResponseBytes))
+        .isInstanceOf(IOException.class);
+  }
+
+  private void runProbe(int maxRequestBytes, int maxResponseBytes) throws IOException {
+    Source<String> source = TestTopic.createSource(getSlowLocation(), "direct");
+    List<PartitionPosition> positions = source.discoverPartitions(List.of());
+    proxy.setFrameLimits(maxRequestBytes, maxResponseBytes);
+    source.checkReachable(positions);
   }
 
   private String getSlowLocation() {
