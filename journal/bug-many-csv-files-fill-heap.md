@@ -10,6 +10,7 @@ Found by the independent test of the connectors. 6e56040 finishes the same input
 
 **Cost.** The repeated parsing was not measured. An unfinished gzip file keeps its header.
 
-**Open.** The rest of a file's state is still outside the budget: with this fix, 100,000 files did not start within 90 s in 256 MiB. The limit on positions should depend on the heap, which was not tried.
+**Open.** The rest of a file's state is still outside the budget: with this fix, 25,000 files ended `weir run` in 128 MiB, and 100,000 did not start within 90 s in 256 MiB.
+A class histogram shows about 4 KiB for each file, with three copies of its position. The limit on positions should depend on the heap, which was not tried.
 
 **Tests.** `FileMemoryTest.retainsNoHeaderOfEachFile`, and `files/many-files-fill-heap` in `system-tests/known-issues`.
