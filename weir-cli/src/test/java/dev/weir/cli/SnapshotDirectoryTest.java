@@ -118,6 +118,15 @@ class SnapshotDirectoryTest extends ProcessTest {
     }
   }
 
+  @Test
+  void movesStoreOfAnotherNameWithItsDirectory() throws Exception {
+    weir.runCommand("cluster start --directory original --workers 1 --snapshots original/store");
+    weir.runCommand("cluster stop --directory original");
+    Files.move(directory.resolve("original"), directory.resolve("cluster"));
+
+    assertThat(weir.runCommand("cluster start --directory cluster")).contains("ready");
+  }
+
   private void downgradeSettings(String name) throws IOException {
     Path file = directory.resolve(name).resolve("cluster.json");
     ObjectNode settings = (ObjectNode) Weir.JSON.readTree(file.toFile());

@@ -22,26 +22,24 @@ final class ClusterRelocation {
   /** Returns whether the metadata and the snapshots are both in {@code directory}. */
   static boolean isSelfContained(ClusterDirectory directory, ClusterSettings settings) {
     return settings.isZookeeperEmbedded()
-        && settings.snapshots().equals(directory.getSnapshotDirectory().toString());
+        && Path.of(settings.snapshots()).startsWith(directory.root());
   }
 
   /** Returns the location of the store, given the {@code saved} settings of the previous start. */
   static String resolveSnapshots(ClusterDirectory directory, ClusterSettings saved)
       throws IOException {
-    if (!saved.isZookeeperEmbedded()) {
-      Path savedStore = Path.of(saved.snapshots());
-      boolean isMoved =
-          savedStore.isAbsolute()
-              && findMarker(savedStore).isEmpty()
-              && findMarker(directory.getSnapshotDirectory()).isPresent();
-      return isMoved ? directory.getSnapshotDirectory().toString() : saved.snapshots();
-    }
     ClusterDirectory former = findFormerDirectory(directory, saved).orElse(directory);
     if (former.equals(directory)) return saved.snapshots();
+    Path savedStore = Path.of(saved.snapshots());
     String location =
-        isSelfContained(former, saved)
-            ? directory.getSnapshotDirectory().toString()
+        savedStore.startsWith(former.root())
+            ? directory.root().resolve(former.root().relativize(savedStore)).toString()
             : saved.snapshots();
+    if (!saved.isZookeeperEmbedded()) {
+      boolean isMoved =
+          findMarker(savedStore).isEmpty() && findMarker(Path.of(location)).isPresent();
+      return isMoved ? location : saved.snapshots();
+    }
     if (usesStore(former, location) && !Files.isSameFile(former.root(), directory.root())) {
       throw new CommandException(
           ExitCode.REFUSED,
@@ -78,7 +76,7 @@ final class ClusterRelocation {
     Optional<Path> marker = findMarker(directory.getSnapshotDirectory());
     return Optional.ofNullable(Path.of(saved.snapshots()).getParent())
         .map(ClusterDirectory::new)
-        .filter(former -> isSelfContained(former, saved))
+        .filter(former -> former.getSnapshotDirectory().toString().equals(saved.snapshots()))
         .filter(_ -> marker.isPresent())
         .filter(
             former ->

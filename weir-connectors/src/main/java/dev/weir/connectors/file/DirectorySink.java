@@ -13,6 +13,8 @@ import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.chunk.CompressedChunkEncoder;
 import dev.weir.connectors.json.JsonRowEncoder;
 import java.io.IOException;
+import java.nio.file.AccessMode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -58,6 +60,15 @@ public final class DirectorySink implements Sink {
   @Override
   public Optional<CommitRecord> readLastCommit() throws IOException {
     return output.readLastCommit();
+  }
+
+  /** A volume may be mounted read-only on one machine. */
+  @Override
+  public void checkReachable(List<OutputSchema<?>> streams) throws IOException {
+    var _ = readLastCommit();
+    Path staging = output.getStagingRoot();
+    Path directory = Files.exists(staging) ? staging : output.path();
+    directory.getFileSystem().provider().checkAccess(directory, AccessMode.WRITE);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.weir.connectors.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.internal.PostgresPasswords;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.HashMap;
@@ -29,15 +30,13 @@ record PostgresLocation(
   private static final List<String> OPTION_NAMES =
       List.of("schema", "sslmode", "sslrootcert", "sslcert", "sslkey");
   private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.\\d+){3}|\\[::1]");
-  private static final Pattern PASSWORD =
-      Pattern.compile("(?is)postgresql://[^/@]*(:|%3A).*@.*|.*(password|pwd)(=|%3D).*");
   private static final Pattern URI =
       Pattern.compile(
           "postgresql://(?<user>[^:@/?]+)@(?<host>[\\w.-]+|\\[[\\p{XDigit}:.]+])(?::(?<port>\\d{1,5}))?"
               + "/(?<database>[^/?@]+)(?:\\?(?<query>.+))?");
 
   static PostgresLocation parseLocation(String location) {
-    if (PASSWORD.matcher(location).matches()) {
+    if (PostgresPasswords.containsPassword(location)) {
       throw new ConfigurationException(
           "A postgresql:// output must not contain a password, because it is saved with the job. Set PGPASSWORD or use ~/.pgpass on every coordinator and worker.");
     }

@@ -60,6 +60,16 @@ class DirectorySinkTest extends FencingContract {
     }
   }
 
+  /** Like a read-only mount, {@code /proc/sys} is not writable even for root. */
+  @Test
+  void isUnreachableWithoutWriteAccess() throws IOException {
+    sink.checkReachable(List.of());
+    Files.delete(output.resolve("_staging"));
+    Files.createSymbolicLink(output.resolve("_staging"), Path.of("/proc/sys"));
+
+    assertThatThrownBy(() -> sink.checkReachable(List.of())).hasMessageContaining("_staging");
+  }
+
   @Test
   void writesShardsConcurrentlyInChunkOrder() throws Exception {
     List<Shard> shards =

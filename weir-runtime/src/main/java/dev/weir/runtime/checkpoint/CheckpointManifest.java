@@ -50,12 +50,16 @@ public record CheckpointManifest(
     return sources.stream().mapToLong(SourceSnapshot::computeWatermark).min().orElseThrow();
   }
 
-  /** Returns whether all streams have ended. A table does not keep a job running. */
+  /**
+   * Returns whether all streams have ended, and all timers have fired, which none does while tables
+   * are loaded. A table does not keep a job running.
+   */
   public boolean isInputFinished() {
     return sources.stream()
-        .filter(source -> !source.isTable())
-        .flatMap(source -> source.listPositions().stream())
-        .allMatch(PartitionPosition::isFinished);
+            .filter(source -> !source.isTable())
+            .flatMap(source -> source.listPositions().stream())
+            .allMatch(PartitionPosition::isFinished)
+        && operators.stream().allMatch(operator -> operator.watermark() == Long.MAX_VALUE);
   }
 
   public Stream<PartitionPosition> streamPositions() {

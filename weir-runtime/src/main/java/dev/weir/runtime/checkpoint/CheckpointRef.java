@@ -12,4 +12,9 @@ public record CheckpointRef(
     long checkpoint,
     @Nullable String checkpointId,
     String manifestObject,
-    long triggerEpochMillis) {}
+    long triggerEpochMillis) {
+
+  public CheckpointRef withTriggerTime(long epochMillis) {
+    return new CheckpointRef(checkpoint, checkpointId, manifestObject, epochMillis);
+  }
+}

@@ -1,5 +1,7 @@
 package dev.weir.runtime.task;
 
+import dev.weir.api.graph.SourceNode;
+import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.concurrent.SerialRunner;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.RecordPosition;
@@ -8,8 +10,10 @@ import dev.weir.runtime.protocol.CheckpointTimings;
 import dev.weir.runtime.protocol.Failure;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -188,7 +192,8 @@ public abstract class Task {
       String location =
           first.partition() == RecordPosition.NONE
               ? "outside any input record, in task " + task
-              : "at partition=%d offset=%d".formatted(first.partition(), first.offset());
+              : "at partition=%s offset=%d"
+                  .formatted(describePartition(stageName, first.partition()), first.offset());
       Throwable cause =
           thrown instanceof OperatorException ? Objects.requireNonNull(thrown.getCause()) : thrown;
       failure =
@@ -199,6 +204,20 @@ public abstract class Task {
       if (!failure.isFatal()) LOG.warn("{}", failure.message(), Failure.ensurePrintable(cause));
     }
     environment.listener().handleFailure(failure);
+  }
+
+  /** A shuffle does not transfer a record's source, so each one that feeds the stage is named. */
+  private String describePartition(String stageName, int partition) {
+    List<SourceNode<?>> sources = environment.plan().listSources();
+    List<SourceNode<?>> candidates =
+        sources.stream().filter(source -> source.name().equals(stageName)).toList();
+    if (candidates.isEmpty()) candidates = environment.plan().listUpstreamSources(stageName);
+    StringJoiner names = new StringJoiner(" or ").setEmptyValue(Integer.toString(partition));
+    for (int index = 0; index < sources.size(); index++) {
+      if (candidates.contains(sources.get(index)))
+        names.add(PartitionState.formatName(index, sources.get(index).name(), partition));
+    }
+    return names.toString();
   }
 
   private void stopTask() {

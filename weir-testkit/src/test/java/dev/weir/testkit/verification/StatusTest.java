@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The lag, rate, history and counters of the status agree with what happened. */
 final class StatusTest {
@@ -161,14 +163,16 @@ final class StatusTest {
   }
 
   /** Each simulated node has its own clock skew. */
-  @Test
-  void continuesLagOfWaitingJobUnderANewLeader() {
+  @ParameterizedTest
+  @CsvSource({"0, 30000", "1, 60000"})
+  void continuesLagOfWaitingJobUnderANewLeader(int missingWorkerCount, long expectedMillis) {
     run.runScript(
         () -> {
           run.addNumbers(10, Duration.ofMillis(1));
           JobSubmission submission = CopyingCluster.createSubmission(2, Map.of());
           JobSettings settings =
-              new JobSettings(2, 1000, getClusterStatus().workers().size(), Map.of());
+              new JobSettings(
+                  2, 1000, getClusterStatus().workers().size() + missingWorkerCount, Map.of());
           run.sendRequest(
               control ->
                   control.submitJob(
@@ -183,7 +187,8 @@ final class StatusTest {
           run.cluster.restartNode(run.getLeaderName(), Duration.ofHours(1));
           run.sleepFor(Duration.ofSeconds(30));
 
-          assertThat(run.getStatus().lagMillis()).isBetween(29_000L, 33_000L);
+          assertThat(run.getStatus().lagMillis())
+              .isBetween(expectedMillis - 1000, expectedMillis + 3000);
         });
   }
 

@@ -1,6 +1,7 @@
 package dev.weir.tools.io;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.internal.PostgresPasswords;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -30,6 +31,7 @@ final class PostgresOutput implements OutputReader {
 
   /** Parses {@code postgresql://USER@HOST[:PORT]/DATABASE[?OPTION=VALUE&...]}. */
   PostgresOutput(String location) {
+    if (PostgresPasswords.containsPassword(location)) throw createSyntaxException();
     URI uri;
     try {
       uri = new URI(location);

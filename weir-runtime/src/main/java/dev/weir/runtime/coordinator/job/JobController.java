@@ -375,7 +375,14 @@ public final class JobController implements AttemptListener {
         .updateRecord(
             record -> {
               definitions.recordReplacement(record);
-              return accepted.applyTo(record, report.restorePoint());
+              // A new job's lag counts from this time, so it must be from the leader's clock.
+              return accepted.applyTo(
+                  record,
+                  record.checkpoints().saved() == null
+                      ? report
+                          .restorePoint()
+                          .withTriggerTime(job.leader().platform().scheduler().getEpochMillis())
+                      : report.restorePoint());
             },
             () -> {
               isAcceptancePending = false;

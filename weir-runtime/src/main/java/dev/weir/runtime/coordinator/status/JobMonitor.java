@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,7 @@ public final class JobMonitor {
 
   public void handleTick(@Nullable AttemptController attempt) {
     tickCount++;
+    checkClock();
     CheckpointLog log = job.getRecord().checkpoints();
     pendingWriteTickCount =
         job.store().hasPendingChanges() && log.equals(previousLog) ? pendingWriteTickCount + 1 : 0;
@@ -99,6 +101,7 @@ public final class JobMonitor {
   }
 
   public long computeLagMillis() {
+    checkClock();
     if (store.isLoaded()) trackPublication();
     return findLagOrigin().map(lag::computeLagMillis).orElse(0L);
   }
@@ -128,24 +131,12 @@ public final class JobMonitor {
     return Timeouts.TICK.multipliedBy(pendingWriteTickCount);
   }
 
-  /**
-   * Until the first publication, the lag counts from the oldest saved checkpoint. The time of a
-   * submission's restore point is from a worker's clock, so the present replaces it.
-   */
+  /** Until the first publication, the lag counts from the oldest saved checkpoint. */
   private Optional<CheckpointRef> findLagOrigin() {
     CheckpointLog log = job.getRecord().checkpoints();
     if (log.published() != null) return Optional.of(log.published());
-    if (initialRef == null && log.saved() != null) {
-      CheckpointRef saved = log.saved();
-      initialRef =
-          log.unpublished().isEmpty()
-              ? new CheckpointRef(
-                  saved.checkpoint(),
-                  saved.checkpointId(),
-                  saved.manifestObject(),
-                  job.leader().platform().scheduler().getEpochMillis())
-              : log.unpublished().getFirst();
-    }
+    if (initialRef == null)
+      initialRef = log.unpublished().isEmpty() ? log.saved() : log.unpublished().getFirst();
     return Optional.ofNullable(initialRef);
   }
 
@@ -165,6 +156,12 @@ public final class JobMonitor {
     return true;
   }
 
+  private void checkClock() {
+    lag.checkClock(
+        TimeUnit.NANOSECONDS.toMillis(job.leader().platform().scheduler().getNanos()),
+        job.getRecord().checkpoints().nextCheckpoint());
+  }
+
   /** Without a running attempt, only the heartbeats have the workers' clocks. */
   private void alignClock() {
     List<InputSample> samples = new ArrayList<>();
@@ -174,6 +171,9 @@ public final class JobMonitor {
         samples.add(new InputSample(worker.getAddress().instanceId(), clockMillis, Map.of()));
     }
     lag.alignClock(samples);
+    if (tickCount % SHORT_PERIOD_TICKS == 0
+        && findLagOrigin().isPresent()
+        && lag.recordFirstClocks(samples)) store.markChanged();
   }
 
   private void recordSamples() {

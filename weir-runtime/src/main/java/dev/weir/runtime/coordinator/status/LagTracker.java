@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the age of a job's oldest unpublished input, from the end offsets that readers learn in
@@ -27,6 +28,7 @@ import java.util.function.LongSupplier;
 final class LagTracker {
   private static final int MAX_STORED_POINT_COUNT = 4096;
   private static final int MAX_STORED_CLOCK_COUNT = 16;
+  private static final long MIN_CLOCK_STEP_MILLIS = 500;
 
   /**
    * What the next leader needs.
@@ -56,6 +58,7 @@ final class LagTracker {
   private Map<String, Long> earlierClockOffsets = Map.of();
   private Map<String, WorkerClock> workerClocks = Map.of();
   private boolean hasSamples;
+  private @Nullable Long leaderOffsetMillis;
   private long maxSkewMillis = Long.MIN_VALUE;
 
   /** {@code firstCheckpoint} is the first one that this leader may trigger. */
@@ -70,6 +73,19 @@ final class LagTracker {
     earlierClockOffsets = state.clockOffsets();
     state.timelines().forEach((name, points) -> timelines.put(name, new OffsetTimeline(points)));
     unobservedNames.addAll(timelines.keySet());
+  }
+
+  /**
+   * Adds a backward step of the leader's clock to the skew. A forward step counts as lag, because a
+   * suspended machine has the same effect.
+   */
+  void checkClock(long monotonicMillis, long nextCheckpoint) {
+    long offsetMillis = leaderClock.getAsLong() - monotonicMillis;
+    if (leaderOffsetMillis != null && leaderOffsetMillis - offsetMillis >= MIN_CLOCK_STEP_MILLIS)
+      skewsByFirstCheckpoint.put(
+          Math.max(nextCheckpoint, skewsByFirstCheckpoint.lastKey()),
+          findSkew(Long.MAX_VALUE).getValue() + leaderOffsetMillis - offsetMillis);
+    leaderOffsetMillis = offsetMillis;
   }
 
   /** Takes the latest sample of each worker. One that was passed before is ignored. */
@@ -114,6 +130,19 @@ final class LagTracker {
               maxSkewMillis = Math.max(maxSkewMillis, skewMillis);
               skewsByFirstCheckpoint.put(firstCheckpoint, maxSkewMillis);
             });
+  }
+
+  /**
+   * Returns whether no worker's clock was known, in which case those of {@code samples} are kept.
+   */
+  boolean recordFirstClocks(List<InputSample> samples) {
+    if (!workerClocks.isEmpty() || !earlierClockOffsets.isEmpty()) return false;
+    workerClocks = new TreeMap<>();
+    for (InputSample sample : samples)
+      workerClocks.put(
+          sample.instanceId(),
+          new WorkerClock(sample.clockMillis(), getJobMillis() - sample.clockMillis()));
+    return !samples.isEmpty();
   }
 
   private void recordEnd(String source, EndOffset end, long nowMillis) {

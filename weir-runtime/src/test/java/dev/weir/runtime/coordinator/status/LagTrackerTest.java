@@ -98,6 +98,20 @@ class LagTrackerTest {
   }
 
   @Example
+  void countsBacklogAfterTheLeadersClockIsSetBack() {
+    LagTracker tracker = new LagTracker(() -> nowMillis, 1);
+    publishOffset(tracker, 3_600_000, 0);
+    reportEnd(tracker, 3_601_000, 10);
+    tracker.checkClock(0, 1);
+    nowMillis = 1000;
+    tracker.checkClock(0, 1);
+    reportEnd(tracker, 2000, 20);
+    reportEnd(tracker, 22_000, 1000);
+
+    assertThat(publishOffset(tracker, 22_000, 20)).isCloseTo(20_000, within(100L));
+  }
+
+  @Example
   void keepsTheAgeOfRecordsBelowALowerEnd() {
     LagTracker tracker = new LagTracker(() -> nowMillis, 1);
     publishOffset(tracker, 0, 0);
