@@ -6,7 +6,7 @@
 
 **Cause.** JSON selects the smallest record with all present fields, and the added components change the sizes.
 
-**Fix.** The halt names the record's topic, partition and offset, and advises the option `avro-selection` or `key-avro-selection`. They apply to one input, and change no class.
+**Fix.** The halt names the record's topic, partition and offset, and advises the option `record-selection` or `key-record-selection`. They apply to one input, and change no class.
 
 **Cost.** See [the new rule](bug-unread-avro-field-rejects-record.md).
 

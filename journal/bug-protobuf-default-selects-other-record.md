@@ -6,7 +6,7 @@ Found by a developer who read the decoders, and shown on real processes.
 
 **Cause.** Only the present fields selected the record, and a Protobuf field with its default value is absent. `confluent-json` did the same if a field was omitted.
 
-**Fix.** `schema-ids=1:Charge,2:Refund` gives each id its record, and the job halts at an id without one. `avro-selection=fields`, which the meter job sets, keeps the old rule for such ids.
+**Fix.** `schema-ids=1:Charge,2:Refund` gives each id its record, and the job halts at an id without one. `record-selection=fields`, which the meter job sets, keeps the old rule for such ids.
 A message with another index than `message-index` was already invalid.
 
 **Rejected.** Halting only if several ids are listed: a topic of refunds alone has one. Halting only at a value that is valid as two records: an invalid refund would still be billed as a charge.

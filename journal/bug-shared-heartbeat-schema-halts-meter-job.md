@@ -6,7 +6,7 @@
 
 **Cause.** Both steps of the halt change a class, and this job is built in.
 
-**Fix.** The meter job defines a heartbeat by its fields, so its default is [`avro-selection=fields`](bug-unread-avro-field-rejects-record.md), which is the rule of 6e56040.
+**Fix.** The meter job defines a heartbeat by its fields, so its default is [`record-selection=fields`](bug-unread-avro-field-rejects-record.md), which is the rule of 6e56040.
 
 **Cost.** None was measured.
 

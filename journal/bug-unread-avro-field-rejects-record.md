@@ -7,7 +7,7 @@
 **Cause.** Its present fields selected `Refund`, which lacked a required one. Three earlier fixes had each let the fields or the union overrule the name in one more case.
 Two further results were wrong: a `Refund` with a null required field became a `Charge`, and a heartbeat that was written as a `Reading` of a union was invalid.
 
-**Fix.** [One rule](../docs/kafka-input.md#sealed-interfaces), also in a union: the name selects the record, and the job halts if the fields suggest another. The option `avro-selection` then says which decides.
+**Fix.** [One rule](../docs/kafka-input.md#sealed-interfaces), also in a union: the name selects the record, and the job halts if the fields suggest another. The option `record-selection` then says which decides.
 This charge causes no halt, because its schema cannot hold a `Refund`. Falling back to the named record whenever the other is invalid was rejected, since it would bill an invalid refund of a shared schema.
 
 Protobuf and JSON values have no name, and their schemas are not read. For them, [the location names each id's record](bug-protobuf-default-selects-other-record.md).

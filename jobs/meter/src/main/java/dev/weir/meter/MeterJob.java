@@ -35,7 +35,7 @@ public final class MeterJob implements Job {
     Pipeline pipeline = new Pipeline(Connectors.createSink(arguments, "output"));
 
     // A heartbeat is defined by its fields, whatever the name of its Avro record.
-    KafkaOptions kafkaOptions = new KafkaOptions().withAvroSelection("fields");
+    KafkaOptions kafkaOptions = new KafkaOptions().withRecordSelection("fields");
     SourceStream<InputRecord> readings =
         pipeline.readSource(
             "readings",

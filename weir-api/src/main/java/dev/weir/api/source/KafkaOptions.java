@@ -69,8 +69,8 @@ public final class KafkaOptions {
    * Sets whether the {@code name} or the {@code fields} of an Avro value select its record in
    * {@link InputFormat#forSealedInterface}. By default, the job halts if they conflict.
    */
-  public KafkaOptions withAvroSelection(String rule) {
-    return withOption("avro-selection", rule);
+  public KafkaOptions withRecordSelection(String rule) {
+    return withOption("record-selection", rule);
   }
 
   /** Sets the URL of the Schema Registry, without credentials. */

@@ -7,7 +7,7 @@ package dev.weir.connectors.avro;
  */
 public record AvroSelection(Rule rule, String optionName) {
   public static final AvroSelection DEFAULT =
-      new AvroSelection(Rule.UNAMBIGUOUS_NAME, "avro-selection");
+      new AvroSelection(Rule.UNAMBIGUOUS_NAME, "record-selection");
 
   /** With each rule, the fields decide for a value that has the name of no permitted record. */
   public enum Rule {

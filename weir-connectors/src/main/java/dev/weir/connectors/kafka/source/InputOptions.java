@@ -34,8 +34,8 @@ public final class InputOptions {
           "schema-ids",
           "key-schema-ids",
           "invalid-schema-ids",
-          "avro-selection",
-          "key-avro-selection");
+          "record-selection",
+          "key-record-selection");
 
   private final KafkaLocation location;
   private final Map<String, String> valuesByName = new HashMap<>();

@@ -81,10 +81,15 @@ final class RecordDecoding<T> {
                 arguments)
             .orElse(valueFormatName);
     valueType =
-        getMessageType(valueFormatName, "message-index", "schema-ids", "avro-selection", arguments);
+        getMessageType(
+            valueFormatName, "message-index", "schema-ids", "record-selection", arguments);
     keyType =
         getMessageType(
-            keyFormatName, "key-message-index", "key-schema-ids", "key-avro-selection", arguments);
+            keyFormatName,
+            "key-message-index",
+            "key-schema-ids",
+            "key-record-selection",
+            arguments);
     invalidIds = getSchemaIds("invalid-schema-ids");
     registry =
         options

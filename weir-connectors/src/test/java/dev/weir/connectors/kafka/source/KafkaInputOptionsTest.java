@@ -649,10 +649,10 @@ final class KafkaInputOptionsTest {
     String query = "?format=" + formatName + "&schema-ids=";
     assertHaltsAt(
         query + "1,2", format, 0, "2:Charge or 2:Refund in the location's option schema-ids");
-    assertHaltsAt(query + "2:Refnud&avro-selection=fields", format, 0, "has no record Refnud");
+    assertHaltsAt(query + "2:Refnud&record-selection=fields", format, 0, "has no record Refnud");
     query += "1:Charge,2:Refund,3";
-    assertHaltsAt(query, format, 2, "avro-selection=fields");
-    query += "&avro-selection=fields&key-schema-ids=2";
+    assertHaltsAt(query, format, 2, "record-selection=fields");
+    query += "&record-selection=fields&key-schema-ids=2";
     assertHaltsAt(query, keyedFormat, 0, "2:Refund in the location's option key-schema-ids");
     try (ReaderDriver driver =
         new ReaderDriver(createStream(query + ":Refund", keyedFormat, "direct"))) {
@@ -684,12 +684,12 @@ final class KafkaInputOptionsTest {
           createAvroStream(registry, "a:b", "", format, directory),
           1,
           topic.name
-              + " partition=0 offset=1: the Avro record has the name Charge, but its non-null fields suggest Refund; resume the job with the location's option avro-selection=name");
+              + " partition=0 offset=1: the Avro record has the name Charge, but its non-null fields suggest Refund; resume the job with the location's option record-selection=name");
       assertHaltsAt(
-          createAvroStream(registry, "a:b", "&avro-selection=name", format, directory),
+          createAvroStream(registry, "a:b", "&record-selection=name", format, directory),
           1,
-          "option key-avro-selection=name");
-      String options = "&avro-selection=name&key-avro-selection=fields";
+          "option key-record-selection=name");
+      String options = "&record-selection=name&key-record-selection=fields";
       try (ReaderDriver driver =
           new ReaderDriver(createAvroStream(registry, "a:b", options, format, directory))) {
         assertThat(driver.readToOffset(0, 2))
