@@ -58,7 +58,9 @@ final class SavepointShares {
         .thenCompose(
             _ -> {
               if (getRecord(parent).shares().contains(share))
-                return operations.submitJob(submission, origin);
+                return new JobOperations(parent)
+                    .storeShareMarker(getRecord(fork), share.savepoint())
+                    .thenCompose(_ -> operations.submitJob(submission, origin));
               throw new RequestException(
                   RequestException.Reason.NOT_FOUND,
                   "The job %s has no savepoint %d any more"

@@ -45,6 +45,10 @@ public final class SimulatedMetadataStore implements MetadataStore {
     entries.putAll(backup);
   }
 
+  public void removeWriteObservers() {
+    writeObservers.clear();
+  }
+
   @Override
   public Optional<Entry> readEntry(String key) throws IOException {
     return service.callServer("read", key, () -> Optional.ofNullable(entries.get(key)));

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.EventLoop;
@@ -16,11 +18,16 @@ import dev.weir.testkit.simulation.SimulatedCluster;
 import dev.weir.testkit.simulation.SimulatedSink;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job that starts from another's savepoint. {@link StorageChecker} checks each deletion. */
 final class SavepointShareTest {
@@ -77,11 +84,7 @@ final class SavepointShareTest {
                       control -> control.deleteSavepoint("parent", savepoint).thenApply(_ -> true),
                       TIMEOUT)
                   .orElseThrow();
-          List<String> sharedNames =
-              fork.getStorageChecker().getNeededNames().stream()
-                  .filter(name -> name.startsWith(parent.getStorageChecker().getJobPrefix()))
-                  .toList();
-          assertThat(sharedNames).isNotEmpty();
+          List<String> sharedNames = listSharedNames();
 
           cluster.crashNode("coordinator0", Duration.ofSeconds(1).toNanos());
           loop.sleepFor(Duration.ofSeconds(60).toNanos());
@@ -100,6 +103,61 @@ final class SavepointShareTest {
         });
   }
 
+  /** With {@code hasShare}, the backup has the share, but not the acceptance of the fork. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsSavepointOfForkThatRestoredMetadataLacks(boolean hasShare) {
+    loop.runScenario(
+        () -> {
+          long savepoint = startParent();
+          loop.sleepFor(Duration.ofSeconds(60).toNanos());
+          sendRequest(control -> control.cancelJob("parent"));
+          Map<String, MetadataStore.Entry> backup =
+              new HashMap<>(cluster.getMetadata().createBackup());
+          cluster
+              .getMetadata()
+              .addWriteObserver(
+                  (_, key, _) -> {
+                    String forkKey = JobRecord.getKey("fork");
+                    if (hasShare
+                        && hasHadShare
+                        && key.equals(forkKey)
+                        && !backup.containsKey(forkKey))
+                      backup.putAll(cluster.getMetadata().createBackup());
+                  });
+          assertThat(submitFork(savepoint, "fork")).isPresent();
+          assertThat(loop.waitUntil(() -> fork.findLastCommit().isPresent(), TIMEOUT)).isTrue();
+          sendRequest(control -> control.cancelJob("fork"));
+          List<String> sharedNames = listSharedNames();
+
+          cluster.crashNode("coordinator0", Duration.ofSeconds(1).toNanos());
+          cluster.getMetadata().restoreBackup(backup);
+          // The checkers would report the restored records as a violation of fencing.
+          cluster.getMetadata().removeWriteObservers();
+          observeShares();
+          assertThat(loop.waitUntil(() -> client.findJobStatus("parent").isPresent(), TIMEOUT))
+              .isTrue();
+          sendRequest(control -> control.deleteSavepoint("parent", savepoint));
+          loop.sleepFor(Duration.ofSeconds(30).toNanos());
+          assertThat(shares).isEmpty();
+          assertThat(sharedNames).allMatch(cluster.getStoredObjects()::containsObject);
+        });
+  }
+
+  private void sendRequest(Function<ClusterControl, CompletableFuture<Void>> request) {
+    assertThat(client.sendRequest(control -> request.apply(control).thenApply(_ -> true), TIMEOUT))
+        .isPresent();
+  }
+
+  private List<String> listSharedNames() {
+    List<String> sharedNames =
+        fork.getStorageChecker().getNeededNames().stream()
+            .filter(name -> name.startsWith(parent.getStorageChecker().getJobPrefix()))
+            .toList();
+    assertThat(sharedNames).isNotEmpty();
+    return sharedNames;
+  }
+
   @Test
   void releasesTheShareOfRefusedSubmission() {
     loop.runScenario(
@@ -112,8 +170,7 @@ final class SavepointShareTest {
         });
   }
 
-  /** Returns a savepoint of the running parent. */
-  private long startParent() {
+  private void observeShares() {
     cluster
         .getMetadata()
         .addWriteObserver(
@@ -121,6 +178,11 @@ final class SavepointShareTest {
               if (key.equals(JobRecord.getKey("parent"))) shares = decodeShares(key, value);
               hasHadShare |= !shares.isEmpty();
             });
+  }
+
+  /** Returns a savepoint of the running parent. */
+  private long startParent() {
+    observeShares();
     cluster.startNodes(
         (_, arguments) ->
             switch (arguments.getRequiredSetting(Scenario.JOB_FLAG)) {

@@ -6,6 +6,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.collection.GarbageFinder;
 import dev.weir.runtime.collection.ObjectAudit;
 import dev.weir.runtime.collection.SavedChanges;
+import dev.weir.runtime.collection.ShareMarkers;
 import dev.weir.runtime.collection.SweepSchedule;
 import dev.weir.runtime.concurrent.Backoff;
 import dev.weir.runtime.coordinator.context.JobContext;
@@ -34,6 +35,7 @@ public final class GarbageCollector {
 
   private final JobContext job;
   private final GarbageFinder finder;
+  private final ShareMarkers markers;
   private final SweepSchedule sweeps = new SweepSchedule();
   private final List<SavedChanges> unappliedChanges = new ArrayList<>();
   private final List<CheckpointRef> retainedCheckpoints = new ArrayList<>();
@@ -46,9 +48,13 @@ public final class GarbageCollector {
   private int savepointCheckCount;
   private @Nullable String failureMessage;
 
+  /** Only the running collection uses it. */
+  private List<CheckpointRef> unrecordedShares = List.of();
+
   public GarbageCollector(JobContext job) {
     this.job = job;
     finder = new GarbageFinder(job.objects());
+    markers = new ShareMarkers(job.leader().platform(), job.getRecord().id());
   }
 
   public void recordSave(SavedChanges saved) {
@@ -96,12 +102,13 @@ public final class GarbageCollector {
             .toList();
     unappliedChanges.subList(0, publishedChanges.size()).clear();
     boolean isSweep = needsSweep;
+    boolean readsMarkers = isSweep || !log.savepoints().containsAll(collectedLog.savepoints());
     needsSweep = false;
     isRunning = true;
     job.leader()
         .loop()
         .runBlocking(
-            () -> deleteGarbage(record, publishedChanges, isSweep),
+            () -> deleteGarbage(record, publishedChanges, isSweep, readsMarkers),
             unlistedNames -> {
               job.reportSuspects(unlistedNames);
               scheduleSavepointCheck();
@@ -162,7 +169,8 @@ public final class GarbageCollector {
 
   /** Returns the referenced names that a sweep has not found. */
   private List<String> deleteGarbage(
-      JobRecord record, List<SavedChanges> publishedChanges, boolean isSweep) throws IOException {
+      JobRecord record, List<SavedChanges> publishedChanges, boolean isSweep, boolean readsMarkers)
+      throws IOException {
     CheckpointLog log = record.getRetainedCheckpoints();
     publishedChanges.forEach(finder::applyChanges);
     ObjectAudit audit = isSweep ? new ObjectAudit(job.objects()) : null;
@@ -171,7 +179,8 @@ public final class GarbageCollector {
       Optional<String> laterManifest = ObjectAudit.findLaterManifest(audit.listNames(), record);
       if (laterManifest.isPresent()) throw new IOException(laterManifest.get());
     }
-    List<String> garbage = finder.takeGarbage(log, audit);
+    if (readsMarkers) unrecordedShares = markers.listUnrecordedShares(log, audit);
+    List<String> garbage = finder.takeGarbage(log.withRetained(unrecordedShares), audit);
     job.leader().observeStep(ProtocolStep.GARBAGE_LISTED);
     if (!garbage.isEmpty()) job.objects().deleteObjects(garbage);
     return unlistedNames;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.collection.ObjectAudit;
+import dev.weir.runtime.collection.ShareMarkers;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.JobSettings;
@@ -404,6 +405,11 @@ public record JobOperations(JobController controller) {
         .filter(savepoint -> savepoint.checkpoint() == checkpoint)
         .findFirst()
         .orElseGet(() -> findSavepoint(checkpoint));
+  }
+
+  public CompletableFuture<String> storeShareMarker(JobRecord fork, CheckpointRef savepoint) {
+    ShareMarkers markers = new ShareMarkers(getJob().leader().platform(), getRecord().id());
+    return runBlocking(() -> markers.storeMarker(fork, savepoint));
   }
 
   private CheckpointRef findSavepoint(long checkpoint) {

@@ -1,0 +1,109 @@
+package dev.weir.runtime.collection;
+
+import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.concurrent.RetryingObjectStore;
+import dev.weir.runtime.platform.MetadataStore;
+import dev.weir.runtime.platform.Platform;
+import dev.weir.state.storage.CorruptObjectException;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNames;
+import dev.weir.state.storage.ObjectNotFoundException;
+import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.storage.UploadNames;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records in the snapshot store which <em>forks</em> have started from one job's savepoints,
+ * because a backup of the metadata may lack their {@link JobRecord.Share}. Its methods block.
+ *
+ * <p>Invariant: a marker is durable before its fork's preparation begins. It is never deleted, and
+ * has no effect in a cluster whose metadata knows the fork.
+ */
+public final class ShareMarkers {
+  private static final String PREFIX = ObjectNames.DATA_PREFIX + "shares-v1/";
+  private static final Pattern NAME_PATTERN =
+      Pattern.compile(PREFIX + "(?<name>[^/]+)\\.(?<id>[^/.]+)/(?<manifest>[^/.]+)\\.[^/]+");
+
+  private final Platform platform;
+  private final ObjectStore objects;
+
+  public ShareMarkers(Platform platform, String parentId) {
+    this.platform = platform;
+    objects = platform.objects().withPrefix(JobRecord.getPrefix(parentId));
+  }
+
+  /** Returns the marker's name, which holds all of its information. */
+  public String storeMarker(JobRecord fork, CheckpointRef savepoint) throws IOException {
+    String name =
+        "%s%s.%s/%s.%s"
+            .formatted(
+                PREFIX,
+                fork.name(),
+                fork.id(),
+                savepoint.manifestObject().substring(ObjectNames.DATA_PREFIX.length()),
+                platform.scheduler().createUniqueId());
+    return new RetryingObjectStore(objects, platform.scheduler())
+        .uploadObject(new UploadNames(name), new byte[1]);
+  }
+
+  /**
+   * Returns the stored savepoints that {@code log} lacks, and from which an unknown fork started.
+   * It reuses the listing of {@code audit}, if any.
+   */
+  public List<CheckpointRef> listUnrecordedShares(CheckpointLog log, @Nullable ObjectAudit audit)
+      throws IOException {
+    List<CheckpointRef> savepoints = new ArrayList<>();
+    Collection<String> names =
+        audit != null
+            ? audit.listNames()
+            : objects.listObjects(PREFIX).stream().map(ObjectInfo::name).toList();
+    for (String name : names) {
+      Matcher marker = NAME_PATTERN.matcher(name);
+      if (!marker.matches()) continue;
+      String manifestName = ObjectNames.DATA_PREFIX + marker.group("manifest");
+      if (log.savepoints().stream().anyMatch(ref -> ref.manifestObject().equals(manifestName))
+          || !isUnknownFork(marker.group("name"), marker.group("id"))) continue;
+      try {
+        savepoints.add(
+            CheckpointManifest.FORMAT
+                .readDocument(objects, manifestName)
+                .createRef(manifestName, 0));
+      } catch (ObjectNotFoundException exception) {
+        // The cluster that knew the fork may have released and deleted the savepoint.
+        if (new ObjectAudit(objects).listNames().contains(manifestName)) throw exception;
+      }
+    }
+    return savepoints;
+  }
+
+  /** Returns whether the fork has a manifest for which the metadata does not account. */
+  private boolean isUnknownFork(String name, String id) throws IOException {
+    Optional<JobRecord> record = findRecord(name).filter(found -> found.id().equals(id));
+    if (record.isPresent() && record.get().configuration() != null) return false;
+    ObjectAudit audit = new ObjectAudit(platform.objects().withPrefix(JobRecord.getPrefix(id)));
+    return record.isPresent()
+        ? ObjectAudit.findLaterManifest(audit.listNames(), record.get()).isPresent()
+        : audit.listNames().stream().anyMatch(ObjectNames::isManifestName);
+  }
+
+  private Optional<JobRecord> findRecord(String jobName) throws IOException {
+    String key = JobRecord.getKey(jobName);
+    Optional<MetadataStore.Entry> entry = platform.metadata().readEntry(key);
+    if (entry.isEmpty()) return Optional.empty();
+    try {
+      return Optional.of(JobRecord.FORMAT.decodeDocument(key, entry.get().value()));
+    } catch (CorruptObjectException _) {
+      return Optional.empty(); // A damaged fork must not stop its parent's collection.
+    }
+  }
+}
