@@ -77,6 +77,7 @@ public final class WorkerOptions {
             name,
             ProcessHandle.current().pid(),
             getCoreCount(),
+            Runtime.getRuntime().maxMemory(),
             HeapBudget.STAGED_OUTPUT.getLimitBytes(),
             stateDirectory);
     Worker worker =

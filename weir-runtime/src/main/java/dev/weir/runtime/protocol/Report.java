@@ -19,6 +19,7 @@ public sealed interface Report {
       WorkerAddress worker,
       long pid,
       int coreCount,
+      long heapBytes,
       Map<String, List<CachedRange>> cachedRangesByJobId)
       implements Report {}
 

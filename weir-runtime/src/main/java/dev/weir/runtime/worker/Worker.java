@@ -266,6 +266,7 @@ public final class Worker implements AutoCloseable {
               address,
               context.settings().pid(),
               context.settings().coreCount(),
+              context.settings().heapBytes(),
               cacheIndex.getRangesByJobId()));
     }
 

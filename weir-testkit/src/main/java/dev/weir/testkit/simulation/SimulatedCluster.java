@@ -20,7 +20,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -41,6 +43,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<StateBackend> stateBackends = new ArrayList<>();
   private final List<ProtocolObserver> observers = new ArrayList<>();
+  private final Map<String, Long> heapBytesByWorker = new HashMap<>();
   private final @Nullable Path diskDirectory;
   private @Nullable JobLoader jobLoader;
   private int processCount;
@@ -150,6 +153,11 @@ public final class SimulatedCluster implements AutoCloseable {
     nodes.stream()
         .filter(node -> node.name.equals(nodeName))
         .forEach(node -> crashNode(node, 0, downtimeNanos, LocalDisk.Condition.EMPTY));
+  }
+
+  /** Sets the heap that the worker reports from its next start on. */
+  public void setWorkerHeap(String nodeName, long heapBytes) {
+    heapBytesByWorker.put(nodeName, heapBytes);
   }
 
   /** Kills the node's process, and restarts it with its disk after {@code downtime}. */
@@ -324,6 +332,7 @@ public final class SimulatedCluster implements AutoCloseable {
             node.name,
             process.getPid(),
             settings.coreCount(),
+            heapBytesByWorker.getOrDefault(node.name, 6L << 30),
             settings.stagedOutputLimitBytes(),
             node.disk == null ? null : node.disk.getDirectory());
     Worker worker =

@@ -80,7 +80,8 @@ final class ProfileJobBenchmark implements Callable<Integer> {
         Worker worker =
             new Worker(
                 createPlatform(scheduler, metadata, credentials, directory),
-                new WorkerSettings("worker", 0, parallelism, 256 << 20, null),
+                new WorkerSettings(
+                    "worker", 0, parallelism, Runtime.getRuntime().maxMemory(), 256 << 20, null),
                 backendOptions.createBackend(
                     directory.resolve("local"), parallelism, scheduler.getBlockingExecutor()),
                 (_, arguments) -> new ProfileJob().buildPipeline(arguments),

@@ -137,6 +137,7 @@ public final class AttemptController {
             loop,
             retrier,
             manifest -> {
+              if (!listener.admitDeployment(manifest)) return;
               savedManifest = manifest;
               for (int index = 0; index < workers.size(); index++)
                 workers

@@ -11,6 +11,11 @@ import java.util.Set;
 /** The job's side of an attempt. */
 public interface AttemptListener {
   /**
+   * Returns whether the tasks may be deployed from {@code manifest}. If not, the attempt has ended.
+   */
+  boolean admitDeployment(CheckpointManifest manifest);
+
+  /**
    * Returns the record that saves a checkpoint, given one that already lists it. It may add a
    * savepoint or end the job.
    */

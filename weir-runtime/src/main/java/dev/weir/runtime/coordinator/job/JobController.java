@@ -344,6 +344,16 @@ public final class JobController implements AttemptListener {
     if (requests.awaitsCheckpoint()) attempt.requestCheckpoint();
   }
 
+  @Override
+  public boolean admitDeployment(CheckpointManifest manifest) {
+    AttemptController attempt = getAttempt().orElseThrow();
+    if (placements.reserveHeap(
+        new PlacementPolicy.Assignment(attempt.getPlacement(), attempt.getWorkers()), manifest))
+      return true;
+    endAttempt(false);
+    return false;
+  }
+
   /** Stops the attempt, if any, and has a worker check {@code next}. */
   CompletableFuture<Void> startPreparation(Preparation next) {
     endAttempt(false);
@@ -530,6 +540,7 @@ public final class JobController implements AttemptListener {
     if (!(phase instanceof Attempting(var attempt))) return;
     attempt.broadcastCommand(new Command.Cancel(attempt.getId(), deletesLocalFiles));
     attempt.close();
+    placements.releaseHeap(attempt.getWorkers());
     phase = new Waiting();
   }
 

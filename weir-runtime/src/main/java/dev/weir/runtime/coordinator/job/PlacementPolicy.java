@@ -1,5 +1,6 @@
 package dev.weir.runtime.coordinator.job;
 
+import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.membership.TaskPlacer;
@@ -10,6 +11,7 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.WorkerAddress;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,10 +106,62 @@ final class PlacementPolicy {
       neededCount = Math.max(neededCount, previousCount);
     }
     return count >= neededCount
-        ? Optional.empty()
+        ? findHeapShortage(usable)
         : Optional.of(
             "The job waits for workers: %d are available, and it needs %d."
                 .formatted(count, neededCount));
+  }
+
+  private Optional<String> findHeapShortage(List<WorkerSession> usable) {
+    if (filterByHeap(usable).size() >= getMinWorkerCount()) return Optional.empty();
+    WorkerSession smallest =
+        Collections.min(usable, Comparator.comparingLong(this::computeAvailableBytes));
+    return Optional.of(
+        "The job waits for heap: at parallelism %d, its tasks need at least %d MiB on each of %d workers, and worker %s has %d MiB for them. Add workers, raise their heap, or lower --parallelism."
+            .formatted(
+                getParallelism(),
+                Math.ceilDiv(estimateWorkerBytes(usable.size()), 1 << 20),
+                usable.size(),
+                smallest.getName(),
+                computeAvailableBytes(smallest) >> 20));
+  }
+
+  /** Returns the largest subset of {@code candidates} in which each can hold an equal share. */
+  private List<WorkerSession> filterByHeap(List<WorkerSession> candidates) {
+    if (candidates.isEmpty()) return candidates;
+    long byteCount = estimateWorkerBytes(candidates.size());
+    List<WorkerSession> sufficient =
+        candidates.stream().filter(worker -> computeAvailableBytes(worker) >= byteCount).toList();
+    return sufficient.size() == candidates.size() ? candidates : filterByHeap(sufficient);
+  }
+
+  /** Returns 0 until an attempt has read the manifest; {@link #reserveHeap} checks that attempt. */
+  private long estimateWorkerBytes(int workerCount) {
+    return Math.ceilDiv(getParallelism(), workerCount)
+        * job.manifests()
+            .findManifest(job.getRecord().checkpoints().saved())
+            .map(manifest -> TaskHeap.estimateTaskBytes(manifest, getParallelism()))
+            .orElse(0L);
+  }
+
+  private long computeAvailableBytes(WorkerSession worker) {
+    return TaskHeap.computeAvailableBytes(worker, job.getRecord().id());
+  }
+
+  /** Returns whether all workers can hold their tasks. Either result needs {@link #releaseHeap}. */
+  boolean reserveHeap(Assignment assignment, CheckpointManifest manifest) {
+    long taskBytes = TaskHeap.estimateTaskBytes(manifest, assignment.placement().getParallelism());
+    for (int index = 0; index < assignment.workers().size(); index++) {
+      WorkerSession worker = assignment.workers().get(index);
+      long byteCount = taskBytes * assignment.placement().listTasks(index).size();
+      if (byteCount > computeAvailableBytes(worker)) return false;
+      worker.setTaskBytes(job.getRecord().id(), byteCount);
+    }
+    return true;
+  }
+
+  void releaseHeap(List<WorkerSession> assignedWorkers) {
+    assignedWorkers.forEach(worker -> worker.setTaskBytes(job.getRecord().id(), 0));
   }
 
   /**
@@ -174,9 +228,12 @@ final class PlacementPolicy {
             .toList());
   }
 
-  /** Leaves out the cold workers, unless they are needed or are the majority. */
+  /**
+   * Leaves out the workers without enough heap, and the cold ones unless they are needed or are the
+   * majority.
+   */
   private List<WorkerSession> selectWorkers() {
-    List<WorkerSession> usable = workers.listUsable(getMinWorkerCount());
+    List<WorkerSession> usable = filterByHeap(workers.listUsable(getMinWorkerCount()));
     if (isColdStart) return usable;
     Command.LoadJob load =
         new Command.LoadJob(job.getRecord().id(), job.getConfiguration().definitionObject());
@@ -188,7 +245,7 @@ final class PlacementPolicy {
             .toList();
     int neededCount =
         Math.max(getMinWorkerCount(), Math.ceilDiv(Math.min(getParallelism(), usable.size()), 2));
-    return warm.size() >= neededCount ? warm : usable;
+    return warm.size() >= neededCount && filterByHeap(warm).equals(warm) ? warm : usable;
   }
 
   private int getParallelism() {
