@@ -3,6 +3,7 @@ package dev.weir.runtime.protocol;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobHaltedException;
 import dev.weir.state.storage.CorruptObjectException;
+import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectNotFoundException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -19,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param haltCount the job halts when the same message occurs this often before a saved checkpoint
  *     has passed the failure; 0 means never
  * @param position the record that was being processed, or null
+ * @param damagedObject the object whose damage makes the failure fatal, or null
  */
-public record Failure(String message, int haltCount, @Nullable Position position) {
+public record Failure(
+    String message, int haltCount, @Nullable Position position, @Nullable String damagedObject) {
   /** An input record. The partition may be one of any source. */
   public record Position(int partition, long offset) {}
 
@@ -34,11 +37,11 @@ public record Failure(String message, int haltCount, @Nullable Position position
   }
 
   public Failure(String message, int haltCount) {
-    this(message, haltCount, null);
+    this(message, haltCount, null, null);
   }
 
   public Failure withPosition(int partition, long offset) {
-    return new Failure(message, haltCount, new Position(partition, offset));
+    return new Failure(message, haltCount, new Position(partition, offset), damagedObject);
   }
 
   /**
@@ -90,6 +93,16 @@ public record Failure(String message, int haltCount, @Nullable Position position
     }
   }
 
+  /**
+   * Returns this failure, but not fatal if the attempt of {@code epoch} has written the damaged
+   * object. A recovery computes that object again, unless the saved checkpoint needs it.
+   */
+  public Failure tolerateDamageOfEpoch(long epoch) {
+    return damagedObject != null && ObjectNames.parseEpoch(damagedObject).orElse(-1) == epoch
+        ? new Failure(message, CODE_HALT_COUNT, position, null)
+        : this;
+  }
+
   public boolean isFatal() {
     return haltCount == 1;
   }
@@ -124,6 +137,14 @@ public record Failure(String message, int haltCount, @Nullable Position position
                     || cause instanceof ConfigurationException
                     || cause instanceof CorruptObjectException)
         .findFirst()
-        .map(cause -> new Failure(String.valueOf(cause.getMessage()), 1));
+        .map(
+            cause ->
+                new Failure(
+                    String.valueOf(cause.getMessage()),
+                    1,
+                    null,
+                    cause instanceof CorruptObjectException damage
+                        ? ObjectNames.extractDataName(damage.getName())
+                        : null));
   }
 }

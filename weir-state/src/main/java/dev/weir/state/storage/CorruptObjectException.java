@@ -6,7 +6,15 @@ import java.io.IOException;
 public final class CorruptObjectException extends IOException {
   private static final long serialVersionUID = 1;
 
+  private final String name;
+
   public CorruptObjectException(String name, String cause) {
     super("The object %s in the snapshot store is damaged: %s".formatted(name, cause));
+    this.name = name;
+  }
+
+  /** Returns the name of the object or table, as its reader has given it. */
+  public String getName() {
+    return name;
   }
 }

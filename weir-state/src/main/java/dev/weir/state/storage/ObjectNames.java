@@ -65,6 +65,11 @@ public final class ObjectNames {
     return parseNumber(name, 2);
   }
 
+  /** Returns {@code name} without a job's prefix and without a table's offset. */
+  public static String extractDataName(String name) {
+    return name.substring(Math.max(0, name.lastIndexOf(DATA_PREFIX))).replaceFirst("@\\d+$", "");
+  }
+
   public static boolean isManifestName(String name) {
     return MANIFEST_PATTERN.matcher(name).matches();
   }

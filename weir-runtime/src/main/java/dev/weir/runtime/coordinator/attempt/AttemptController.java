@@ -176,7 +176,10 @@ public final class AttemptController {
       }
       case Report.Failed failed -> {
         listener.recordFailedWorker(worker);
-        listener.handleFailure(failed.failure());
+        String damagedObject = failed.failure().damagedObject();
+        // If the saved checkpoint needs it, the next snapshot repairs it or halts the job.
+        if (damagedObject != null) job.reportSuspects(List.of(damagedObject));
+        listener.handleFailure(failed.failure().tolerateDamageOfEpoch(id.epoch()));
       }
       case Report.LinkFailed failed ->
           listener.handleBrokenLink(worker, workers.get(failed.peerIndex()), failed.cause());
