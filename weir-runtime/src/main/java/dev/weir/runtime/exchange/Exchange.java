@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
 
 /**
  * The shuffles of one attempt on one worker. Thread-safe; no method blocks. At scale the cost is
@@ -89,6 +90,25 @@ public final class Exchange {
           stage,
           new Shuffle(layout, stage, routes, budget, outboxes, scheduler::getNanos, listener));
     }
+  }
+
+  /**
+   * Returns a supplier of the lowest pace watermark of the sources that feed a function together
+   * with {@code sourceStage}. A source's pace reaches every worker through its first shuffles. The
+   * supplier needs no lock.
+   */
+  public LongSupplier createPaceSupplier(int sourceStage) {
+    List<Shuffle> shuffles =
+        layout.findConvergingStages(sourceStage).stream()
+            .filter(stage -> shufflesByStage.containsKey(stage))
+            .mapToObj(this::getShuffle)
+            .toList();
+    return () -> {
+      long paceWatermark = Long.MAX_VALUE;
+      for (Shuffle shuffle : shuffles)
+        paceWatermark = Math.min(paceWatermark, shuffle.getPaceWatermark());
+      return paceWatermark;
+    };
   }
 
   /** Returns the size of each shuffle's send window. */

@@ -146,11 +146,6 @@ public abstract class ShuffleWriter<T> {
     return new Channel(senderStage, senderTask, receiverStage, account.getSlowestTask());
   }
 
-  /** Returns the lowest watermark of a partition that feeds this shuffle and has a backlog. */
-  public long getPaceWatermark() {
-    return shuffle.getPaceWatermark();
-  }
-
   public long getWrittenByteCount() {
     return finishedByteCount + openByteCount;
   }

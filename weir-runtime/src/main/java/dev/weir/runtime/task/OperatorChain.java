@@ -123,15 +123,6 @@ public final class OperatorChain {
     return byteCount;
   }
 
-  /** Returns the lowest pace watermark of the stages that this task sends to. */
-  public long getPaceWatermark() {
-    long paceWatermark = Long.MAX_VALUE;
-    for (ShuffleWriter<?> writer : writers) {
-      paceWatermark = Math.min(paceWatermark, writer.getPaceWatermark());
-    }
-    return paceWatermark;
-  }
-
   /** Spills staged rows if another job has taken a part of the heap limit since the last call. */
   void applyHeapLimit() {
     long limitBytes = environment.spills().getBudget().getLimitBytes();

@@ -12,7 +12,9 @@ import dev.weir.api.TwoInputFunction;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.EventTime;
+import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobStatus;
@@ -31,6 +33,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -112,15 +116,68 @@ final class HeldWatermarkTest {
         .contains(new WatermarkStatus("join", 2 * HOUR, "orders", 0, 2 * HOUR));
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void pausesSourceThatIsAheadOfABacklogOfTheSameFunction(Topology topology) {
+    for (boolean isOrdersAhead : List.of(false, true)) {
+      List<Long> times = LongStream.rangeClosed(1, 5000).map(hour -> hour * HOUR).boxed().toList();
+      Function<SimulatedCluster, Source<Long>> fast = cluster -> createSource(cluster, times);
+      Function<SimulatedCluster, Source<Long>> stalled = HeldWatermarkTest::createStalledSource;
+
+      long offsetCount =
+          runJob(
+                  topology,
+                  true,
+                  true,
+                  isOrdersAhead ? fast : stalled,
+                  isOrdersAhead ? stalled : fast)
+              .consumedOffsetCount();
+
+      if (topology == Topology.SEPARATE) assertThat(offsetCount).isEqualTo(times.size());
+      else assertThat(offsetCount).isBetween(1L, times.size() / 2L);
+    }
+  }
+
+  /** Returns a source with a backlog whose fetch never completes. */
+  private static Source<Long> createStalledSource(SimulatedCluster cluster) {
+    return CopyingCluster.interceptMethod(
+        Source.class,
+        createSource(cluster, List.of(HOUR)),
+        "openReader",
+        (_, original) ->
+            CopyingCluster.interceptMethod(
+                SourceReader.class,
+                (SourceReader<?>) original.call(),
+                "readRecords",
+                (_, _) -> ReadStatus.FETCHING));
+  }
+
   /** Runs endless input with one order, and returns the status once all of it is saved. */
   private static JobStatus runJob(
       Topology topology, boolean hasOrderTime, boolean hasPriceTime, List<Long> priceTimes) {
+    JobStatus status =
+        runJob(
+            topology,
+            hasOrderTime,
+            hasPriceTime,
+            cluster -> createSource(cluster, List.of(2 * HOUR)),
+            cluster -> createSource(cluster, priceTimes));
+    assertThat(status.consumedOffsetCount()).isEqualTo(1 + priceTimes.size());
+    return status;
+  }
+
+  private static JobStatus runJob(
+      Topology topology,
+      boolean hasOrderTime,
+      boolean hasPriceTime,
+      Function<SimulatedCluster, Source<Long>> orderFactory,
+      Function<SimulatedCluster, Source<Long>> priceFactory) {
     EventLoop loop = new EventLoop(1, false);
     AtomicReference<JobStatus> status = new AtomicReference<>();
     try (SimulatedCluster cluster =
         new SimulatedCluster(loop, new ClusterSettings(1, 1, 1, 64 << 20, 0, 64 << 20))) {
-      Source<Long> orders = createSource(cluster, List.of(2 * HOUR));
-      Source<Long> prices = createSource(cluster, priceTimes);
+      Source<Long> orders = orderFactory.apply(cluster);
+      Source<Long> prices = priceFactory.apply(cluster);
       Sink sink = cluster.addSink(new SimulatedSink.Settings(2, true, 1));
       cluster.startNodes(
           (_, _) -> {
@@ -147,7 +204,6 @@ final class HeldWatermarkTest {
             status.set(client.findJobStatus("job").orElseThrow());
           });
     }
-    assertThat(status.get().consumedOffsetCount()).isEqualTo(1 + priceTimes.size());
     return status.get();
   }
 

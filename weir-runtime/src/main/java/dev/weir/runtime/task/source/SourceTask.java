@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public final class SourceTask<T> extends Task {
   private final boolean isTable;
   private final OperatorOutputs<T> outputs;
   private final DriftLimit driftLimit;
+  private final LongSupplier paceSupplier;
   private final List<PartitionCursor<T>> cursors = new ArrayList<>();
   private final CatchUpTracker catchUp;
   private volatile @Nullable SourceReader<T> reader;
@@ -77,6 +79,7 @@ public final class SourceTask<T> extends Task {
             node.eventTime().maxDrift().toMillis(),
             assignment.restoredWatermark(),
             REPLAY_TOLERANCE.toMillis());
+    paceSupplier = environment.exchange().createPaceSupplier(stage);
     int nodeIndex = environment.plan().getNodeIndex(stage);
     Operator<Object> consumer = chain.connectConsumers(new Port(nodeIndex, null));
     outputs = new OperatorOutputs<>(chain, nodeIndex);
@@ -225,7 +228,7 @@ public final class SourceTask<T> extends Task {
 
   private boolean readNextPartition(SourceReader<T> openReader, boolean isBarrierDeferred)
       throws IOException {
-    long paceWatermark = Math.min(chain.getPaceWatermark(), computePaceWatermark());
+    long paceWatermark = Math.min(paceSupplier.getAsLong(), computePaceWatermark());
     boolean hasProgress = false;
     for (int visitCount = 0; visitCount < cursors.size() && !hasProgress; visitCount++) {
       int index = nextCursorIndex;
