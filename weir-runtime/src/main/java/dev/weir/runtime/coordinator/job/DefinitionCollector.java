@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,14 +29,16 @@ import org.slf4j.LoggerFactory;
  * that it may have saved or published, because a continuation checks its output. Runs in the
  * leader's event loop.
  *
- * <p>Invariant: a submission reuses only a copy of the current definition, and a leader deletes no
- * copy of a later term. So no deletion, however late, affects a later submission.
+ * <p>Invariant: once a leader has decided to delete a copy, no record gets that copy's logical
+ * name, and a leader deletes no copy of a later term. So no deletion, however late, affects a later
+ * submission.
  */
 final class DefinitionCollector {
   private static final Logger LOG = LoggerFactory.getLogger(DefinitionCollector.class);
   private static final Duration RETRY_DELAY = Duration.ofMinutes(1);
   private static final Pattern COPY_PATTERN =
       Pattern.compile("/term-(\\d{1,18})-from-(\\d{1,18})-");
+  private static final String GENERATION_SEPARATOR = "-";
 
   private final JobContext job;
 
@@ -50,6 +53,9 @@ final class DefinitionCollector {
   private boolean needsListing = true;
   private boolean isRunning;
   private int submissionCount;
+
+  /** The suffix of the logical names that were created since the latest deletion began. */
+  private @Nullable String generationId;
 
   /** Completes with whether the latest step has succeeded. */
   private CompletableFuture<Boolean> latestStep = CompletableFuture.completedFuture(true);
@@ -67,6 +73,21 @@ final class DefinitionCollector {
   String createCopyLabel() {
     long firstCheckpoint = job.getRecord().checkpoints().getPublishedNumber() + 1;
     return "term-" + job.leader().term() + "-from-" + firstCheckpoint + "-";
+  }
+
+  /** Returns the logical name for {@code definition}. Concurrent submissions get the same name. */
+  String selectName(byte[] definition) {
+    String contentName = JobRecord.DEFINITION_PREFIX + ContentObjects.computeDigest(definition);
+    JobRecord.Configuration current = job.getRecord().configuration();
+    if (current != null && getContentName(current.definitionObject()).equals(contentName))
+      return current.definitionObject();
+    if (generationId == null) generationId = job.leader().platform().scheduler().createUniqueId();
+    return contentName + GENERATION_SEPARATOR + generationId;
+  }
+
+  /** Returns a logical name or a copy's name up to the end of its digest. */
+  private static String getContentName(String name) {
+    return name.replaceFirst(GENERATION_SEPARATOR + ".*", "");
   }
 
   boolean isCurrent(String definitionName) {
@@ -119,27 +140,26 @@ final class DefinitionCollector {
   private void deleteGarbage(Collection<String> dataNames) {
     List<String> garbage = findGarbage();
     if (garbage.isEmpty()) return;
-    ObjectAudit.findLaterManifest(dataNames, job.getRecord())
-        .ifPresentOrElse(
-            _ -> copyNames = List.of(),
-            () ->
-                runStep(
-                    () -> {
-                      objects.deleteObjects(garbage);
-                      return true;
-                    },
-                    _ ->
-                        copyNames =
-                            copyNames.stream().filter(name -> !garbage.contains(name)).toList()));
+    if (ObjectAudit.findLaterManifest(dataNames, job.getRecord()).isPresent()) {
+      copyNames = List.of();
+      return;
+    }
+    generationId = null;
+    runStep(
+        () -> {
+          objects.deleteObjects(garbage);
+          return true;
+        },
+        _ -> copyNames = copyNames.stream().filter(name -> !garbage.contains(name)).toList());
   }
 
   private List<String> findGarbage() {
     if (submissionCount > 0 || job.store().hasPendingChanges()) return List.of();
     // A needed copy may be damaged, so all copies of its definition stay.
     List<String> neededDefinitions =
-        copyNames.stream().filter(this::isNeeded).map(ContentObjects::getLogicalName).toList();
+        copyNames.stream().filter(this::isNeeded).map(DefinitionCollector::getContentName).toList();
     return copyNames.stream()
-        .filter(name -> !neededDefinitions.contains(ContentObjects.getLogicalName(name)))
+        .filter(name -> !neededDefinitions.contains(getContentName(name)))
         .toList();
   }
 

@@ -122,7 +122,7 @@ public record JobOperations(JobController controller) {
   /** A definition is named by its content, so a repeated request is recognized. */
   private CompletableFuture<JobRecord.Configuration> storeConfiguration(JobSubmission submission) {
     byte[] definition = JobRecord.DEFINITION_FORMAT.encodeDocument(submission.definition());
-    String name = JobRecord.DEFINITION_PREFIX + ContentObjects.computeDigest(definition);
+    String name = controller.getDefinitions().selectName(definition);
     JobRecord.Configuration configuration =
         new JobRecord.Configuration(name, submission.settings());
     RecordLimit.checkRequest(getRecord().withConfiguration(configuration));
