@@ -12,4 +12,6 @@ The checkpoint waits for the sum of such reads over all records ahead of its bar
 it reads several table indexes and then a block in sequence, each in 3 s, and the first in 6 s. No limit on queued records can shorten that.
 Parallel lookups also repeat a read: 181 slow reads were of at most five indexes. Reading a lookup's indexes in parallel, and each only once, was not tried.
 
-**Test.** The known issue `stores/frozen-store-stops-checkpoints`. A disk cache of 1 KiB stands for the empty disk. Its two checkpoints now end near its limit of 15 s, and it failed two of three runs.
+**Test.** The known issue `stores/frozen-store-stops-checkpoints`. A disk cache of 1 KiB stands for the empty disk.
+It required two checkpoints in 15 s, which passed in three of seven runs. It now requires four.
+In four runs each, the fourth came after more than 20 s with the frozen server, and after 7.1 to 8.3 s without it.

@@ -1,7 +1,7 @@
 """Runs LedgerJob with state that is only in S3, as after a restore with an empty disk."""
 from harness import *
 
-PUBLICATION_COUNT, TIMEOUT_SECONDS = 2, 15
+PUBLICATION_COUNT, TIMEOUT_SECONDS = 4, 15
 
 
 def check_publications_during_burst(environment, start_fault):
