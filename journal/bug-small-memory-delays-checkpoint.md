@@ -27,15 +27,19 @@ The geometric mean of that time rose by 10 ± 5%, and that of the time of the la
 The cause of the increase is not established. On 107 of the seeds, disabling the [spill inside a call](bug-K20-state-memory-exceeded.md) shortened the longest time by 8 ± 8%,
 and disabling the eviction of marked rows by 0 ± 9%. Seeds failed in both variants, and the memory bound needs both mechanisms.
 
-**Fix.** Only the first cause is fixed, as for the late readings.
-The longest checkpoints of seeds 2958076, 9891, 1718467 and 8000 fell from at least 71, 32, 167 and 31 s to 23, 12, 30 and 28 s. They pass, the last two narrowly. Seed 2081817 still fails.
+**Fix.** The first cause is fixed as for the late readings.
+The longest checkpoints of seeds 2958076, 9891, 1718467 and 8000 fell from at least 71, 32, 167 and 31 s to 23, 12, 30 and 28 s.
 
-**Not kept.** For the second cause, `TimerTree.shouldEvict` also required more clean bytes than `2 * computeLoadBytes()`. The longest checkpoint of seed 8000 then took 4.5 s.
-But `StoreModelTest` ran out of heap in `matchesModelWithSpillsInsideChanges` once, and did not end in four minutes in a second run. Without the change it passes in 127 s.
-The change alters that test's random draws, and so the budgets after a restart; whether that is the cause was not established.
+For the second cause, `TimerTree.shouldEvict` also requires more clean bytes than `2 * computeLoadBytes()`. The longest checkpoint of seed 8000 then takes 4.5 s.
+A store may keep up to 512 bytes of timers more; nothing changes where its share is at least that.
+
+That change altered the random draws of `StoreModelTest`, whose 13th seed then ran out of heap. The test ran no merges between the spills inside changes:
+after 5,000 spills, 798 background jobs were queued, and each further spill stored a root of over 400 KB in the test's in-memory store.
+The test now runs the queued jobs when such a root exceeds 128 KiB. Its seeds and assertions are unchanged.
+
 These are the first 200 seeds of the selection above.
 
-| A seed's longest checkpoint | c57a0cd | With the fix and that change |
+| A seed's longest checkpoint | c57a0cd | With both fixes |
 | --- | --- | --- |
 | Median | 1.5 s | 1.2 s |
 | 90th percentile | 15.1 s | 7.8 s |
@@ -43,8 +47,8 @@ These are the first 200 seeds of the selection above.
 | Seeds above 15 s | 21 | 3 |
 | Failed seeds | 6 | 1 |
 
-**Open.** The second and third causes remain. At the end of the input of seed 1718467, all windows close: their timers take 21 s, and the checkpoint about 30 s, even with that change.
-A bound needs a barrier that passes due timers. These changes were not kept either. The first two ran on the 12 failing seeds, before the fix.
+**Open.** The third cause remains. At the end of the input of seed 1718467, all windows close: their timers take 21 s, and the checkpoint about 30 s.
+A bound needs a barrier that passes due timers. These changes were not kept. The first two ran on the 12 failing seeds, before the fix.
 
 | Attempt | Result |
 | --- | --- |
@@ -52,4 +56,6 @@ A bound needs a barrier that passes due timers. These changes were not kept eith
 | The same, but only after a spill for this or the previous checkpoint | At least 8 seeds still fail |
 | Loads of at least 1 KiB of timers | Seed 1718467 still fails with one of three schedules |
 
-**Test.** `UncachedStateTest` covers the first cause. The known issue `stores/small-memory-delays-checkpoint` runs three seeds. The simulator's check is unchanged.
+**Test.** `UncachedStateTest` covers the first cause, and `TimerPrefetchTest.keepsLoadedTimersThatExceedShareOfSmallStore` the second.
+The known issue `stores/small-memory-delays-checkpoint` shows the third: 5,000 timers become due at once, and each read takes 50 ms.
+With three seeds, their publication took 128 to 436 s, and under 1 s with 32 MiB. The simulator's check is unchanged.

@@ -27,6 +27,8 @@ import java.util.stream.Stream;
  * the budgets and rates.
  */
 final class StoreSimulation {
+  private static final int MAX_UNMERGED_ROOT_BYTES = 128 << 10;
+
   private final Random random;
   private final Path cacheDirectory;
   private final MemoryObjectStore objects = new MemoryObjectStore();
@@ -131,7 +133,7 @@ final class StoreSimulation {
       tasks.add(TestTask.declareStates(backend.openStore(spec)));
       if (hasStepSpills)
         TestStores.enableStepSpills(
-            tasks.getLast().store(), () -> checkpoint + 1, StoreSimulation::uploadWithRetries);
+            tasks.getLast().store(), () -> checkpoint + 1, this::uploadStepSpill);
     }
     oldTasks.forEach(task -> task.store().close());
     models = copyModels(savedModels);
@@ -230,6 +232,15 @@ final class StoreSimulation {
     task.store().setReadOnly(true);
     assertThat(task.values().getFirst().getValue()).isEqualTo(getModel(key).values[0]);
     task.store().setReadOnly(false);
+  }
+
+  /**
+   * Each spill stores a root that lists all unmerged runs, so without merges the objects on the
+   * heap grow with the square of the spill count.
+   */
+  private void uploadStepSpill(PendingSnapshot snapshot) {
+    if (uploadWithRetries(snapshot).rootLength() <= MAX_UNMERGED_ROOT_BYTES) return;
+    while (!backgroundJobs.isEmpty()) backgroundJobs.removeLast().run();
   }
 
   private static StateHandle uploadWithRetries(PendingSnapshot snapshot) {

@@ -45,6 +45,29 @@ class TimerPrefetchTest {
   }
 
   @Test
+  void keepsLoadedTimersThatExceedShareOfSmallStore() throws IOException {
+    int timerCount = 400;
+    try (TestStores smallStores = new TestStores(null, 1 << 10, 0)) {
+      TestTask task = smallStores.restoreTask();
+      for (long key = 0; key < timerCount; key++) {
+        task.selectKey(key);
+        task.store().registerTimer(0);
+      }
+      smallStores.takeCheckpoint();
+      KeyedStore store = smallStores.restoreTask().store();
+      int loadCount = 0;
+      for (int count = 0; count < timerCount; count++) {
+        for (; store.prefetchDueTimer(0) != null; loadCount++) smallStores.runBackgroundJobs();
+        assertThat(store.selectDueTimer(0)).isTrue();
+        store.reclaimMemory();
+        // Unsaved tombstones of fired timers would prevent any eviction.
+        if (count % 10 == 0) smallStores.takeCheckpoint();
+      }
+      assertThat(loadCount).as("waits for the snapshot store").isBetween(1, timerCount / 4);
+    }
+  }
+
+  @Test
   void ignoresPrefetchedTimersThatLaterSnapshotDeleted() throws IOException {
     TestTask task = restoreTimers(KEY_COUNT);
     task.selectKey(0);

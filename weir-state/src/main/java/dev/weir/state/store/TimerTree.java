@@ -102,7 +102,10 @@ final class TimerTree {
   /** Returns whether the later timers should be evicted, which needs all snapshots uploaded. */
   boolean shouldEvict() {
     long liveBytes = table.getLiveBytes();
-    return account.shouldEvict(liveBytes - table.getDirtyBytes())
+    long cleanBytes = liveBytes - table.getDirtyBytes();
+    // The last load must stay until it has fired, even if it exceeds the share of a small store.
+    return account.shouldEvict(cleanBytes)
+        && cleanBytes > 2L * computeLoadBytes()
         && table.getDirtyBytes() < liveBytes / 4 * 3
         && !tree.isUploading();
   }
