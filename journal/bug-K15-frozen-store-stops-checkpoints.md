@@ -15,3 +15,4 @@ Parallel lookups also repeat a read: 181 slow reads were of at most five indexes
 **Test.** The known issue `stores/frozen-store-stops-checkpoints`. A disk cache of 1 KiB stands for the empty disk.
 It required two checkpoints in 15 s, which passed in three of seven runs. It now requires four.
 In four runs each, the fourth came after more than 20 s with the frozen server, and after 7.1 to 8.3 s without it.
+One of eight further runs still passed, perhaps because the other pair had the state. So the test now freezes a server of each pair in turn. It failed eight of eight runs, and its control passed four of four.

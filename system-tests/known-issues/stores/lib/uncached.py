@@ -4,8 +4,8 @@ from harness import *
 PUBLICATION_COUNT, TIMEOUT_SECONDS = 4, 15
 
 
-def check_publications_during_burst(environment, start_fault):
-    """Calls start_fault(), sends a burst of records for evicted keys, and returns whether checkpoints continue."""
+def check_publications_during_burst(environment, faults):
+    """Sends a burst of records for evicted keys, and returns whether checkpoints continue after the call of each of faults."""
     cluster = Cluster(f"s3://{BUCKET}/weir", environment=environment)
     cluster.start_coordinator(1), cluster.start_worker(1, state_memory="8m", disk_cache="1k")
     jar = build_jar()
@@ -14,10 +14,13 @@ def check_publications_during_burst(environment, start_fault):
                           "--burst-file", get_path("burst"), quiet=True)
     wait_until(lambda: cluster.get_job()["consumed_offset_count"] >= 20000, 90, "the job has not written all keys")
     cluster.wait_for_publications(2)
-    if not IS_CONTROL:
-        start_fault()
-    open(get_path("burst"), "w").close()
-    print_event("burst: " + cluster.describe_job())
-    has_published = bool(cluster.wait_for_publications(PUBLICATION_COUNT, timeout=TIMEOUT_SECONDS, required=False))
-    print_event(f"expected: {PUBLICATION_COUNT} checkpoints of 500 ms within {TIMEOUT_SECONDS} s; actual: {cluster.describe_job()}")
-    return has_published
+    for start_fault in faults:
+        if not IS_CONTROL:
+            start_fault()
+        open(get_path("burst"), "w").close()
+        print_event("burst: " + cluster.describe_job())
+        has_published = cluster.wait_for_publications(PUBLICATION_COUNT, timeout=TIMEOUT_SECONDS, required=False)
+        print_event(f"expected: {PUBLICATION_COUNT} checkpoints of 500 ms within {TIMEOUT_SECONDS} s; actual: {cluster.describe_job()}")
+        if not has_published:
+            return False
+    return True
