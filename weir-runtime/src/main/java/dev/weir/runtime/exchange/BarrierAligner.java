@@ -6,8 +6,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 
 /**
  * Merges several ordered inputs into one sequence.
@@ -26,7 +26,7 @@ final class BarrierAligner {
   private final long[] watermarks;
   private final long[] paceWatermarks;
   private final BitSet inputsAtBarrier = new BitSet();
-  private final List<Queue<ExchangeMessage>> heldMessages = new ArrayList<>();
+  private final List<Deque<ExchangeMessage>> heldMessages = new ArrayList<>();
   private long checkpoint;
   private long heldByteCount;
 
@@ -51,13 +51,24 @@ final class BarrierAligner {
 
   void acceptMessage(int input, ExchangeMessage message) {
     if (inputsAtBarrier.get(input)) {
-      heldMessages.get(input).add(message);
+      holdMessage(heldMessages.get(input), message);
       if (message instanceof Batch batch) heldByteCount += batch.length();
     } else if (message instanceof Progress progress) {
       acceptProgress(input, progress);
     } else {
       output.acceptMessage(input, message);
     }
+  }
+
+  /** No credit limits watermarks, so each one replaces a directly preceding one. */
+  private static void holdMessage(Deque<ExchangeMessage> messages, ExchangeMessage message) {
+    if (isWatermark(message) && !messages.isEmpty() && isWatermark(messages.getLast()))
+      messages.removeLast();
+    messages.add(message);
+  }
+
+  private static boolean isWatermark(ExchangeMessage message) {
+    return message instanceof Progress progress && !progress.isBarrier();
   }
 
   private void acceptProgress(int input, Progress progress) {
@@ -86,7 +97,7 @@ final class BarrierAligner {
   private void releaseInputs() {
     inputsAtBarrier.clear();
     for (int input = 0; input < watermarks.length; input++) {
-      Queue<ExchangeMessage> messages = heldMessages.get(input);
+      Deque<ExchangeMessage> messages = heldMessages.get(input);
       while (!messages.isEmpty() && !inputsAtBarrier.get(input)) {
         ExchangeMessage message = messages.remove();
         if (message instanceof Batch batch) heldByteCount -= batch.length();

@@ -51,6 +51,27 @@ class BarrierAlignerTest {
         .hasMessage("Input 1 sent barrier 2, expected 1");
   }
 
+  @Example
+  void holdsOnlyTheLastOfConsecutiveWatermarks() {
+    BarrierAligner aligner = createAligner(2);
+    for (long barrier = 1; barrier <= 2; barrier++) {
+      aligner.acceptMessage(0, new Progress(barrier, 1000 * barrier, 0, 0));
+      for (int step = 1; step < 1000; step++)
+        aligner.acceptMessage(0, new Progress(Progress.NO_BARRIER, 1000 * barrier + step, step, 0));
+    }
+
+    aligner.acceptMessage(1, new Progress(1, 5000, Long.MAX_VALUE, 0));
+    aligner.acceptMessage(1, new Progress(2, 5000, Long.MAX_VALUE, 0));
+
+    assertThat(merged.size()).isEqualTo(4);
+    assertThat(merged)
+        .containsExactly(
+            new Progress(1, 1000, 0, 0),
+            new Progress(Progress.NO_BARRIER, 1999, 999, 0),
+            new Progress(2, 2000, 0, 0),
+            new Progress(Progress.NO_BARRIER, 2999, 999, 0));
+  }
+
   private BarrierAligner createAligner(int inputCount) {
     merged.clear();
     return new BarrierAligner(inputCount, 1, (_, message) -> merged.add((Progress) message));
