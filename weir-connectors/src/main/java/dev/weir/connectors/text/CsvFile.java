@@ -1,5 +1,7 @@
 package dev.weir.connectors.text;
 
+import static dev.weir.api.internal.FormatResults.checkRecord;
+
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
@@ -62,12 +64,13 @@ final class CsvFile<T> extends TextFile<T> {
   @Override
   public @Nullable T readRecord(LineReader lines) throws IOException, InvalidRecordException {
     while (skipBlankLines(lines, header.separator())) {
-      if (scanIntegers(lines)) return decoder.decodeIntegers();
+      if (scanIntegers(lines)) return checkRecord(decoder.decodeIntegers());
       List<String> cells = readCells(lines);
       if (!applyHeader(cells, lines, /* isSaved= */ false)) {
         if (endsWithAppendedHeader(cells)) throw createEmbeddedHeaderException(lines);
-        return decoder.decodeCells(
-            cells, lines.getBuffer(), lines.getLineOffset(), checkLineLength(lines));
+        return checkRecord(
+            decoder.decodeCells(
+                cells, lines.getBuffer(), lines.getLineOffset(), checkLineLength(lines)));
       }
     }
     return null;

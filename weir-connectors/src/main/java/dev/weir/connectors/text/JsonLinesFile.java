@@ -1,5 +1,7 @@
 package dev.weir.connectors.text;
 
+import static dev.weir.api.internal.FormatResults.checkRecord;
+
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
@@ -28,6 +30,7 @@ final class JsonLinesFile<T> extends TextFile<T> {
   @Override
   public @Nullable T readRecord(LineReader lines) throws IOException, InvalidRecordException {
     if (!skipBlankLines(lines, NO_SEPARATOR)) return null;
-    return decoder.decodeRecord(lines.getBuffer(), lines.getLineOffset(), checkLineLength(lines));
+    return checkRecord(
+        decoder.decodeRecord(lines.getBuffer(), lines.getLineOffset(), checkLineLength(lines)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.source;
 
+import static dev.weir.api.internal.FormatResults.checkRecord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.ConfigurationException;
@@ -171,7 +172,7 @@ final class KafkaMessage<V> implements Message<V> {
       throws InvalidRecordException {
     if (field.length() < 0) throw new InvalidRecordException("the record " + name + " is null");
     try {
-      return decoder.decodeRecord(bytes, field.index(), field.length());
+      return checkRecord(decoder.decodeRecord(bytes, field.index(), field.length()));
     } catch (SchemaPendingException
         | UnknownSchemaException
         | AmbiguousRecordException

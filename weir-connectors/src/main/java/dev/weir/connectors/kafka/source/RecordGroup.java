@@ -1,11 +1,12 @@
 package dev.weir.connectors.kafka.source;
 
+import static dev.weir.api.internal.FormatResults.checkRecord;
+
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.connectors.registry.SchemaPendingException;
 import dev.weir.connectors.text.RecordDecoder;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,7 +142,7 @@ final class RecordGroup<T> {
         if (valueLengths[index] == NULL_LENGTH)
           throw new InvalidRecordException("the record value is null");
         T record = decoder.decodeRecord(bytes, valueIndexes[index], valueLengths[index], previous);
-        Objects.requireNonNull(record, "A format or its mapper returned null");
+        checkRecord(record);
         if (record != previous) records[index] = record;
       } catch (InvalidRecordException exception) {
         records[index] = null;

@@ -1,0 +1,49 @@
+package dev.weir.connectors.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.TableChange;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.Source;
+import dev.weir.connectors.text.CsvTable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** A format's null is neither the end of a file nor a deletion. */
+final class NullRecordTest {
+  record Row(String id) {}
+
+  @SuppressWarnings("NullAway") // The mapper violates its contract.
+  private static final InputFormat<String> NULL_FORMAT =
+      InputFormat.forRecord(Row.class).mapMessages(_ -> null);
+
+  static final List<InputFormat<?>> TABLE_FORMATS =
+      List.of(
+          NULL_FORMAT,
+          NULL_FORMAT.mapMessages(message -> new TableChange<>("a", message.getValue())));
+
+  @ParameterizedTest
+  @CsvSource({"a.csv, id~1~2", "a.csv, id~a~b", "a.jsonl, {\"id\":\"a\"}~{\"id\":\"b\"}"})
+  void failsAtNullRecord(String fileName, String lines, @TempDir Path directory)
+      throws IOException {
+    Path file = SourceDriver.writeFile(directory.resolve(fileName), lines.replace('~', '\n'));
+    Source<String> source = new FileSource<>(file, NULL_FORMAT);
+    assertThatThrownBy(
+            () ->
+                SourceDriver.readRemainder(source, source.discoverPartitions(List.of()).getFirst()))
+        .hasMessageContaining("returned null");
+  }
+
+  @ParameterizedTest
+  @FieldSource("TABLE_FORMATS")
+  void failsAtNullTableRow(InputFormat<?> format) {
+    assertThatThrownBy(() -> CsvTable.parseRows("a.csv", "id\na\n".getBytes(UTF_8), format))
+        .hasMessageContaining("returned null");
+  }
+}
