@@ -158,17 +158,33 @@ final class CsvFile<T> extends TextFile<T> {
       throw createEmbeddedHeaderException(lines);
   }
 
-  /** Such a header's first name, which may be the job's only field, ends a cell of the record. */
+  /** Such a header's first name ends the last cell of the record, which may be the line's first. */
   private boolean endsWithAppendedHeader(List<String> cells) {
     int startIndex = cells.size() - columnNames.size();
-    if (startIndex <= 0 || columnNames.size() == 1) return false;
+    if (startIndex < 0 || columnNames.size() == 1) return false;
+    for (int index = startIndex + 1; index < cells.size(); index++) {
+      if (!isColumnName(cells.get(index))) return false;
+    }
     String joinedCell = cells.get(startIndex).strip().replace("\"", "");
     List<String> names = new ArrayList<>(cells.subList(startIndex, cells.size()));
-    for (String fieldName : fieldNames) {
-      names.set(0, joinedCell.substring(Math.max(0, joinedCell.length() - fieldName.length())));
-      if (hasAllColumnNames(names)) return true;
+    for (String name : columnNames) {
+      names.set(0, joinedCell.substring(Math.max(0, joinedCell.length() - name.length())));
+      if (!name.isEmpty() && hasAllColumnNames(names))
+        return startIndex > 0 || !isRecordWithNameSuffix(cells, names);
     }
     return false;
+  }
+
+  /**
+   * A line such as {@code monkey,value} is data if {@code names} keep the column order, unless a
+   * quote and a second name show the end of a multiline cell.
+   */
+  private boolean isRecordWithNameSuffix(List<String> cells, List<String> names) {
+    return names.stream()
+            .map(name -> CsvHeader.findField(name, fieldNames))
+            .toList()
+            .equals(header.fieldIndexes())
+        && (!cells.getFirst().contains("\"") || cells.stream().skip(1).allMatch(String::isBlank));
   }
 
   private ConfigurationException createEmbeddedHeaderException(LineReader lines) {

@@ -147,6 +147,34 @@ class FileMisreadTest {
     assertThat(readPartitions(directory).getFirst()).containsExactly("0:invalid", "1:3/4");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key,value,note\n1,2,\"a\nb\"value,key,note\n4,3,x\n",
+        "key,value,note\n1,2,\"a\nb\"\ufeff\"value\",\"key\",\"note\"\n4,3,x\n",
+        "key,value,note\n(0 rows)key,note,value\n3,x,4\n",
+        "key,value\n1,\"a\nb\"value,key\n4,3\n",
+        "key,value\n1,\"a\nb\"key,value\n3,4\n"
+      })
+  void haltsAtHeaderThatIsAppendedToOneCell(String content) throws IOException {
+    Source<String> source =
+        new FileSource<>(
+            writeFile(directory.resolve("a.csv"), content),
+            InputFormat.forRecord(Entry.class).mapMessages(message -> message.getValue().key()));
+    assertThatThrownBy(
+            () ->
+                SourceDriver.readRemainder(source, source.discoverPartitions(List.of()).getFirst()))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("contains a second CSV header");
+  }
+
+  @Test
+  void readsCellThatEndsWithItsColumnName() throws IOException {
+    assertThat(readRecords(Entry.class, "a.csv", "key,value\nmonkey,value\n"))
+        .containsExactly(new Entry("monkey", "value"));
+    assertThat(readRecords(Text.class, "b.csv", "text,\ncontext,\n12\" text,\n")).hasSize(2);
+  }
+
   @Test
   void haltsAtOnlyFieldsNameInTheOtherOfTwoColumns() throws IOException {
     assertThatThrownBy(() -> readRecords(Text.class, "a.csv", "text,a\nx,1\nb,text\n2,y\n"))
