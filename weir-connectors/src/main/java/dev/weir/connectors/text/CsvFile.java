@@ -91,7 +91,7 @@ final class CsvFile<T> extends TextFile<T> {
     if (savedPosition == 0) return;
     LineReader lines = new LineReader(source, savedPosition);
     try {
-      if (lines.readLine() && applyHeader(readCells(lines), lines, /* isSaved= */ true)) return;
+      if (lines.readLine() && applySavedHeader(readCells(lines), lines)) return;
     } catch (InvalidRecordException _) {
       // The line is no header.
     }
@@ -224,10 +224,22 @@ final class CsvFile<T> extends TextFile<T> {
                   + " Save each export as a file of its own, or rename the columns in the header and the job, and start a new job.")
               .formatted(fileName, TextFields.quoteText(lines.getLineText())));
     }
-    header = nextHeader;
+    setHeader(nextHeader);
     headerPosition = lines.getLinePosition();
-    decoder = new CsvRecordDecoder<>(format, nextHeader);
     return true;
+  }
+
+  /** With two columns, the result depends on the previous header, which may have either order. */
+  private boolean applySavedHeader(List<String> cells, LineReader lines) {
+    if (applyHeader(cells, lines, /* isSaved= */ true)) return true;
+    if (columnNames.size() != 2) return false;
+    setHeader(new CsvHeader(header.separator(), header.fieldIndexes().reversed()));
+    return !isValidRecord(lines) && applyHeader(cells, lines, /* isSaved= */ true);
+  }
+
+  private void setHeader(CsvHeader nextHeader) {
+    header = nextHeader;
+    decoder = new CsvRecordDecoder<>(format, nextHeader);
   }
 
   /** One name alone is data, also if it is the job's only field. */
