@@ -25,7 +25,7 @@ public interface InputFormat<T> {
    * #forRecord}. An input record becomes the one with the fewest components that has a component
    * for each present field, and among several of those the first in {@code permits}. An Avro record
    * with the name of one of them becomes that one, and halts the job if its fields suggest another;
-   * see {@link KafkaOptions#withRecordSelection}. Protobuf or JSON with a schema id becomes the
+   * see {@link KafkaOptions#withRecordSelection}. Any other value with a schema id becomes the
    * record that the location's option {@code schema-ids} names.
    *
    * @throws dev.weir.api.ConfigurationException if {@code type} permits anything but records, or

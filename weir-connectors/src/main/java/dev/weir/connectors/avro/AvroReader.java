@@ -5,11 +5,9 @@ import dev.weir.api.source.InvalidRecordException;
 import dev.weir.connectors.text.RecordDecoder;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.apache.avro.AvroRuntimeException;
@@ -28,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class AvroReader {
   private static final int MAX_NESTING_DEPTH = 64;
   private static final int NOT_READ = -1;
+  private static final String TRUNCATION_CAUSE =
+      "it is truncated, or has an invalid number or length";
   private static final List<String> ELEMENT_NAMES = List.of("element");
   private static final List<String> ENTRY_NAMES = List.of("key", "value");
   private static final Schema KEY_SCHEMA = Schema.create(Schema.Type.STRING);
@@ -37,9 +37,7 @@ final class AvroReader {
   }
 
   private final Schema writerSchema;
-  private final AvroRecordDecoder.BranchCheck check;
   private final AvroSelection selection;
-  private final Set<Schema> checkedBranches = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** By the format's field names and the writer's record. */
   private final IdentityHashMap<List<String>, IdentityHashMap<Schema, int[]>> indexes =
@@ -59,8 +57,7 @@ final class AvroReader {
   /** It is thrown only after the format's call, so that no format can catch it. */
   private @Nullable AmbiguousRecordException ambiguity;
 
-  AvroReader(Schema writerSchema, AvroRecordDecoder.BranchCheck check, AvroSelection selection) {
-    this.check = check;
+  AvroReader(Schema writerSchema, AvroSelection selection) {
     this.writerSchema = writerSchema;
     this.selection = selection;
   }
@@ -74,13 +71,13 @@ final class AvroReader {
       ambiguity = new AmbiguousRecordException(typeName, otherTypeName, selection.optionName());
   }
 
-  /** Throws if an ambiguity was reported since {@link #readData}. */
+  /** Throws if an ambiguity was reported since {@link #openData}. */
   void checkNoAmbiguity() {
     if (ambiguity != null) throw ambiguity;
   }
 
-  void readData(byte[] bytes, int offset, int length, AvroFields fields)
-      throws InvalidRecordException {
+  /** Returns the writer schema or the data's branch of it, which {@link #readData} takes next. */
+  Schema openData(byte[] bytes, int offset, int length) throws InvalidRecordException {
     input = DecoderFactory.get().binaryDecoder(bytes, offset, length, input);
     ambiguity = null;
     data = bytes;
@@ -88,13 +85,16 @@ final class AvroReader {
     dataBytes = length;
     remainingReadCount = RecordDecoder.MAX_RECORD_BYTES + (long) length;
     remainingItemCount = remainingReadCount;
+    try {
+      return readBranch(writerSchema);
+    } catch (IOException _) {
+      throw createMalformed(TRUNCATION_CAUSE);
+    }
+  }
+
+  void readData(Schema schema, AvroFields fields) throws InvalidRecordException {
     readToEnd(
         () -> {
-          Schema schema = readBranch(writerSchema);
-          if (!checkedBranches.contains(schema)) {
-            check.checkBranch(schema);
-            checkedBranches.add(schema);
-          }
           if (schema.getType() == Schema.Type.RECORD) readFields(schema, writerSchema, fields);
           else readField(schema, fields, fields.getNames().size() == 1 ? 0 : NOT_READ);
         });
@@ -152,7 +152,7 @@ final class AvroReader {
       step.runStep();
       if (!input.isEnd()) throw createMalformed("bytes follow its end");
     } catch (IOException | AvroRuntimeException | UnsupportedOperationException _) {
-      throw createMalformed("it is truncated, or has an invalid number or length");
+      throw createMalformed(TRUNCATION_CAUSE);
     }
   }
 

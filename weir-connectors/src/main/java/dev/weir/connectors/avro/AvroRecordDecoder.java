@@ -3,6 +3,7 @@ package dev.weir.connectors.avro;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.connectors.text.RecordDecoder;
+import java.util.IdentityHashMap;
 import org.apache.avro.Schema;
 
 /**
@@ -11,35 +12,45 @@ import org.apache.avro.Schema;
  * record is the format's only field. Use one instance for each reader.
  */
 public final class AvroRecordDecoder<T> implements RecordDecoder<T> {
-  /** Throws unless data may be decoded that has the writer schema, or this branch of its union. */
+  /**
+   * Returns the format of the writer schema or of a branch of its union, or throws if it has none.
+   */
   @FunctionalInterface
-  public interface BranchCheck {
-    void checkBranch(Schema branch) throws InvalidRecordException;
+  public interface FormatSelector<T> {
+    InputFormat<T> selectFormat(Schema branch) throws InvalidRecordException;
   }
 
-  private final InputFormat<T> format;
+  private record Branch<T>(InputFormat<T> format, AvroFields fields) {}
+
+  private final FormatSelector<T> selector;
   private final AvroReader reader;
-  private final AvroFields fields;
+  private final IdentityHashMap<Schema, Branch<T>> branches = new IdentityHashMap<>();
 
   public AvroRecordDecoder(InputFormat<T> format, Schema writerSchema) {
-    this(format, writerSchema, _ -> {}, AvroSelection.DEFAULT);
+    this(_ -> format, writerSchema, AvroSelection.DEFAULT);
   }
 
-  /** A branch that has passed {@code check} is not checked again. */
+  /** The result of {@code selector} is cached for each branch. */
   public AvroRecordDecoder(
-      InputFormat<T> format, Schema writerSchema, BranchCheck check, AvroSelection selection) {
-    this.format = format;
-    reader = new AvroReader(writerSchema, check, selection);
-    fields = new AvroFields(format.getFieldNames(), reader);
+      FormatSelector<T> selector, Schema writerSchema, AvroSelection selection) {
+    this.selector = selector;
+    reader = new AvroReader(writerSchema, selection);
   }
 
   @Override
   public T decodeRecord(byte[] bytes, int offset, int length) throws InvalidRecordException {
+    Schema schema = reader.openData(bytes, offset, length);
+    Branch<T> branch = branches.get(schema);
+    if (branch == null) {
+      InputFormat<T> format = selector.selectFormat(schema);
+      branch = new Branch<>(format, new AvroFields(format.getFieldNames(), reader));
+      branches.put(schema, branch);
+    }
     try {
-      reader.readData(bytes, offset, length, fields);
-      return format.decodeFields(fields);
+      reader.readData(schema, branch.fields());
+      return branch.format().decodeFields(branch.fields());
     } finally {
-      fields.clearFields();
+      branch.fields().clearFields();
       reader.checkNoAmbiguity(); // Replaces the format's result or exception.
     }
   }

@@ -9,7 +9,7 @@ public record AvroSelection(Rule rule, String optionName) {
   public static final AvroSelection DEFAULT =
       new AvroSelection(Rule.UNAMBIGUOUS_NAME, "record-selection");
 
-  /** With each rule, the fields decide for a value that has the name of no permitted record. */
+  /** Only {@code FIELDS} accepts a record that neither its name nor its schema id identifies. */
   public enum Rule {
     /** The name decides, and a conflict with the fields is an {@link AmbiguousRecordException}. */
     UNAMBIGUOUS_NAME,

@@ -64,7 +64,7 @@ record AvroTypeCheck(
   }
 
   /** An id whose schema is missing is awaited only if no other id has the record. */
-  private boolean isVersionOfAny(Schema record, Set<Integer> schemaIds) {
+  boolean isVersionOfAny(Schema record, Set<Integer> schemaIds) {
     SchemaPendingException pending = null;
     for (int schemaId : schemaIds) {
       try {
@@ -81,7 +81,7 @@ record AvroTypeCheck(
     return false;
   }
 
-  private static List<Schema> listRecords(Schema schema) {
+  static List<Schema> listRecords(Schema schema) {
     return (schema.isUnion() ? schema.getTypes() : List.of(schema))
         .stream().filter(branch -> branch.getType() == Schema.Type.RECORD).toList();
   }

@@ -106,6 +106,7 @@ public final class Framing {
       if (decoder == null) {
         throw UnknownSchemaException.createForUnknownRecord(
             schemaId,
+            schemaId,
             recordNames.get(idIndex),
             permittedFormats.keySet(),
             optionName,
@@ -122,12 +123,15 @@ public final class Framing {
   public static <T> RecordDecoder<T> createAvroDecoder(
       InputFormat<T> format,
       SchemaRegistry registry,
-      Set<Integer> knownIds,
+      Map<Integer, String> recordNamesById,
       Set<Integer> invalidIds,
       String optionName,
       AvroSelection selection) {
     AvroTypeCheck check =
-        new AvroTypeCheck(registry, format.getTypeNames(), knownIds, invalidIds, optionName);
+        new AvroTypeCheck(
+            registry, format.getTypeNames(), recordNamesById.keySet(), invalidIds, optionName);
+    AvroFormatSelector<T> selector =
+        new AvroFormatSelector<>(format, check, recordNamesById, selection);
     Map<Integer, RecordDecoder<T>> decodersBySchemaId = new HashMap<>();
     return (bytes, offset, length) -> {
       int schemaId = readSchemaId(bytes, offset, length);
@@ -136,7 +140,7 @@ public final class Framing {
         Schema schema = registry.getAvroSchema(schemaId);
         decoder =
             new AvroRecordDecoder<>(
-                format, schema, branch -> check.checkBranch(schemaId, schema, branch), selection);
+                branch -> selector.selectFormat(schemaId, schema, branch), schema, selection);
         decodersBySchemaId.put(schemaId, decoder);
       }
       return decoder.decodeRecord(bytes, offset + PREFIX_BYTES, length - PREFIX_BYTES);

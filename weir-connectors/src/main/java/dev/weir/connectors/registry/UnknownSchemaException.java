@@ -40,9 +40,13 @@ public final class UnknownSchemaException extends RuntimeException {
     super(message);
   }
 
-  /** {@code recordName} is the one that the option gives for {@code schemaId}, or empty. */
+  /**
+   * {@code recordName} is the one that the option gives for {@code listedId}, or empty. That id is
+   * {@code schemaId} or another version of its Avro record.
+   */
   static UnknownSchemaException createForUnknownRecord(
       int schemaId,
+      int listedId,
       String recordName,
       Set<String> permittedNames,
       String optionName,
@@ -50,19 +54,28 @@ public final class UnknownSchemaException extends RuntimeException {
     if (permittedNames.isEmpty()) {
       return new UnknownSchemaException(
           "the job's type has no records to select from; resume the job with %1$d instead of %1$d:%2$s in the location's option %3$s"
-              .formatted(schemaId, recordName, optionName));
+              .formatted(listedId, recordName, optionName));
     }
     return new UnknownSchemaException(
         ("the record has schema id %1$d, and the job's sealed interface has %2$s; resume the job with %3$s in the location's option %4$s,"
-                + " or, if that schema serves several records, with %1$d in it and %5$s=fields")
+                + " or, if that schema serves several records, with %6$d in it and %5$s=fields")
             .formatted(
                 schemaId,
                 recordName.isEmpty() ? "several records" : "no record " + recordName,
                 permittedNames.stream()
-                    .map(name -> schemaId + ":" + name)
+                    .map(name -> listedId + ":" + name)
                     .collect(Collectors.joining(" or ")),
                 optionName,
-                selectionOptionName));
+                selectionOptionName,
+                listedId));
+  }
+
+  static UnknownSchemaException createForConflictingVersions(
+      int schemaId, String branchName, List<Integer> versionIds, String optionName) {
+    return new UnknownSchemaException(
+        ("the record is a %2$s with schema id %1$d, and the ids %3$s of that name select different records;"
+                + " resume the job with one record for those ids in the location's option %4$s, or, unless schema %1$d is a union of several records, with %1$d:RECORD in it")
+            .formatted(schemaId, branchName, versionIds, optionName));
   }
 
   static UnknownSchemaException createForAmbiguousBranch(

@@ -69,7 +69,7 @@ final class AvroSelectionTest {
           Transfer | cents account -bank    | invalid  | invalid  | invalid
           Refund   | -cents -reason         | invalid  | invalid  | invalid
           Charge   | -cents reason          | invalid  | invalid  | invalid
-          # No permitted record has the name.
+          # No permitted record has the name, and the selector accepts that.
           Payment  | cents -reason          | Charge   | Charge   | Charge
           Payment  | cents reason           | Refund   | Refund   | Refund
           Payment  | cents -original note   | invalid  | invalid  | invalid
@@ -130,7 +130,7 @@ final class AvroSelectionTest {
 
   private static String describeResult(Schema schema, Rule rule, byte[] bytes) {
     try {
-      return new AvroRecordDecoder<>(FORMAT, schema, _ -> {}, new AvroSelection(rule, "option"))
+      return new AvroRecordDecoder<>(_ -> FORMAT, schema, new AvroSelection(rule, "option"))
           .decodeRecord(bytes, 0, bytes.length)
           .getClass()
           .getSimpleName();

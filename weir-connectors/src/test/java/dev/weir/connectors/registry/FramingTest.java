@@ -100,7 +100,7 @@ final class FramingTest {
           Framing.createAvroDecoder(
               InputFormat.forRecord(Row.class),
               registry,
-              Set.of(7),
+              Map.of(7, ""),
               Set.of(),
               "schema-ids",
               AvroSelection.DEFAULT);
@@ -158,7 +158,7 @@ final class FramingTest {
               InputFormat.forRecord(Row.class),
               new SchemaRegistry(
                   server.getUrl(), () -> Map.of("basic.auth.user.info", "a:b"), Duration.ZERO),
-              parseIds(knownIds),
+              parseIds(knownIds).stream().collect(Collectors.toMap(id -> id, _ -> "")),
               parseIds(invalidIds),
               "schema-ids",
               AvroSelection.DEFAULT);
@@ -204,7 +204,7 @@ final class FramingTest {
         Framing.createAvroDecoder(
             InputFormat.forRecord(Row.class),
             registry,
-            Set.of(),
+            Map.of(),
             Set.of(),
             "schema-ids",
             AvroSelection.DEFAULT);
@@ -277,7 +277,7 @@ final class FramingTest {
           Framing.createAvroDecoder(
               InputFormat.forRecord(Row.class),
               registry,
-              Set.of(),
+              Map.of(),
               Set.of(9),
               "schema-ids",
               AvroSelection.DEFAULT);
@@ -303,7 +303,7 @@ final class FramingTest {
           Framing.createAvroDecoder(
               InputFormat.forRecord(Row.class),
               registry,
-              Set.of(),
+              Map.of(),
               Set.of(9),
               "schema-ids",
               AvroSelection.DEFAULT);
@@ -353,7 +353,7 @@ final class FramingTest {
           Framing.createAvroDecoder(
               InputFormat.forRecord(Row.class),
               registry,
-              Set.of(),
+              Map.of(),
               Set.of(),
               "schema-ids",
               AvroSelection.DEFAULT);

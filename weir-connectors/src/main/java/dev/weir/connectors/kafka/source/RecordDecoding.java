@@ -80,16 +80,9 @@ final class RecordDecoding<T> {
                 List.of(JSON, PROTOBUF, FRAMED_JSON, FRAMED_PROTOBUF, FRAMED_AVRO),
                 arguments)
             .orElse(valueFormatName);
-    valueType =
-        getMessageType(
-            valueFormatName, "message-index", "schema-ids", "record-selection", arguments);
+    valueType = getMessageType("message-index", "schema-ids", "record-selection", arguments);
     keyType =
-        getMessageType(
-            keyFormatName,
-            "key-message-index",
-            "key-schema-ids",
-            "key-record-selection",
-            arguments);
+        getMessageType("key-message-index", "key-schema-ids", "key-record-selection", arguments);
     invalidIds = getSchemaIds("invalid-schema-ids");
     registry =
         options
@@ -184,7 +177,7 @@ final class RecordDecoding<T> {
             ? Framing.createAvroDecoder(
                 partFormat,
                 Objects.requireNonNull(registry),
-                type.recordNamesById().keySet(),
+                type.recordNamesById(),
                 invalidIds,
                 type.idOptionName(),
                 type.selection())
@@ -216,17 +209,12 @@ final class RecordDecoding<T> {
   }
 
   private MessageType getMessageType(
-      String formatName,
       String indexOptionName,
       String idOptionName,
       String selectionOptionName,
       JobArguments arguments) {
     Map<Integer, String> recordNamesById =
         options.findOption(idOptionName, InputOptions::parseRecordNames).orElse(Map.of());
-    if (formatName.equals(FRAMED_AVRO)
-        && !recordNamesById.values().stream().allMatch(String::isEmpty))
-      throw options.createError(
-          idOptionName, "expected ID[,ID], because an Avro schema names its record");
     return new MessageType(
         findSavedOption(indexOptionName, InputOptions::parseMessageIndexes, arguments)
             .orElse(Framing.FIRST_MESSAGE_INDEXES),

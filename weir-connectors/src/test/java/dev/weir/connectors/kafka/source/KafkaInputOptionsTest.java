@@ -699,6 +699,50 @@ final class KafkaInputOptionsTest {
     }
   }
 
+  /** Ids 2 and 3 are versions of a refund, and id 4 is a union. No refund has a reason. */
+  @Test
+  void selectsPermittedRecordOfAvroValueBySchemaId(@TempDir Path directory) throws Exception {
+    topic.createTopic(1);
+    try (var producer = topic.createProducer(Map.of())) {
+      for (String data : List.of("\1\2\0", "\2\2\0", "\3\2\0", "\4\2\2\0", "\4\0\2\0"))
+        sendRecords(producer, "key", "\0\0\0\0" + data);
+    }
+    InputFormat<String> format =
+        InputFormat.forSealedInterface(Payment.class)
+            .mapMessages(message -> message.getValue().getClass().getSimpleName())
+            .mapMessages(catchAll(Message::getValue));
+    String template =
+        """
+        {"type": "record", "name": "%s", "fields": [
+          {"name": "cents", "type": "long"}, {"name": "reason", "type": ["null", "string"]}]}""";
+    String charge = template.formatted("ChargeEvent");
+    String refund = template.formatted("RefundEvent");
+    List<String> schemas = List.of(charge, refund, refund, "[%s,%s]".formatted(charge, refund));
+    try (MockRegistry registry = new MockRegistry("a:b")) {
+      for (int index = 0; index < schemas.size(); index++)
+        registry.addDocument("/schemas/ids/" + (index + 1), Map.of("schema", schemas.get(index)));
+      for (String ids : List.of("1,2", "1,2&record-selection=name", "1:Chrage,2:Refund")) {
+        assertHaltsAt(
+            createAvroStream(registry, "a:b", "&schema-ids=" + ids, format, directory),
+            0,
+            "1:Charge or 1:Refund in the location's option schema-ids");
+      }
+      assertHaltsAt(
+          createAvroStream(
+              registry, "a:b", "&schema-ids=1:Charge,2:Refund,3:Charge", format, directory),
+          3,
+          "the ids [2, 3]");
+      for (String ids : List.of("1:Charge,2:Refund", "1,2:Refund&record-selection=fields")) {
+        try (ReaderDriver driver =
+            new ReaderDriver(
+                createAvroStream(registry, "a:b", "&schema-ids=" + ids, format, directory))) {
+          assertThat(driver.readToOffset(0, 5))
+              .containsExactly("0=Charge", "1=Refund", "2=Refund", "3=Refund", "4=Charge");
+        }
+      }
+    }
+  }
+
   @Test
   void decodesTableKeyWithItsKeyFormat(@TempDir Path directory) throws Exception {
     topic.createTopic(1);

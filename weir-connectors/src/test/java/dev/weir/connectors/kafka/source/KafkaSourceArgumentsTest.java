@@ -67,7 +67,6 @@ final class KafkaSourceArgumentsTest {
           kafka://host:1/t?message-index=1.          | expected INDEX
           kafka://host:1/t?invalid-schema-ids=x      | expected ID
           kafka://host:1/t?schema-ids=1:A,1:B        | one record for each id
-          kafka://host:1/t?schema-ids=1:A&format=confluent-avro&registry=http://host | an Avro schema names its record
           kafka://host:1/t?record-selection=x          | expected name or fields
           kafka://host:1/t?registry=http://a:hunter2@host   | cannot have credentials
           kafka://host:1/t?registry=http://a:hunter2%40host | credentials belong in
