@@ -39,6 +39,11 @@ public interface FieldValues {
     return true;
   }
 
+  /** Returns whether the writer's Avro field matches two of the format's names, as by an alias. */
+  default boolean isShared(int index) {
+    return false;
+  }
+
   /**
    * Returns whether the writer's Avro record has the unqualified name {@code typeName}, and the
    * input selects records by name.

@@ -35,10 +35,15 @@ record PermittedRecord(String name, List<Integer> requiredIndexes, List<Integer>
   private boolean hasConflictWith(PermittedRecord other, FieldValues values) {
     if (!hasRequiredFields(values))
       return other.hasRequiredFields(values)
-          && other.unreadIndexes.stream().noneMatch(values::isPresent);
+          && other.unreadIndexes.stream().noneMatch(index -> hasDistinctValue(values, index));
     return unreadIndexes.stream()
-            .anyMatch(index -> values.isPresent(index) && !other.unreadIndexes.contains(index))
+            .anyMatch(
+                index -> hasDistinctValue(values, index) && !other.unreadIndexes.contains(index))
         && other.requiredIndexes.stream().allMatch(values::isDeclared);
+  }
+
+  private static boolean hasDistinctValue(FieldValues values, int index) {
+    return values.isPresent(index) && !values.isShared(index);
   }
 
   private boolean hasRequiredFields(FieldValues values) {

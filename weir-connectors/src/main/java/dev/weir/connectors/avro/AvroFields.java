@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import org.apache.avro.LogicalType;
@@ -26,6 +27,11 @@ final class AvroFields implements FieldValues {
 
   private final List<String> names;
   private final AvroReader reader;
+
+  /** Those of {@code names} that the selected record of a sealed interface has. */
+  private final List<String> selectedNames;
+
+  private final BitSet sharedIndexes = new BitSet(0);
 
   /** The type in which each field was written, or null if it is absent. */
   private final @Nullable Schema[] schemas;
@@ -42,6 +48,11 @@ final class AvroFields implements FieldValues {
   private @Nullable Schema declaredSchema;
 
   AvroFields(List<String> names, AvroReader reader) {
+    this(names, names, reader);
+  }
+
+  AvroFields(List<String> names, List<String> selectedNames, AvroReader reader) {
+    this.selectedNames = selectedNames;
     this.reader = reader;
     this.names = names;
     schemas = new Schema[names.size()];
@@ -54,7 +65,24 @@ final class AvroFields implements FieldValues {
     return names;
   }
 
+  List<String> getSelectedNames() {
+    return selectedNames;
+  }
+
+  /**
+   * Gives {@code otherIndex} the value at {@code index}, because one writer's field matches both.
+   */
+  void shareField(int index, int otherIndex) {
+    schemas[otherIndex] = schemas[index];
+    declaredSchemas[otherIndex] = declaredSchemas[index];
+    numbers[otherIndex] = numbers[index];
+    contents[otherIndex] = contents[index];
+    sharedIndexes.set(index);
+    sharedIndexes.set(otherIndex);
+  }
+
   void clearFields() {
+    sharedIndexes.clear();
     Arrays.fill(schemas, null);
     Arrays.fill(contents, NO_BYTES);
     recordName = null;
@@ -91,6 +119,11 @@ final class AvroFields implements FieldValues {
   @Override
   public boolean isDeclared(int index) {
     return schemas[index] != null;
+  }
+
+  @Override
+  public boolean isShared(int index) {
+    return sharedIndexes.get(index);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
@@ -36,11 +37,14 @@ final class AvroReader {
     void runStep() throws IOException, InvalidRecordException;
   }
 
+  /** The format's indexes of a writer's field: in the selected record, and in the other records. */
+  private record Binding(int selectedIndex, int otherIndex) {}
+
   private final Schema writerSchema;
   private final AvroSelection selection;
 
   /** By the format's field names and the writer's record. */
-  private final IdentityHashMap<List<String>, IdentityHashMap<Schema, int[]>> indexes =
+  private final IdentityHashMap<List<String>, IdentityHashMap<Schema, List<Binding>>> indexes =
       new IdentityHashMap<>();
 
   private BinaryDecoder input = DecoderFactory.get().binaryDecoder(new byte[0], null);
@@ -159,26 +163,42 @@ final class AvroReader {
   private void readFields(Schema record, @Nullable Schema declared, AvroFields fields)
       throws IOException, InvalidRecordException {
     fields.setRecordSchema(record, declared);
-    List<String> names = fields.getNames();
-    int[] fieldIndexes =
+    List<Binding> bindings =
         indexes
-            .computeIfAbsent(names, _ -> new IdentityHashMap<>())
-            .computeIfAbsent(record, _ -> resolveFields(record, names));
-    for (Schema.Field field : record.getFields())
-      readField(field.schema(), fields, fieldIndexes[field.pos()]);
+            .computeIfAbsent(fields.getNames(), _ -> new IdentityHashMap<>())
+            .computeIfAbsent(record, _ -> createBindings(record, fields));
+    for (Schema.Field field : record.getFields()) {
+      Binding binding = bindings.get(field.pos());
+      boolean isSelected = binding.selectedIndex() != NOT_READ;
+      readField(
+          field.schema(), fields, isSelected ? binding.selectedIndex() : binding.otherIndex());
+      if (isSelected && binding.otherIndex() != NOT_READ)
+        fields.shareField(binding.selectedIndex(), binding.otherIndex());
+    }
+  }
+
+  /** Resolves the selected record's names separately, so that no other record takes its fields. */
+  private static List<Binding> createBindings(Schema record, AvroFields fields) {
+    Predicate<String> isSelected = fields.getSelectedNames()::contains;
+    int[] selectedIndexes = resolveFields(record, fields.getNames(), isSelected);
+    int[] otherIndexes = resolveFields(record, fields.getNames(), isSelected.negate());
+    return IntStream.range(0, selectedIndexes.length)
+        .mapToObj(index -> new Binding(selectedIndexes[index], otherIndexes[index]))
+        .toList();
   }
 
   /** Returns the format's index of each of the writer's fields. */
-  private static int[] resolveFields(Schema record, List<String> names) {
+  private static int[] resolveFields(
+      Schema record, List<String> names, Predicate<String> isIncluded) {
     int[] indexes = new int[record.getFields().size()];
     Arrays.fill(indexes, NOT_READ);
-    bindFields(record, indexes, (name, field) -> field.name().equals(name), names);
-    bindFields(record, indexes, (name, field) -> field.aliases().contains(name), names);
-    bindFields(
-        record,
-        indexes,
-        (name, field) -> normalizeName(field.name()).equals(normalizeName(name)),
-        names);
+    List<BiPredicate<String, Schema.Field>> matchers =
+        List.of(
+            (name, field) -> field.name().equals(name),
+            (name, field) -> field.aliases().contains(name),
+            (name, field) -> normalizeName(field.name()).equals(normalizeName(name)));
+    for (BiPredicate<String, Schema.Field> matcher : matchers)
+      bindFields(record, indexes, matcher.and((name, _) -> isIncluded.test(name)), names);
     return indexes;
   }
 

@@ -4,6 +4,7 @@ import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.connectors.text.RecordDecoder;
 import java.util.IdentityHashMap;
+import java.util.List;
 import org.apache.avro.Schema;
 
 /**
@@ -43,7 +44,10 @@ public final class AvroRecordDecoder<T> implements RecordDecoder<T> {
     Branch<T> branch = branches.get(schema);
     if (branch == null) {
       InputFormat<T> format = selector.selectFormat(schema);
-      branch = new Branch<>(format, new AvroFields(format.getFieldNames(), reader));
+      branch =
+          new Branch<>(
+              format,
+              new AvroFields(format.getFieldNames(), listSelectedNames(format, schema), reader));
       branches.put(schema, branch);
     }
     try {
@@ -53,5 +57,11 @@ public final class AvroRecordDecoder<T> implements RecordDecoder<T> {
       branch.fields().clearFields();
       reader.checkNoAmbiguity(); // Replaces the format's result or exception.
     }
+  }
+
+  /** Returns the fields of the permitted record that the name of {@code schema} selects, or all. */
+  private List<String> listSelectedNames(InputFormat<T> format, Schema schema) {
+    if (reader.getSelection().rule() == AvroSelection.Rule.FIELDS) return format.getFieldNames();
+    return format.getPermittedFormats().getOrDefault(schema.getName(), format).getFieldNames();
   }
 }

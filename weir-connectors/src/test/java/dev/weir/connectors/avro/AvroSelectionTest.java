@@ -97,6 +97,34 @@ final class AvroSelectionTest {
     }
   }
 
+  sealed interface Entry permits Debit, Credit {}
+
+  record Debit(long amount, @Nullable Long card) implements Entry {}
+
+  record Credit(long cents, long reason) implements Entry {}
+
+  /** The data has an amount of 1, and then an optional reason and card. */
+  @Test
+  void bindsAliasWhoseFieldNameIsInOtherRecord() throws Exception {
+    Schema schema =
+        SchemaBuilder.record("Credit")
+            .fields()
+            .name("amount")
+            .aliases("cents")
+            .type()
+            .longType()
+            .noDefault()
+            .optionalLong("reason")
+            .optionalLong("card")
+            .endRecord();
+    var decoder = new AvroRecordDecoder<>(InputFormat.forSealedInterface(Entry.class), schema);
+    assertThat(decoder.decodeRecord(new byte[] {2, 2, 4, 0}, 0, 4)).isEqualTo(new Credit(1, 2));
+    for (byte[] bytes : List.of(new byte[] {2, 2, 4, 2, 6}, new byte[] {2, 0, 0})) {
+      assertThatThrownBy(() -> decoder.decodeRecord(bytes, 0, bytes.length))
+          .isInstanceOf(AmbiguousRecordException.class);
+    }
+  }
+
   @Test
   void haltsWhateverAnEnclosingFormatCatches() throws Exception {
     InputFormat<String> format =
