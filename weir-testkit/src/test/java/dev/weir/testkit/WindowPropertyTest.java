@@ -103,6 +103,40 @@ class WindowPropertyTest {
         .hasMessageContaining("late records of the window \"sums\" have no consumer");
   }
 
+  /** Only the merge of the second and third panes returns null. */
+  @Test
+  @SuppressWarnings("NullAway") // The merger violates its contract.
+  void failsAtNullAccumulatorOfMergedPanes() {
+    TestInput<Sample> input = new TestInput<>(1);
+    long[] amounts = {5, 1, 2, 7};
+    for (int time = 0; time < amounts.length; time++)
+      input.addRecord(0, new Sample(0, time, amounts[time]));
+    JobHarness harness =
+        JobHarness.forPipeline(
+            connectors -> {
+              Pipeline pipeline = new Pipeline(connectors.getSink());
+              WindowResultStream<Sample, Sum> sums =
+                  readSamples(pipeline, connectors, input)
+                      .windowByKey(
+                          Sample::key,
+                          Integer.class,
+                          Sample::time,
+                          Windows.ofSliding(Duration.ofMillis(3), Duration.ofMillis(1)))
+                      .aggregateRecords(
+                          "sums",
+                          Aggregates.reduceRecords(
+                              Long.class,
+                              0L,
+                              Sample::amount,
+                              (first, second) -> first + second == 3 ? null : first + second),
+                          (key, _, amount) -> new Sum(key, 0, 0, amount));
+              sums.writeAppends("sums", Sum.class);
+              sums.getLateRecords().writeAppends("late", Sample.class);
+              return pipeline;
+            });
+    assertThatThrownBy(harness::runJob).hasStackTraceContaining("mergeAccumulators returned null");
+  }
+
   @Test
   void refusesInvalidWindows() {
     Duration second = Duration.ofSeconds(1);

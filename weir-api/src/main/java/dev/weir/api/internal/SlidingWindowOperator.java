@@ -11,6 +11,7 @@ import dev.weir.api.state.StateRegistry;
 import dev.weir.api.window.TimeWindow;
 import dev.weir.api.window.WindowFunction;
 import dev.weir.api.window.Windows;
+import java.util.Objects;
 
 /**
  * Stores each pane once, and merges a window's panes when it ends. A tumbling window has one pane.
@@ -62,7 +63,12 @@ public final class SlidingWindowOperator<K, A, R> implements KeyedFunction<K, Pa
     for (long paneStart = firstPaneEnd; paneStart < windowEnd; paneStart += slideMillis) {
       A accumulator = accumulatorsByPaneEnd.getValue(paneStart + slideMillis);
       if (accumulator == null) continue;
-      merged = merged == null ? accumulator : aggregate.mergeAccumulators(merged, accumulator);
+      merged =
+          merged == null
+              ? accumulator
+              : Objects.requireNonNull(
+                  aggregate.mergeAccumulators(merged, accumulator),
+                  "mergeAccumulators returned null");
       hasNextWindow = true;
     }
     if (hasNextWindow) context.registerTimer(Math.addExact(windowEnd, slideMillis));
