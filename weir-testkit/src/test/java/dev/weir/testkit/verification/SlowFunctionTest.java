@@ -1,0 +1,134 @@
+package dev.weir.testkit.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.api.DataStream;
+import dev.weir.api.Pipeline;
+import dev.weir.api.Summation;
+import dev.weir.api.codec.Codecs;
+import dev.weir.api.sink.RowFormat;
+import dev.weir.api.source.EventTime;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.platform.ProtocolStep;
+import dev.weir.testkit.simulation.ClusterClient;
+import dev.weir.testkit.simulation.ClusterSettings;
+import dev.weir.testkit.simulation.EventLoop;
+import dev.weir.testkit.simulation.LogEntry;
+import dev.weir.testkit.simulation.SimulatedCluster;
+import dev.weir.testkit.simulation.SimulatedSink;
+import dev.weir.testkit.simulation.SimulatedSource;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A backlog of distinct keys reaches a function that takes 1 ms of simulated time for each. */
+final class SlowFunctionTest {
+  private static final int RECORD_COUNT = 30_000;
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  private final EventLoop loop = new EventLoop(1, false);
+  private final List<Duration> checkpointDurations = new ArrayList<>();
+  private long processedCount;
+  private long triggerNanos;
+
+  @Test
+  void keepsIntervalIfSummationFeedsSlowShuffle() {
+    runBacklog(keys -> applyKeyed(keys.sumRecords(new KeySummation()), this::delayRecord));
+
+    assertThat(checkpointDurations).allMatch(duration -> duration.compareTo(INTERVAL) < 0);
+  }
+
+  @Test
+  void keepsIntervalIfSummationFeedsSlowFunctionOfSameTask() {
+    runBacklog(keys -> keys.sumRecords(new KeySummation()).mapRecords(this::delayRecord));
+
+    assertThat(checkpointDurations).allMatch(duration -> duration.compareTo(INTERVAL) < 0);
+  }
+
+  private Long delayRecord(Long key) {
+    loop.sleepFor(Duration.ofMillis(1).toNanos());
+    processedCount++;
+    return key;
+  }
+
+  private static DataStream<Long> applyKeyed(DataStream<Long> keys, UnaryOperator<Long> function) {
+    return keys.partitionByLongKey(key -> key, Codecs.LONG)
+        .<Long>applyFunction(
+            "slow", _ -> (key, context) -> context.emitRecord(function.apply(key)));
+  }
+
+  private void runBacklog(UnaryOperator<DataStream<Long>> operators) {
+    try (SimulatedCluster cluster =
+        new SimulatedCluster(loop, new ClusterSettings(1, 1, 2, 8_000_000, 0, 64 << 20))) {
+      ClusterClient client = new ClusterClient(cluster);
+      SimulatedSource<Long> source = cluster.addSource(false);
+      SimulatedSink sink = cluster.addSink(new SimulatedSink.Settings(1, false, 1));
+      cluster.addObserver(this::measureCheckpoint);
+      cluster.startNodes(
+          (_, _) -> {
+            Pipeline pipeline = new Pipeline(sink);
+            EventTime<Long> eventTime = EventTime.fromClock((Long key) -> key, Duration.ZERO);
+            operators
+                .apply(pipeline.readSource("input", source, eventTime))
+                .writeAppends("keys", new RowFormat<Long>().withLong("key", key -> key));
+            return pipeline;
+          });
+      loop.runScenario(
+          () -> {
+            source.addPartition(
+                LongStream.range(0, RECORD_COUNT)
+                    .<LogEntry<Long>>mapToObj(LogEntry.Valid::new)
+                    .toList(),
+                1,
+                1);
+            loop.sleepFor(Duration.ofSeconds(10).toNanos());
+            JobSubmission submission =
+                new JobSubmission(
+                    "slow",
+                    new JobDefinition("slow", null, Map.of(), "/", Map.of()),
+                    new JobSettings(1, INTERVAL.toMillis(), 1, Map.of()),
+                    false,
+                    null);
+            client.sendRequest(control -> control.submitJob(submission), Duration.ofSeconds(10));
+            assertThat(loop.waitUntil(() -> processedCount == RECORD_COUNT, Duration.ofMinutes(5)))
+                .isTrue();
+            loop.sleepFor(INTERVAL.multipliedBy(3).toNanos());
+          });
+    }
+    assertThat(checkpointDurations).isNotEmpty();
+  }
+
+  private void measureCheckpoint(ProtocolStep step) {
+    if (step == ProtocolStep.CHECKPOINT_TRIGGERED) triggerNanos = loop.getNanos();
+    if (step == ProtocolStep.CHECKPOINT_SAVED)
+      checkpointDurations.add(Duration.ofNanos(loop.getNanos() - triggerNanos));
+  }
+
+  private static final class KeySummation implements Summation<Long> {
+    @Override
+    public long getKey(Long key) {
+      return key;
+    }
+
+    @Override
+    public long getTime(Long key) {
+      return 0;
+    }
+
+    @Override
+    public long getValue(Long key) {
+      return 1;
+    }
+
+    @Override
+    public Long createRecord(long key, long time, long value) {
+      return key;
+    }
+  }
+}
