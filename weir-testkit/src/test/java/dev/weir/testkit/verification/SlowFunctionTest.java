@@ -3,8 +3,10 @@ package dev.weir.testkit.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.api.DataStream;
+import dev.weir.api.KeyedStream;
 import dev.weir.api.Pipeline;
 import dev.weir.api.Summation;
+import dev.weir.api.TableChange;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.source.EventTime;
@@ -23,7 +25,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,20 +36,35 @@ final class SlowFunctionTest {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
   private final EventLoop loop = new EventLoop(1, false);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(loop, new ClusterSettings(1, 1, 2, 64 << 20, 0, 64 << 20));
+  private final SimulatedSource<TableChange<Long, Long>> table = cluster.addSource(false);
   private final List<Duration> checkpointDurations = new ArrayList<>();
   private long processedCount;
   private long triggerNanos;
 
   @Test
   void keepsIntervalIfSummationFeedsSlowShuffle() {
-    runBacklog(keys -> applyKeyed(keys.sumRecords(new KeySummation()), this::delayRecord));
+    runBacklog((_, keys) -> applySlowFunction(partitionKeys(keys.sumRecords(new KeySummation()))));
 
     assertThat(checkpointDurations).allMatch(duration -> duration.compareTo(INTERVAL) < 0);
   }
 
   @Test
   void keepsIntervalIfSummationFeedsSlowFunctionOfSameTask() {
-    runBacklog(keys -> keys.sumRecords(new KeySummation()).mapRecords(this::delayRecord));
+    runBacklog((_, keys) -> keys.sumRecords(new KeySummation()).mapRecords(this::delayRecord));
+
+    assertThat(checkpointDurations).allMatch(duration -> duration.compareTo(INTERVAL) < 0);
+  }
+
+  @Test
+  void keepsIntervalAfterTableLoad() {
+    runBacklog(
+        (pipeline, keys) ->
+            applySlowFunction(
+                partitionKeys(keys)
+                    .connectTable(
+                        pipeline.readKeyedTable("table", table, Long.class, Long.class))));
 
     assertThat(checkpointDurations).allMatch(duration -> duration.compareTo(INTERVAL) < 0);
   }
@@ -57,15 +75,27 @@ final class SlowFunctionTest {
     return key;
   }
 
-  private static DataStream<Long> applyKeyed(DataStream<Long> keys, UnaryOperator<Long> function) {
-    return keys.partitionByLongKey(key -> key, Codecs.LONG)
-        .<Long>applyFunction(
-            "slow", _ -> (key, context) -> context.emitRecord(function.apply(key)));
+  private static KeyedStream<Long, Long> partitionKeys(DataStream<Long> keys) {
+    return keys.partitionByLongKey(key -> key, Codecs.LONG);
   }
 
-  private void runBacklog(UnaryOperator<DataStream<Long>> operators) {
-    try (SimulatedCluster cluster =
-        new SimulatedCluster(loop, new ClusterSettings(1, 1, 2, 8_000_000, 0, 64 << 20))) {
+  private DataStream<Long> applySlowFunction(KeyedStream<Long, Long> keys) {
+    return keys.<Long>applyFunction(
+        "slow", _ -> (key, context) -> context.emitRecord(delayRecord(key)));
+  }
+
+  private static <T> void addBacklog(SimulatedSource<T> source, LongFunction<T> recordFactory) {
+    source.addPartition(
+        LongStream.range(0, RECORD_COUNT)
+            .mapToObj(recordFactory)
+            .<LogEntry<T>>map(LogEntry.Valid::new)
+            .toList(),
+        1,
+        1);
+  }
+
+  private void runBacklog(BiFunction<Pipeline, DataStream<Long>, DataStream<Long>> operators) {
+    try (cluster) {
       ClusterClient client = new ClusterClient(cluster);
       SimulatedSource<Long> source = cluster.addSource(false);
       SimulatedSink sink = cluster.addSink(new SimulatedSink.Settings(1, false, 1));
@@ -75,18 +105,14 @@ final class SlowFunctionTest {
             Pipeline pipeline = new Pipeline(sink);
             EventTime<Long> eventTime = EventTime.fromClock((Long key) -> key, Duration.ZERO);
             operators
-                .apply(pipeline.readSource("input", source, eventTime))
+                .apply(pipeline, pipeline.readSource("input", source, eventTime))
                 .writeAppends("keys", new RowFormat<Long>().withLong("key", key -> key));
             return pipeline;
           });
       loop.runScenario(
           () -> {
-            source.addPartition(
-                LongStream.range(0, RECORD_COUNT)
-                    .<LogEntry<Long>>mapToObj(LogEntry.Valid::new)
-                    .toList(),
-                1,
-                1);
+            addBacklog(source, key -> key);
+            addBacklog(table, key -> new TableChange<>(key, key));
             loop.sleepFor(Duration.ofSeconds(10).toNanos());
             JobSubmission submission =
                 new JobSubmission(
