@@ -10,7 +10,7 @@ A slow function in the same task had the same effect. `combineRecords` and windo
 
 **Fix.** `GroupLimit` measures what a group of the latest emission cost. A table holds at most twice its task's share of each send window that its groups reach,
 and what the task emits in 150 ms, but at least 16 groups. The limit is computed again after each run of records, and also bounds the run.
-The finder's script now sees a publication every second.
+The finder's script now sees 42 publications in 45 s, at most 2 s apart.
 
 **Cost.** A table whose groups exceed the limit merges less; a job with many groups was not measured.
 The meter job's throughput is unchanged within the noise, [measured with the next fix](bug-slowed-channel-stretches-checkpoints.md).
