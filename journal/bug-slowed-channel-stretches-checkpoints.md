@@ -17,6 +17,7 @@ The end of a table load resets the windows. In 200 s of the finder's job, one ga
 
 **Cost.** After a receiver's pause of that length, the window needs a few round trips to regrow. The meter job read 48 million records from files, with `--cores 4` and an interval of 1 s, on an idle machine.
 The median of five alternating runs was 10.2 s (9.6 to 10.4) before, and 10.3 s (9.5 to 10.7) with this fix and [that of combiners](bug-combiner-flush-stretches-checkpoints.md).
+These runs and the one of 200 s preceded the lower bound of the initial size.
 
 | Attempt that was not kept | Result |
 | --- | --- |
