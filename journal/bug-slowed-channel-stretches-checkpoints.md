@@ -13,11 +13,11 @@ After the load of a keyed table of 2 million rows, the same function had gaps of
 
 **Fix.** The second and third causes are fixed. A credit whose queue time exceeds the age at which senders stop (0.6 s with one hop) lowers the window at once
 to what the receiver drained in the target time, but not below the initial size. A source sizes a read by the current window, not by that of its previous read.
-The end of a table load resets the windows. In 200 s of the finder's job, one gap took 108 s, and all others at most 1 s.
+The end of a table load resets the windows. In 200 s of the finder's job, one gap took 108 s, and all others at most 1 s. In a second run, the first checkpoint did not end within the 200 s.
 
 **Cost.** After a receiver's pause of that length, the window needs a few round trips to regrow. The meter job read 48 million records from files, with `--cores 4` and an interval of 1 s, on an idle machine.
 The median of five alternating runs was 10.2 s (9.6 to 10.4) before, and 10.3 s (9.5 to 10.7) with this fix and [that of combiners](bug-combiner-flush-stretches-checkpoints.md).
-These runs and the one of 200 s preceded the lower bound of the initial size.
+These runs and the first one of 200 s preceded the lower bound of the initial size.
 
 | Attempt that was not kept | Result |
 | --- | --- |
