@@ -154,8 +154,23 @@ final class CsvFile<T> extends TextFile<T> {
   private void checkMalformedLine(LineReader lines) {
     if (lines.isLineOversized()) return;
     List<String> cells = header.splitWithoutQuotes(lines.getLineText());
-    if (header.mayRecur(cells, fieldNames) || endsWithAppendedHeader(cells))
-      throw createEmbeddedHeaderException(lines);
+    if ((header.mayRecur(cells, fieldNames) && !hasIsolatedName(cells))
+        || endsWithAppendedHeader(cells)) throw createEmbeddedHeaderException(lines);
+  }
+
+  /** One name alone is data, unless it may end a header of two columns. */
+  private boolean hasIsolatedName(List<String> cells) {
+    if (columnNames.size() <= 2 && isColumnName(cells.getLast())) return false;
+    return cells.stream().map(String::strip).filter(this::endsWithColumnName).count() <= 1;
+  }
+
+  private boolean endsWithColumnName(String cell) {
+    return columnNames.stream()
+        .anyMatch(
+            name ->
+                !name.isEmpty()
+                    && cell.regionMatches(
+                        true, cell.length() - name.length(), name, 0, name.length()));
   }
 
   /** Such a header's first name ends the last cell of the record, which may be the line's first. */

@@ -122,6 +122,7 @@ class FileMisreadTest {
         "1,2,\"Doe, J\"amount,id,note",
         "1,2,\"Doe\"\ufeff\"amount\",\"id\",\"note\"",
         "1,2,\"Doamount,id,note",
+        "1,2,\"Doe\"price,id,note",
         "1,\"2\"x,Doeamount,id,note",
         "amount,id,\"note"
       })
@@ -141,7 +142,12 @@ class FileMisreadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1,2,\"id", "1,2,\"the \"id\", and the \"amount\" differ\""})
+  @ValueSource(
+      strings = {
+        "1,2,\"id",
+        "1,2,\"form \"B\" too, ID, photo\"",
+        "1,2,\"the \"id\", and the \"amount\" differ\""
+      })
   void rejectsMalformedRecordThatMentionsFields(String line) throws IOException {
     writeFile(directory.resolve("a.csv"), "id,amount,note\n" + line + "\n3,4,x\n");
     assertThat(readPartitions(directory).getFirst()).containsExactly("0:invalid", "1:3/4");
