@@ -47,8 +47,11 @@ final class FileCursor<T> {
   private final Runnable dataListener;
   private @Nullable LongRead<T> longRead;
 
-  /** Null after {@link #releaseText}, until the next read restores it. */
+  /** Null after {@link #compactText}, until the next read restores it. */
   private @Nullable TextFile<T> text;
+
+  /** Replaces {@code text} after {@link #compactText}. */
+  private TextFile.@Nullable CompactLayout<T> layout;
 
   private long releasedHeaderPosition;
   private long offset;
@@ -129,19 +132,30 @@ final class FileCursor<T> {
   }
 
   int countTextBytes() {
-    return text == null ? 0 : text.estimateHeapBytes();
+    if (text != null) return text.estimateHeapBytes();
+    return layout == null ? 0 : layout.estimateHeapBytes();
   }
 
-  /** An unfinished gzip file keeps its text, since it would be decompressed again to restore it. */
-  void releaseText() {
-    if (text == null || longRead != null || (bytes.isSequential() && !isFinished)) return;
+  void compactText() {
+    if (text == null || longRead != null) return;
     releasedHeaderPosition = text.getHeaderPosition();
+    layout = text.compactLayout();
     text = null;
+  }
+
+  /**
+   * An unfinished gzip file keeps its layout, since it would be decompressed again to restore it.
+   */
+  void releaseText() {
+    compactText();
+    if (isFinished || !bytes.isSequential()) layout = null;
   }
 
   private TextFile<T> restoreText() throws IOException {
     bytes.setLimit(Long.MAX_VALUE);
-    text = file.restoreText(bytes, format, getFilePosition());
+    text =
+        layout == null ? file.restoreText(bytes, format, getFilePosition()) : layout.restoreText();
+    layout = null;
     return text;
   }
 

@@ -29,7 +29,7 @@ final class FileSourceReader<T> implements SourceReader<T> {
 
   private static final AtomicLong PROCESS_BYTES = new AtomicLong();
 
-  /** The part of {@link #PROCESS_BYTES} that is headers and decoders. They get half the budget. */
+  /** The part of {@link #PROCESS_BYTES} that is headers and decoders. */
   private static final AtomicLong PROCESS_TEXT_BYTES = new AtomicLong();
 
   private final Map<Integer, FileCursor<T>> cursorsByPartition = new HashMap<>();
@@ -71,12 +71,15 @@ final class FileSourceReader<T> implements SourceReader<T> {
     return status;
   }
 
+  /** Parsed headers may fill 1/4 of the budget, and compact ones 3/4. */
   private void retainTextWithinBudget(FileCursor<T> cursor) {
     long freeBytes =
         Math.min(
-            MAX_PROCESS_BYTES / 2 - PROCESS_TEXT_BYTES.get(),
+            MAX_PROCESS_BYTES / 4 - PROCESS_TEXT_BYTES.get(),
             MAX_PROCESS_BYTES - PROCESS_BYTES.get());
-    if (cursor.countTextBytes() > freeBytes) cursor.releaseText();
+    if (cursor.countTextBytes() > freeBytes) cursor.compactText();
+    if (cursor.countTextBytes() > MAX_PROCESS_BYTES / 4 * 3 - PROCESS_TEXT_BYTES.get())
+      cursor.releaseText();
     addTextBytes(cursor.countTextBytes());
   }
 

@@ -7,7 +7,9 @@ import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A CSV file, whose records may span lines. Each record has the columns of the header above it. */
@@ -18,6 +20,39 @@ final class CsvFile<T> extends TextFile<T> {
   /** A name's string and array, at an object alignment of 64 bytes, and the column's indexes. */
   private static final int COLUMN_HEAP_BYTES = 160;
 
+  /** {@code columnIndexes} has the column of each field in the current header. */
+  private record Layout<T>(
+      String fileName,
+      InputFormat<T> format,
+      long dataPosition,
+      long headerPosition,
+      char separator,
+      List<Integer> columnIndexes,
+      CompressedNames compressedNames)
+      implements CompactLayout<T> {
+    @Override
+    public TextFile<T> restoreText() {
+      List<String> names = compressedNames.decompressNames();
+      List<Integer> fieldIndexes = new ArrayList<>(Collections.nCopies(names.size(), -1));
+      for (int index = 0; index < columnIndexes.size(); index++)
+        fieldIndexes.set(columnIndexes.get(index), index);
+      CsvFile<T> file =
+          new CsvFile<>(
+              fileName, format, new CsvHeader(separator, fieldIndexes), names, dataPosition);
+      file.headerPosition = headerPosition;
+      file.compressedNames = compressedNames;
+      return file;
+    }
+
+    @Override
+    public int estimateHeapBytes() {
+      return BASE_HEAP_BYTES
+          + fileName.length()
+          + 20 * columnIndexes.size()
+          + compressedNames.getByteCount();
+    }
+  }
+
   private final String fileName;
   private final InputFormat<T> format;
   private final List<String> fieldNames;
@@ -27,6 +62,9 @@ final class CsvFile<T> extends TextFile<T> {
 
   private final int headerHeapBytes;
 
+  /** Caches {@code columnNames} for {@link #compactLayout}. */
+  private @Nullable CompressedNames compressedNames;
+
   private CsvHeader header;
   private long headerPosition;
   private CsvRecordDecoder<T> decoder;
@@ -34,12 +72,16 @@ final class CsvFile<T> extends TextFile<T> {
   /** Whether the last record that was read spans several lines. */
   private boolean hasLineBreak;
 
-  private CsvFile(String fileName, InputFormat<T> format, CsvHeader header, LineReader lines) {
-    super(lines.getNextPosition());
-    columnNames =
-        new CsvSplitter(header.separator())
-            .splitLine(lines.getLineText()).stream().map(String::strip).toList();
-    headerHeapBytes = COLUMN_HEAP_BYTES * columnNames.size() + 2 * (int) lines.getLineLength();
+  private CsvFile(
+      String fileName,
+      InputFormat<T> format,
+      CsvHeader header,
+      List<String> columnNames,
+      long dataPosition) {
+    super(dataPosition);
+    this.columnNames = columnNames;
+    headerHeapBytes =
+        columnNames.stream().mapToInt(name -> COLUMN_HEAP_BYTES + 2 * name.length()).sum();
     this.fileName = fileName;
     this.format = format;
     this.header = header;
@@ -52,7 +94,10 @@ final class CsvFile<T> extends TextFile<T> {
     long textPosition = findTextStart(fileName, source);
     LineReader lines = new LineReader(source, textPosition);
     CsvHeader header = CsvHeader.readHeader(fileName, lines, format.getFieldNames());
-    CsvFile<T> file = new CsvFile<>(fileName, format, header, lines);
+    List<String> columnNames =
+        new CsvSplitter(header.separator())
+            .splitLine(lines.getLineText()).stream().map(String::strip).toList();
+    CsvFile<T> file = new CsvFile<>(fileName, format, header, columnNames, lines.getNextPosition());
     if (file.mayLackQuoting() && header.isReadableWithoutQuoting(lines, format.getFieldNames()))
       throw file.createQuotingException(lines);
     long titleEndPosition = lines.getLinePosition();
@@ -79,6 +124,19 @@ final class CsvFile<T> extends TextFile<T> {
   @Override
   public int estimateHeapBytes() {
     return super.estimateHeapBytes() + headerHeapBytes;
+  }
+
+  @Override
+  public CompactLayout<T> compactLayout() {
+    if (compressedNames == null) compressedNames = new CompressedNames(columnNames);
+    return new Layout<>(
+        fileName,
+        format,
+        getDataPosition(),
+        headerPosition,
+        header.separator(),
+        IntStream.range(0, fieldNames.size()).mapToObj(header.fieldIndexes()::indexOf).toList(),
+        compressedNames);
   }
 
   @Override

@@ -10,10 +10,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A file with one JSON object on each line. */
 final class JsonLinesFile<T> extends TextFile<T> {
+  private record Layout<T>(InputFormat<T> format, long dataPosition) implements CompactLayout<T> {
+    @Override
+    public TextFile<T> restoreText() {
+      return new JsonLinesFile<>(format, dataPosition);
+    }
+  }
+
+  private final InputFormat<T> format;
   private final JsonRecordDecoder<T> decoder;
 
   JsonLinesFile(InputFormat<T> format, long dataPosition) {
     super(dataPosition);
+    this.format = format;
     decoder = new JsonRecordDecoder<>(format);
   }
 
@@ -25,6 +34,11 @@ final class JsonLinesFile<T> extends TextFile<T> {
             + ": the first line is not one whole JSON object of at most 1 MiB. Write one object on"
             + " each line, as jq -c '.[]' does for an array; if the file has that form, rename it"
             + " to .jsonl");
+  }
+
+  @Override
+  public CompactLayout<T> compactLayout() {
+    return new Layout<>(format, getDataPosition());
   }
 
   @Override

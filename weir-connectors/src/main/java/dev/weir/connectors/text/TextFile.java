@@ -27,6 +27,18 @@ public abstract sealed class TextFile<T> permits CsvFile, JsonLinesFile {
     CSV
   }
 
+  /** Restores a file's layout and current header without reading the file. */
+  public interface CompactLayout<T> {
+    /** The heap size of a layout without its columns. */
+    int BASE_HEAP_BYTES = 320;
+
+    TextFile<T> restoreText();
+
+    default int estimateHeapBytes() {
+      return BASE_HEAP_BYTES;
+    }
+  }
+
   private final long dataPosition;
 
   TextFile(long dataPosition) {
@@ -56,6 +68,8 @@ public abstract sealed class TextFile<T> permits CsvFile, JsonLinesFile {
    */
   public abstract @Nullable T readRecord(LineReader lines)
       throws IOException, InvalidRecordException;
+
+  public abstract CompactLayout<T> compactLayout();
 
   /** Estimates the heap size of this object, with its decoder and header. */
   public int estimateHeapBytes() {

@@ -61,16 +61,26 @@ class FileMemoryTest {
   /**
    * The first headers are distinct. The second has another column order, which must be restored.
    */
-  @Test
-  void retainsNoHeaderOfEachFile() throws Exception {
-    for (int index = 0; index < 600; index++) {
+  @ParameterizedTest
+  @CsvSource({".csv, 600", ".csv.gz, 300"})
+  void retainsNoHeaderOfEachFile(String extension, int fileCount) throws Exception {
+    for (int index = 0; index < fileCount; index++) {
       String names = (",column_" + index).repeat(1_000).substring(1);
       String cells = ",".repeat(1_000);
       writeFile(
-          directory.resolve(index + ".csv"),
+          directory.resolve(index + extension),
           "id,note,%1$s\n1,a%2$s\nnote,id,%1$s\nb,2%2$s\nc,3%2$s\n".formatted(names, cells));
     }
-    assertThat(readInChildProcess()).isEqualTo("valid_count=1800");
+    assertThat(readInChildProcess()).isEqualTo("valid_count=" + 3 * fileCount);
+  }
+
+  @Test
+  void readsNoHeaderAgainAfterItsRelease() throws Exception {
+    String content =
+        "-1,title%2$s\nid,note%1$s\n1,a%2$s\n2,b%2$s\n"
+            .formatted(",column".repeat(1_000), ",".repeat(1_000));
+    for (int index = 0; index < 20; index++) writeFile(directory.resolve(index + ".csv"), content);
+    assertThat(readInChildProcess()).isEqualTo("valid_count=40");
   }
 
   private String readInChildProcess() throws Exception {
@@ -95,7 +105,14 @@ class FileMemoryTest {
 
   /** Reads one record of each file in turn, and prints how many were valid. */
   static final class RecordCounter implements RecordConsumer<RecordCounter.Note> {
-    record Note(long id, @Nullable String note) {}
+    record Note(long id, @Nullable String note) {
+      Note {
+        if (id < 0 && isReaderOpen) throw new IllegalStateException("The title was read again");
+        if (id < 0) throw new IllegalArgumentException("id is negative");
+      }
+    }
+
+    private static boolean isReaderOpen;
 
     private long validCount;
 
@@ -105,6 +122,7 @@ class FileMemoryTest {
       List<PartitionPosition> positions = source.discoverPartitions(List.of());
       RecordCounter counter = new RecordCounter();
       try (SourceReader<Note> reader = source.openReader(positions, () -> {})) {
+        isReaderOpen = true;
         for (boolean isFinished = false; !isFinished; ) {
           isFinished = true;
           for (int partition = 0; partition < positions.size(); partition++) {
