@@ -743,6 +743,37 @@ final class KafkaInputOptionsTest {
     }
   }
 
+  sealed interface Event permits Charges.Created, Refunds.Created {}
+
+  interface Charges {
+    record Created(long cents) implements Event {}
+  }
+
+  interface Refunds {
+    record Created(long cents, @Nullable String reason) implements Event {}
+  }
+
+  @Test
+  void haltsAtAvroNameOfTwoPermittedRecords(@TempDir Path directory) throws Exception {
+    topic.createTopic(1);
+    try (var producer = topic.createProducer(Map.of())) {
+      sendRecords(producer, "key", "\0\0\0\0\1\2");
+    }
+    InputFormat<String> format =
+        InputFormat.forSealedInterface(Event.class)
+            .mapMessages(message -> message.getValue().toString());
+    try (MockRegistry registry = new MockRegistry("a:b")) {
+      String schema =
+          """
+          {"type": "record", "name": "refunds.Created", "fields": [{"name": "cents", "type": "long"}]}""";
+      registry.addDocument("/schemas/ids/1", Map.of("schema", schema));
+      assertHaltsAt(
+          createAvroStream(registry, "a:b", "", format, directory),
+          0,
+          "1:" + Refunds.Created.class.getName());
+    }
+  }
+
   @Test
   void decodesTableKeyWithItsKeyFormat(@TempDir Path directory) throws Exception {
     topic.createTopic(1);
