@@ -104,6 +104,8 @@ class SnapshotDirectoryTest extends ProcessTest {
       Files.move(directory.resolve("original"), directory.resolve("cluster"));
       weir.tryCommand("cluster start --directory outdated").assertFailure(3, "outdated copy");
 
+      Path otherMarkers = Files.createDirectories(directory.resolve("original/snapshots/clusters"));
+      Files.createFile(otherMarkers.resolve("other-cluster"));
       weir.runCommand("cluster start --directory cluster");
       waitForProgress(output);
       weir.runCommand("stop counting --cluster cluster");

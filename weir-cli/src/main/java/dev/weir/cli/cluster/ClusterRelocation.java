@@ -37,7 +37,9 @@ final class ClusterRelocation {
             : saved.snapshots();
     if (!saved.isZookeeperEmbedded()) {
       boolean isMoved =
-          findMarker(savedStore).isEmpty() && findMarker(Path.of(location)).isPresent();
+          findMarker(Path.of(location))
+              .filter(marker -> !Files.exists(savedStore.resolve(marker)))
+              .isPresent();
       return isMoved ? location : saved.snapshots();
     }
     if (usesStore(former, location) && !Files.isSameFile(former.root(), directory.root())) {

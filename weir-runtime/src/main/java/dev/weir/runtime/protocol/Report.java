@@ -148,7 +148,7 @@ public sealed interface Report {
   record InputChecked(AttemptId attempt, String sourceName, long requestNanos)
       implements AttemptReport {}
 
-  /** A source has a new partition. */
+  /** A source has a new partition, or a saved one that needs a preparation. */
   record InputGrew(AttemptId attempt) implements AttemptReport {}
 
   /** A step of one try to publish a checkpoint. */

@@ -38,6 +38,24 @@ final class FirstRecordSearch<T> implements RecordConsumer<T> {
     this.saved = saved;
   }
 
+  /** Returns whether {@code source} may hide a first record that the job must compare. */
+  static boolean hasCandidate(SourceNode<?> node, SourceSnapshot source) {
+    return hasJumpLimit(node)
+        && source.partitions().stream().anyMatch(FirstRecordSearch::isCandidate);
+  }
+
+  private static boolean hasJumpLimit(SourceNode<?> node) {
+    return node.eventTime().maxClockJump().toMillis() != Long.MAX_VALUE;
+  }
+
+  private static boolean isCandidate(PartitionState partition) {
+    long offsetCount = partition.position().offset() - partition.position().startOffset();
+    return partition.clock() != EventTime.NO_CLOCK
+        && !partition.position().isFinished()
+        && offsetCount > 0
+        && offsetCount <= MAX_OFFSET_COUNT;
+  }
+
   /** Returns the offset of that record for each such partition of {@code source}. */
   static <T> Map<Integer, Long> findFirstOffsets(
       SourceNode<T> node, SourceSnapshot source, Scheduler scheduler) throws IOException {
@@ -45,14 +63,12 @@ final class FirstRecordSearch<T> implements RecordConsumer<T> {
     Map<Integer, PartitionState> candidates = new HashMap<>();
     for (PartitionState partition : source.partitions()) {
       PartitionPosition position = partition.position();
-      if (partition.clock() == EventTime.NO_CLOCK || position.isFinished()) continue;
-      long offsetCount = position.offset() - position.startOffset();
-      if (offsetCount == 1) offsetsByPartition.put(position.partition(), position.startOffset());
-      else if (offsetCount > 1 && offsetCount <= MAX_OFFSET_COUNT)
-        candidates.put(position.partition(), partition);
+      if (!isCandidate(partition)) continue;
+      if (position.offset() == position.startOffset() + 1)
+        offsetsByPartition.put(position.partition(), position.startOffset());
+      else candidates.put(position.partition(), partition);
     }
-    if (candidates.isEmpty() || node.eventTime().maxClockJump().toMillis() == Long.MAX_VALUE)
-      return offsetsByPartition;
+    if (candidates.isEmpty() || !hasJumpLimit(node)) return offsetsByPartition;
     try {
       for (PartitionPosition start : node.source().discoverPartitions(List.of())) {
         PartitionState partition = candidates.get(start.partition());
@@ -61,7 +77,8 @@ final class FirstRecordSearch<T> implements RecordConsumer<T> {
             .readPartition(start.markAsStart(), scheduler)
             .ifPresent(offset -> offsetsByPartition.put(start.partition(), offset));
       }
-    } catch (RuntimeException exception) {
+    } catch (IOException | RuntimeException exception) {
+      if (exception instanceof IOException) node.source().checkReachable(source.listPositions());
       // An upgraded job need not be able to read the records before its saved positions.
       LOG.warn("Cannot read the first records of source={} again", node.name(), exception);
     }

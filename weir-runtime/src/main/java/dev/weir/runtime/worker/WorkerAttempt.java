@@ -5,6 +5,7 @@ import dev.weir.api.sink.Sink;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.collection.ObjectTracker;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.JobScheduler;
@@ -351,9 +352,16 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   /** Checks each source on its own, so that an unreachable one delays no other. */
   private void checkInput(Command.CheckInput check) {
     List<SourceNode<?>> nodes = getParts().environment().plan().listSources();
-    for (int index = 0; index < nodes.size(); index++)
-      checkSource(
-          nodes.get(index), check.sources().get(index).listPositions(), check.requestNanos());
+    for (int index = 0; index < nodes.size(); index++) {
+      SourceNode<?> node = nodes.get(index);
+      SourceSnapshot source = check.sources().get(index);
+      // Only a preparation finds the first records of an old manifest.
+      if (SavedClocks.predatesFirstOffsets(deployment.shape())
+          && !node.source().isBounded()
+          && FirstRecordSearch.hasCandidate(node, source))
+        sendReport(new Report.InputGrew(getId()));
+      else checkSource(node, source.listPositions(), check.requestNanos());
+    }
   }
 
   private void checkSource(

@@ -257,6 +257,7 @@ final class JobPreparerTest {
     "9 9,",
     "1 9,",
     "1 marker,",
+    "expired 9,",
     "unreadable 9,"
   })
   void readsOldPartitionAgainToFindItsOnlyClockValue(String log, Long expectedOffset)
@@ -457,12 +458,13 @@ final class JobPreparerTest {
     private int offset;
 
     @Override
-    public ReadStatus readRecords(
-        int partition, int maxRecordCount, RecordConsumer<Long> consumer) {
+    public ReadStatus readRecords(int partition, int maxRecordCount, RecordConsumer<Long> consumer)
+        throws IOException {
       if (offset == logEntries.size()) return ReadStatus.CAUGHT_UP;
       boolean isConsumed =
           switch (logEntries.get(offset)) {
             case "marker" -> true;
+            case "expired" -> throw new IOException("The schema is deleted");
             case "invalid" -> consumer.acceptInvalidRecord(offset, "invalid");
             case String value -> consumer.acceptRecord(offset, Long.valueOf(value));
           };

@@ -76,6 +76,10 @@ public final class MemoryObjectStore implements ObjectStore {
     invertRange(name, 0, Objects.requireNonNull(objects.get(name)).length);
   }
 
+  public void replaceContent(String name, byte[] content) {
+    objects.replace(name, content.clone());
+  }
+
   public void invertRange(String name, int offset, int length) {
     byte[] content = Objects.requireNonNull(objects.get(name));
     for (int index = offset; index < offset + length; index++) content[index] ^= (byte) -1;

@@ -1,8 +1,13 @@
 package dev.weir.testkit.verification;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.api.DataStream;
 import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
@@ -19,12 +24,15 @@ import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.state.storage.ObjectInfo;
 import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.EventLoop;
@@ -55,6 +63,7 @@ final class SavedClocksTest {
       new RowFormat<Long>().withLong("time", time -> time);
 
   private final EventLoop loop = new EventLoop(1, false);
+  private SimulatedCluster simulatedCluster;
   private ClusterClient client;
   private SimulatedSource<Long> first;
   private SimulatedSource<Long> second;
@@ -263,6 +272,41 @@ final class SavedClocksTest {
   }
 
   @Test
+  void findsOldFirstRecordInARecovery() {
+    runScript(
+        () -> {
+          first.addPartition(
+              createEntries(STRAY_TIME, STRAY_TIME - 11_000), 20 * STEP.toNanos(), 2);
+          submitJob(null);
+          assertThat(loop.waitUntil(() -> !readTimes("a-on-time").isEmpty(), STEP.multipliedBy(20)))
+              .isTrue();
+          simulatedCluster.restartNode("worker0", STEP);
+          simulatedCluster.restartNode("coordinator0", STEP);
+          assertThatCode(this::downgradeManifests).doesNotThrowAnyException();
+          loop.sleepFor(20 * STEP.toNanos());
+
+          assertHaltedAt("0");
+        });
+  }
+
+  private void downgradeManifests() throws IOException {
+    var store = simulatedCluster.getStoredObjects();
+    for (ObjectInfo object : store.listObjects("")) {
+      if (!object.name().contains("manifest")) continue;
+      JsonNode json =
+          new ObjectMapper()
+              .readTree(
+                  RecordJson.encodeRecord(
+                      CheckpointManifest.FORMAT.readDocument(store, object.name())));
+      for (String name : List.of("firstOffset", "clockJumpDecisions"))
+        json.findParents(name).forEach(parent -> ((ObjectNode) parent).remove(name));
+      CheckpointManifest manifest =
+          RecordJson.decodeRecord(("\n" + json).getBytes(UTF_8), "", CheckpointManifest.class);
+      store.replaceContent(object.name(), CheckpointManifest.FORMAT.encodeDocument(manifest));
+    }
+  }
+
+  @Test
   void forkWithoutCheckpointRegainsTheClockOfAWithdrawnRejection() {
     runScript(
         () -> {
@@ -440,6 +484,7 @@ final class SavedClocksTest {
   private void runScript(Runnable script) {
     try (SimulatedCluster cluster =
         new SimulatedCluster(loop, new ClusterSettings(1, 1, 1, 64 << 20, 0, 64 << 20))) {
+      simulatedCluster = cluster;
       client = new ClusterClient(cluster);
       first = cluster.addSource(false);
       second = cluster.addSource(false);

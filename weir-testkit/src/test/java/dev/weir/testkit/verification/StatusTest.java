@@ -2,12 +2,14 @@ package dev.weir.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobStatus.RecoveryStatus;
 import dev.weir.runtime.control.JobSubmission;
@@ -251,6 +253,24 @@ final class StatusTest {
           JobStatus status = run.waitForStatus(job -> job.publishedCheckpoint() > checkpoint);
           assertThat(status.lagMillis()).isGreaterThanOrEqualTo(30_000);
           assertThat(status.isDegraded()).isTrue();
+        });
+  }
+
+  @Test
+  void publishesSavedCheckpointsBeforeAHaltAtARecord() {
+    runJob(
+        () -> {
+          run.cluster.getService("sink").freezeServer(Duration.ofSeconds(6).toNanos());
+          run.sleepFor(Duration.ofSeconds(3));
+          assertThat(run.getStatus().publishedCheckpoint())
+              .isLessThan(run.getStatus().latestCheckpoint());
+          run.recordObserver =
+              _ -> {
+                throw new JobHaltedException("Invalid tariff");
+              };
+
+          JobStatus halted = run.waitForStatus(job -> job.state() == JobState.HALTED);
+          assertThat(halted.publishedCheckpoint()).isEqualTo(halted.latestCheckpoint());
         });
   }
 

@@ -191,6 +191,7 @@ public final class AttemptController {
   }
 
   private void recordRestored(int workerIndex, RestoreTimings timings) {
+    if (listener.isHaltPending()) return;
     restoredWorkers.set(workerIndex);
     trace.recordRestored(workers.get(workerIndex).getName(), timings, isRunning());
     if (!isRunning()) return;

@@ -22,6 +22,9 @@ public interface AttemptListener {
   JobRecord completeSave(
       JobRecord saved, CheckpointManifest manifest, Optional<String> haltMessage);
 
+  /** Returns whether the attempt only publishes saved checkpoints, and starts no task. */
+  boolean isHaltPending();
+
   /** Returns whether {@code checkpoint}, which is triggered, becomes a savepoint by its save. */
   boolean isSavepoint(long checkpoint);
 

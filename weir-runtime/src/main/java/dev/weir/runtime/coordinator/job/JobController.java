@@ -68,6 +68,11 @@ public final class JobController implements AttemptListener {
   private static final Duration RESTORE_TIMEOUT = Duration.ofMinutes(10);
   private static final int MAX_EPOCH_STEP = 1024;
 
+  private static final Duration MAX_HALT_DELAY = Duration.ofSeconds(10);
+
+  private record PendingHalt(
+      String message, JobRecord.Configuration configuration, long deadlineNanos) {}
+
   /** How long an upgrade waits for missing workers. This covers the restart of a worker. */
   private static final int UPGRADE_SHORTAGE_TICKS = Timeouts.countTicks(Duration.ofSeconds(30));
 
@@ -92,6 +97,7 @@ public final class JobController implements AttemptListener {
   private final CheckpointRequests requests = new CheckpointRequests();
   private final List<StopRequest> pendingStops = new ArrayList<>();
   private long endCount;
+  private @Nullable PendingHalt pendingHalt;
   private final GarbageCollector collector;
   private final SavepointVerifier verifier;
   private final DefinitionCollector definitions;
@@ -455,6 +461,7 @@ public final class JobController implements AttemptListener {
       String message,
       UnaryOperator<JobRecord> transition,
       Runnable completionHandler) {
+    pendingHalt = null;
     endAttempt(state == JobState.CANCELLED);
     getUpgrade().ifPresent(upgrade -> upgrade.refuseRequest(message));
     failPreparation(new RequestException(RequestException.Reason.REFUSED, message));
@@ -503,8 +510,51 @@ public final class JobController implements AttemptListener {
         .recordFailure(
             failure, getAttempt().map(AttemptController::listSavedSources).orElse(List.of()))
         .ifPresentOrElse(
-            message -> endJob(JobState.HALTED, message, UnaryOperator.identity(), () -> {}),
+            message -> haltJob(failure, message),
             () -> restartJob(failure.message(), false, restarts.countRestart()));
+  }
+
+  /**
+   * A job with unpublished output cannot be stopped, so its parameters could not be corrected. A
+   * last attempt publishes that output, unless the failure is a fatal one that may concern it.
+   */
+  private void haltJob(Failure failure, String message) {
+    if (isHaltPending()
+        || (failure.isFatal() && failure.position() == null)
+        || getAttempt().isEmpty()
+        || !mayHaveUnpublishedOutput()) {
+      endJob(JobState.HALTED, message, UnaryOperator.identity(), () -> {});
+      return;
+    }
+    pendingHalt =
+        new PendingHalt(
+            message, job.getConfiguration(), job.leader().getNanos() + MAX_HALT_DELAY.toNanos());
+    endAttempt(false);
+    completeHaltIfDue();
+  }
+
+  private boolean mayHaveUnpublishedOutput() {
+    return job.store().hasPendingChanges()
+        || !job.getRecord().checkpoints().unpublished().isEmpty();
+  }
+
+  private void completeHaltIfDue() {
+    PendingHalt halt = pendingHalt;
+    if (halt == null) return;
+    if (!halt.configuration().equals(job.getConfiguration())) {
+      pendingHalt = null;
+      if (getAttempt().isPresent()) restartJob(halt.message(), false, Duration.ZERO);
+    } else if (job.store().hasPendingChanges()
+        || (mayHaveUnpublishedOutput() && job.leader().getNanos() - halt.deadlineNanos() < 0)) {
+      job.leader().loop().scheduleEvent(Timeouts.TICK, this::completeHaltIfDue);
+    } else {
+      endJob(JobState.HALTED, halt.message(), UnaryOperator.identity(), () -> {});
+    }
+  }
+
+  @Override
+  public boolean isHaltPending() {
+    return pendingHalt != null;
   }
 
   @Override
@@ -635,6 +685,7 @@ public final class JobController implements AttemptListener {
 
   private void finishJob() {
     endCount++;
+    pendingHalt = null;
     Goal goal = job.getRecord().goal();
     String state = goal.state().name().toLowerCase(Locale.ROOT);
     LOG.info("Job {} is {}: {}", job.getRecord().name(), state, goal.message());

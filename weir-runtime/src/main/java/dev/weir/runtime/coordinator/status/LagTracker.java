@@ -58,6 +58,8 @@ final class LagTracker {
   private Map<String, Long> earlierClockOffsets = Map.of();
   private Map<String, WorkerClock> workerClocks = Map.of();
   private boolean hasSamples;
+  private boolean isAlignmentFinal;
+  private long offsetCheckpoint;
   private @Nullable Long leaderOffsetMillis;
   private long maxSkewMillis = Long.MIN_VALUE;
 
@@ -76,16 +78,22 @@ final class LagTracker {
   }
 
   /**
-   * Adds a backward step of the leader's clock to the skew. A forward step counts as lag, because a
-   * suspended machine has the same effect.
+   * Adds a backward step of the leader's clock to the skew, unless it undoes a forward step since
+   * the last checkpoint. That one counts as lag, because a suspended machine has the same effect.
    */
   void checkClock(long monotonicMillis, long nextCheckpoint) {
     long offsetMillis = leaderClock.getAsLong() - monotonicMillis;
-    if (leaderOffsetMillis != null && leaderOffsetMillis - offsetMillis >= MIN_CLOCK_STEP_MILLIS)
+    if (leaderOffsetMillis != null && leaderOffsetMillis - offsetMillis >= MIN_CLOCK_STEP_MILLIS) {
+      long stepMillis = leaderOffsetMillis - offsetMillis;
+      isAlignmentFinal = maxSkewMillis != Long.MIN_VALUE;
       skewsByFirstCheckpoint.put(
           Math.max(nextCheckpoint, skewsByFirstCheckpoint.lastKey()),
-          findSkew(Long.MAX_VALUE).getValue() + leaderOffsetMillis - offsetMillis);
+          findSkew(Long.MAX_VALUE).getValue() + stepMillis);
+    } else if (leaderOffsetMillis != null && nextCheckpoint == offsetCheckpoint) {
+      return;
+    }
     leaderOffsetMillis = offsetMillis;
+    offsetCheckpoint = nextCheckpoint;
   }
 
   /** Takes the latest sample of each worker. One that was passed before is ignored. */
@@ -116,7 +124,7 @@ final class LagTracker {
    * largest skew is the most exact.
    */
   void alignClock(List<InputSample> samples) {
-    if (hasSamples) return;
+    if (hasSamples || isAlignmentFinal) return;
     samples.stream()
         .filter(sample -> earlierClockOffsets.containsKey(sample.instanceId()))
         .mapToLong(

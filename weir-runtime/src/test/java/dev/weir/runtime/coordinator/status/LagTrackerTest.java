@@ -112,6 +112,21 @@ class LagTrackerTest {
   }
 
   @Example
+  void continuesLagOfWaitingJobThroughClockStepsOfANewLeader() {
+    LagTracker tracker = new LagTracker(() -> nowMillis, 1);
+    tracker.restoreState(new LagTracker.State(Map.of(), Map.of("worker", 0L), Map.of()));
+    publishOffset(tracker, 1000, 0);
+
+    for (long stepMillis : List.of(0L, 3_600_000L, -3_600_000L, -3_600_000L)) {
+      nowMillis = stepMillis == 0 ? 16_000 : nowMillis + stepMillis;
+      tracker.checkClock(16_000, 1001);
+      tracker.alignClock(List.of(new InputSample("worker", 16_000, Map.of())));
+    }
+
+    assertThat(tracker.computeLagMillis(new CheckpointRef(1000, null, "", 1000))).isEqualTo(15_000);
+  }
+
+  @Example
   void keepsTheAgeOfRecordsBelowALowerEnd() {
     LagTracker tracker = new LagTracker(() -> nowMillis, 1);
     publishOffset(tracker, 0, 0);
