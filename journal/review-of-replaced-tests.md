@@ -87,3 +87,15 @@ The independent test of each fix also read its test changes.
 | `ConcurrentChangeTest` no longer expects an upgrade without the flag to read its standard input | Intended, and as strict |
 | `StorageChecker` ignores a definition's copy whose deletion was sent before the definition became current | Seed 2166 failed although the submission had stored another copy. The check now requires that copy. Two reviews accepted this |
 | `AvroRecordDecoderTest` expected a `Charge` despite a field of `Refund` | Removing it was a loosening. That value is [ambiguous](bug-unread-avro-field-selects-other-record.md), and its test now requires a halt |
+
+## The changes after c57a0cd5
+
+The independent tests of these fixes reviewed their tests too.
+
+| Change | Result |
+| --- | --- |
+| `RequestIdTest`, `LostReplyTest`, `TransferLimitsTest`, `JarDownloadTest`, `GarbageFinderTest`, `SavedStateTest`, `JobOptionsTest`, `SavedClocksTest`, `StatusTest` | As strict or stricter |
+| `LostTableTest` reports a table's stored name instead of its reserved one | Accepted; `GarbageFinderTest` covers the leader's part |
+| Regular tests replace seven expected failures of requests, tables and moved clusters | Accepted, although five use no real processes. The review ran six of the scripts again, and they pass |
+| `AvroSelectionTest` replaces three tests, and expects a halt in two unions | Less strict: it checked no value and no message. `decodesValuesOfNamedRecordAndNamesItsNullField` restores both |
+| `avro-halt-advice-changes-file-records` has no successor with a file source | The advice that it tested is gone |

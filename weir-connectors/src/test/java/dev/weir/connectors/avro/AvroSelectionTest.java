@@ -97,6 +97,26 @@ final class AvroSelectionTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, ''", "true, 00"})
+  void decodesValuesOfNamedRecordAndNamesItsNullField(boolean isUnion, String prefix)
+      throws Exception {
+    Schema record = createSchema("Transfer", List.of("cents", "account", "bank"));
+    var decoder =
+        new AvroRecordDecoder<>(
+            FORMAT,
+            isUnion
+                ? Schema.createUnion(record, createSchema("Charge", List.of("cents")))
+                : record);
+    byte[] valid = HexFormat.of().parseHex(prefix + "020202040206");
+    byte[] invalid = HexFormat.of().parseHex(prefix + "0202000206");
+
+    assertThat(decoder.decodeRecord(valid, 0, valid.length)).isEqualTo(new Transfer(1, 2, 3));
+    assertThatThrownBy(() -> decoder.decodeRecord(invalid, 0, invalid.length))
+        .isInstanceOf(InvalidRecordException.class)
+        .hasMessageContaining("account is null");
+  }
+
   sealed interface Entry permits Debit, Credit {}
 
   record Debit(long amount, @Nullable Long card) implements Entry {}
