@@ -14,7 +14,7 @@ and a waiting checkpoint asks the workers in turn. A Kafka check also asks the b
 **Rejected.** One check for each attempt would miss a pause or an outage of the source. A limit on the age of the check at the save would let an unreachable source block all output.
 
 **Cost.** If a source delivers records while no worker can check it, output waits, and the status says so. Three messages have changed; no stored format has.
-A check still accepts unconfirmed Kafka metadata, so it misses a partition that only unreachable brokers know.
+A Kafka check also needs [a majority of the brokers](bug-fenced-broker-hides-added-partition.md).
 
 **Tests.** `AddedPartitionTest`, and `KafkaSourceFaultTest.followsNewLeaderAndWaitsForPartitionWithoutOne`.
 `PartialCutTest.readsNewPartitionAfterCutOfPrimaryThatReadsNone` failed with the first version of the fix, in which the restart for a new partition replaced the cause of an open recovery.

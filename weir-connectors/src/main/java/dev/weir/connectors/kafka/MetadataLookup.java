@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
@@ -72,6 +73,8 @@ public final class MetadataLookup {
   /** Why brokers have not answered in the last round. */
   private final Set<String> failures = new TreeSet<>();
 
+  private boolean needsBrokerMajority;
+
   public MetadataLookup(BrokerClient client, List<String> topicNames, Duration timeout) {
     this.client = client;
     request = new MetadataRequest.Builder(topicNames, false);
@@ -85,23 +88,40 @@ public final class MetadataLookup {
 
   /** Returns why the response that was fetched may be outdated, unless it is confirmed. */
   public Optional<String> findUnconfirmedCause() {
-    return findMissingQuorum(selectNewestView())
-        .map(
-            cause ->
-                ("Cannot confirm that the metadata of Kafka at %s is current: %s%s; the brokers"
-                        + " that answer may be cut off from their cluster")
-                    .formatted(
-                        client.getLocation(),
-                        cause,
-                        failures.isEmpty() ? "" : " (" + String.join(", ", failures) + ")"));
+    return describeUnconfirmed(findMissingQuorum(selectNewestView()));
+  }
+
+  private Optional<String> describeUnconfirmed(Optional<String> missingQuorum) {
+    return missingQuorum.map(
+        cause ->
+            ("Cannot confirm that the metadata of Kafka at %s is current: %s%s; the brokers"
+                    + " that answer may be cut off from their cluster")
+                .formatted(
+                    client.getLocation(),
+                    cause,
+                    failures.isEmpty() ? "" : " (" + String.join(", ", failures) + ")"));
   }
 
   /** See {@link BrokerClient#fetchConfirmedMetadata}. */
   MetadataResponse fetchConfirmed() throws IOException {
+    return fetchWithQuorum(this::findMissingQuorum);
+  }
+
+  /**
+   * Like {@link #fetchNewest}, for the conclusion that a topic has no further partition. Its
+   * replicas may be any brokers, so a majority of all brokers must answer within the timeout.
+   */
+  public MetadataResponse fetchFromBrokerMajority() throws IOException {
+    needsBrokerMajority = true;
+    return fetchWithQuorum(this::findMissingBrokerMajority);
+  }
+
+  private MetadataResponse fetchWithQuorum(Function<View, Optional<String>> quorumCheck)
+      throws IOException {
     long waitMillis = UNCONFIRMED_WAIT_MILLIS;
     while (true) {
       View newest = askBrokers(waitMillis);
-      Optional<String> unconfirmedCause = findUnconfirmedCause();
+      Optional<String> unconfirmedCause = describeUnconfirmed(quorumCheck.apply(newest));
       if (unconfirmedCause.isEmpty()) return newest.metadata();
       if (!pendingByBroker.isEmpty()) waitMillis *= 2; // The links may only be slow.
       client.waitForMillis(RETRY_DELAY_MILLIS);
@@ -207,12 +227,8 @@ public final class MetadataLookup {
    * because it refuses the caller's next request if it knows of a successor.
    */
   private Optional<String> findMissingQuorum(View newest) {
-    if (newest.metadata().brokers().isEmpty()) return Optional.of("no broker has joined it");
-    Map<Integer, Node> silentBrokers = new HashMap<>(newest.metadata().brokersById());
-    for (View view : views) {
-      if (!view.metadata().brokers().isEmpty())
-        newest.findBroker(view.broker()).ifPresent(broker -> silentBrokers.remove(broker.id()));
-    }
+    if (newest.metadata().brokers().isEmpty()) return findMissingBrokerMajority(newest);
+    Map<Integer, Node> silentBrokers = findSilentBrokers(newest);
     boolean hasUnknownTopic = newest.metadata().data().topics().isEmpty();
     for (MetadataResponseTopic topic : newest.metadata().data().topics()) {
       hasUnknownTopic |= topic.partitions().isEmpty();
@@ -229,8 +245,25 @@ public final class MetadataLookup {
         }
       }
     }
+    return hasUnknownTopic || needsBrokerMajority
+        ? findMissingBrokerMajority(newest)
+        : Optional.empty();
+  }
+
+  private Map<Integer, Node> findSilentBrokers(View newest) {
+    Map<Integer, Node> silentBrokers = new HashMap<>(newest.metadata().brokersById());
+    for (View view : views) {
+      if (!view.metadata().brokers().isEmpty())
+        newest.findBroker(view.broker()).ifPresent(broker -> silentBrokers.remove(broker.id()));
+    }
+    return silentBrokers;
+  }
+
+  private Optional<String> findMissingBrokerMajority(View newest) {
     int brokerCount = newest.metadata().brokers().size();
-    return hasUnknownTopic && 2 * silentBrokers.size() >= brokerCount
+    if (brokerCount == 0) return Optional.of("no broker has joined it");
+    Map<Integer, Node> silentBrokers = findSilentBrokers(newest);
+    return 2 * silentBrokers.size() >= brokerCount
         ? Optional.of(
             "of %d brokers, %s did not answer".formatted(brokerCount, silentBrokers.keySet()))
         : Optional.empty();

@@ -102,7 +102,7 @@ public final class KafkaSource<T> implements Source<T> {
     try (BrokerClient client = new BrokerClient(location, config)) {
       TopicInspector inspector = new TopicInspector(client, location);
       if (savedPositions.isEmpty()) return waitForStartPositions(inspector);
-      TopicMetadata metadata = inspector.refreshTopic(decodedPositions);
+      TopicMetadata metadata = inspector.refreshTopic(decodedPositions, !isBounded);
       if (!isTable) inspector.checkCleanupPolicy();
       List<PartitionPosition> positions = new ArrayList<>(savedPositions);
       while (!isBounded && positions.size() < metadata.partitionCount()) {

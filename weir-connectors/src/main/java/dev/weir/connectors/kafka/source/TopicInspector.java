@@ -86,8 +86,14 @@ final class TopicInspector {
    * topic. It halts only on {@link #describeConfirmedTopic confirmed} metadata.
    */
   TopicMetadata describeTopic(List<KafkaPosition> positions) throws IOException {
+    return describeTopic(positions, /* needsAllPartitions= */ false);
+  }
+
+  private TopicMetadata describeTopic(List<KafkaPosition> positions, boolean needsAllPartitions)
+      throws IOException {
     MetadataLookup lookup = new MetadataLookup(client, List.of(topicName), REQUEST_TIMEOUT);
-    MetadataResponse response = lookup.fetchNewest();
+    MetadataResponse response =
+        needsAllPartitions ? lookup.fetchFromBrokerMajority() : lookup.fetchNewest();
     TopicMetadata metadata =
         parseMetadata(response, positions, lookup.findUnconfirmedCause().orElse(null));
     return metadata != null && findMismatch(metadata, positions) == null
@@ -143,13 +149,16 @@ final class TopicInspector {
   /**
    * Like {@link #describeTopic}, but also asks the brokers in {@link MetadataCache}, and renews the
    * entry. So it succeeds while the bootstrap servers are down, as a reader does.
+   *
+   * @param needsAllPartitions see {@link MetadataLookup#fetchFromBrokerMajority}
    */
-  TopicMetadata refreshTopic(List<KafkaPosition> positions) throws IOException {
+  TopicMetadata refreshTopic(List<KafkaPosition> positions, boolean needsAllPartitions)
+      throws IOException {
     MetadataCache.Entry entry =
         MetadataCache.PROCESS.findEntry(
             location, positions.getFirst().topic(), MonotonicTime.INSTANCE.milliseconds());
     if (entry != null) client.setKnownBrokers(entry.metadata().brokers());
-    TopicMetadata metadata = describeTopic(positions);
+    TopicMetadata metadata = describeTopic(positions, needsAllPartitions);
     MetadataCache.PROCESS.addEntry(location, metadata, MonotonicTime.INSTANCE.milliseconds());
     return metadata;
   }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,16 +40,26 @@ final class FencedBrokerInputTest {
   private static TestTopic topic;
   private static TestTopic recreatedTopic;
   private static TestTopic newTopic;
+  private static Source<String> extendedSource;
+  private static List<PartitionPosition> positionsBeforeExtension;
 
   @BeforeAll
   static void fenceLeader(@TempDir Path directory) throws Exception {
     cluster = new FenceableCluster(directory, Map.of());
     String recreatedName;
+    TestTopic extendedTopic;
     try (Admin admin = cluster.createAdmin()) {
       topic = new TestTopic(cluster.getAddress(0), admin);
       topic.createTopic(new NewTopic(topic.name, Map.of(0, List.of(1, 0))));
       recreatedName = new TestTopic(cluster.getAddress(0), admin).createTopic(4).name;
       RECORDS.addAll(topic.appendValues(0, generateValues("before", 10)));
+      // Broker 1 alone is a majority of this topic's replicas.
+      extendedTopic = new TestTopic(cluster.getAddress(0), admin);
+      extendedTopic.createTopic(new NewTopic(extendedTopic.name, Map.of(0, List.of(1))));
+      extendedSource =
+          TestTopic.createSource(
+              "kafka://" + cluster.getAddress(1) + "/" + extendedTopic.name, "direct");
+      positionsBeforeExtension = extendedSource.discoverPartitions(List.of());
     }
     for (String readerName : READER_NAMES) {
       ReaderDriver driver =
@@ -59,6 +70,8 @@ final class FencedBrokerInputTest {
     cluster.fenceBroker();
     RECORDS.addAll(topic.appendValues(0, generateValues("after", 10)));
     try (Admin admin = cluster.createAdmin()) {
+      NewPartitions extension = NewPartitions.increaseTo(2, List.of(List.of(0)));
+      admin.createPartitions(Map.of(extendedTopic.name, extension)).all().get();
       recreatedTopic = new TestTopic(cluster.getAddress(0), admin, recreatedName);
       recreatedTopic.deleteTopic();
       recreatedTopic.createTopic(1);
@@ -131,6 +144,7 @@ final class FencedBrokerInputTest {
   void findsTopicsThatFencedBrokerDoesNotKnow() throws Exception {
     assertThat(discoverPartitions(getLocation(newTopic))).hasSize(1);
     assertThat(discoverPartitions(getLocation(recreatedTopic))).hasSize(1);
+    assertThat(extendedSource.discoverPartitions(positionsBeforeExtension)).hasSize(2);
   }
 
   /** The readers are at the end of the fenced broker's log, and get no error from it. */
@@ -145,6 +159,9 @@ final class FencedBrokerInputTest {
         ReaderDriver consumer =
             new ReaderDriver(TestTopic.createSource(location, "consumer"), positions)) {
       assertThatThrownBy(() -> discoverPartitions(location + "?start=latest"))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("Cannot confirm that the metadata");
+      assertThatThrownBy(() -> extendedSource.discoverPartitions(positionsBeforeExtension))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("Cannot confirm that the metadata");
       assertThatThrownBy(() -> source.checkReachable(positions)).isInstanceOf(IOException.class);
