@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param haltCount the job halts when the same message occurs this often before a saved checkpoint
  *     has passed the failure; 0 means never
  * @param position the record that was being processed, or null
- * @param damagedObject the object whose damage makes the failure fatal, or null
+ * @param damagedObject the object whose damage or loss makes the failure fatal, or null
  */
 public record Failure(
     String message, int haltCount, @Nullable Position position, @Nullable String damagedObject) {
@@ -139,12 +139,15 @@ public record Failure(
         .findFirst()
         .map(
             cause ->
-                new Failure(
-                    String.valueOf(cause.getMessage()),
-                    1,
-                    null,
-                    cause instanceof CorruptObjectException damage
-                        ? ObjectNames.extractDataName(damage.getName())
-                        : null));
+                new Failure(String.valueOf(cause.getMessage()), 1, null, findDamagedObject(cause)));
+  }
+
+  /** A halt after repeated reads has the last read's failure as its cause. */
+  private static @Nullable String findDamagedObject(Throwable fatal) {
+    return switch (fatal instanceof JobHaltedException ? fatal.getCause() : fatal) {
+      case CorruptObjectException damage -> ObjectNames.extractDataName(damage.getName());
+      case ObjectNotFoundException loss -> ObjectNames.extractDataName(loss.getName());
+      case null, default -> null;
+    };
   }
 }

@@ -9,7 +9,15 @@ import java.io.IOException;
 public final class ObjectNotFoundException extends IOException {
   private static final long serialVersionUID = 1;
 
+  private final String name;
+
   public ObjectNotFoundException(String name) {
     super("The snapshot store has no object " + name);
+    this.name = name;
+  }
+
+  /** Returns the name of the object, as the store has given it. */
+  public String getName() {
+    return name;
   }
 }
