@@ -27,6 +27,6 @@ The estimate is a lower bound of the live heap that was measured at a low input 
 
 With the fix and 128 MiB, the job with one function ran at 1,500, and waited at 1,600. A time map added about 7 KB to each task, a map 1.2 KB and a value 0.3 KB.
 
-**Cost.** A worker's first message has a new field. The bound leaves no margin for load, so a job just below it can still exhaust the heap. It assumes the launcher's collector and object layout.
+**Cost.** A worker's first message has a new field. The bound leaves no margin for load, so a job just below it can still [exhaust the heap](bug-load-exhausts-heap-below-task-bound.md). It assumes the launcher's collector and object layout.
 
 **Test.** `TaskHeapTest`, in the simulator: a lost worker, a new leader, a rescale in both directions, and one small worker. The finder's script passed on real processes.
