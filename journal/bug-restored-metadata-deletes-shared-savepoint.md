@@ -8,6 +8,6 @@
 
 **Fix.** The leader stores a marker below the first job's prefix before the second job is prepared. The collector reads the markers at each sweep and after a savepoint is released. It retains a marked savepoint while the second job has manifests for which the metadata does not account. Markers are never deleted, so no late write or deletion of a replaced leader matters. A listing of all jobs would need no marker, but each job's sweep would then grow with the whole store.
 
-**Cost.** An object of one byte for each submission from a savepoint. The release of a savepoint sends one listing. Each sweep and release reads one job record for each marker of a deleted savepoint. A job that an earlier revision started has no marker, so only a backup that includes it protects it.
+**Cost.** An object of one byte for each submission from a savepoint. The release of a savepoint sends one listing. Each sweep and release reads one job record for each marker of a deleted savepoint. A job that an earlier revision started [gets its marker later](bug-old-fork-has-no-share-marker.md).
 
-**Test.** `SavepointShareTest.keepsSavepointOfForkThatRestoredMetadataLacks`, in the simulator, with a backup from before and from during the submission. The finder's script passed on real processes.
+**Test.** `SavepointShareTest.keepsSavepointOfForkThatRestoredMetadataLacks`, in the simulator, with a backup from before and from during the submission. It also pins the name that is written, and reads a marker with a literal name of version 1. The finder's script passed on real processes.

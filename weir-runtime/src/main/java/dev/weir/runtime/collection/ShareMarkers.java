@@ -44,16 +44,30 @@ public final class ShareMarkers {
 
   /** Returns the marker's name, which holds all of its information. */
   public String storeMarker(JobRecord fork, CheckpointRef savepoint) throws IOException {
-    String name =
-        "%s%s.%s/%s.%s"
-            .formatted(
-                PREFIX,
-                fork.name(),
-                fork.id(),
-                savepoint.manifestObject().substring(ObjectNames.DATA_PREFIX.length()),
-                platform.scheduler().createUniqueId());
+    String name = formatMarkerPrefix(fork, savepoint) + platform.scheduler().createUniqueId();
     return new RetryingObjectStore(objects, platform.scheduler())
         .uploadObject(new UploadNames(name), new byte[1]);
+  }
+
+  /**
+   * Stores the markers of {@code shares} that {@code audit} lacks: earlier revisions wrote none.
+   */
+  public void storeMissingMarkers(List<JobRecord.Share> shares, ObjectAudit audit)
+      throws IOException {
+    for (JobRecord.Share share : shares) {
+      Optional<JobRecord> fork = findRecord(share.jobName());
+      // A submission that is in progress stores its own marker.
+      if (fork.isEmpty() || fork.get().configuration() == null) continue;
+      String prefix = formatMarkerPrefix(fork.get(), share.savepoint());
+      if (audit.listNames().stream().noneMatch(name -> name.startsWith(prefix))) {
+        var _ = storeMarker(fork.get(), share.savepoint());
+      }
+    }
+  }
+
+  private static String formatMarkerPrefix(JobRecord fork, CheckpointRef savepoint) {
+    String manifest = savepoint.manifestObject().substring(ObjectNames.DATA_PREFIX.length());
+    return "%s%s.%s/%s.".formatted(PREFIX, fork.name(), fork.id(), manifest);
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.platform.MetadataStore;
+import dev.weir.state.storage.ObjectInfo;
 import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.EventLoop;
@@ -24,10 +25,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A job that starts from another's savepoint. {@link StorageChecker} checks each deletion. */
 final class SavepointShareTest {
@@ -103,10 +105,18 @@ final class SavepointShareTest {
         });
   }
 
+  enum MarkerOrigin {
+    SUBMISSION,
+    /** The submission has stored no marker, as in 6e56040. */
+    NEXT_LEADER,
+    /** The marker has the literal name of version 1 in docs/formats.md. */
+    FIXTURE
+  }
+
   /** With {@code hasShare}, the backup has the share, but not the acceptance of the fork. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsSavepointOfForkThatRestoredMetadataLacks(boolean hasShare) {
+  @CsvSource({"false,SUBMISSION", "true,SUBMISSION", "false,NEXT_LEADER", "false,FIXTURE"})
+  void keepsSavepointOfForkThatRestoredMetadataLacks(boolean hasShare, MarkerOrigin origin) {
     loop.runScenario(
         () -> {
           long savepoint = startParent();
@@ -129,6 +139,7 @@ final class SavepointShareTest {
           assertThat(loop.waitUntil(() -> fork.findLastCommit().isPresent(), TIMEOUT)).isTrue();
           sendRequest(control -> control.cancelJob("fork"));
           List<String> sharedNames = listSharedNames();
+          replaceMarker(origin);
 
           cluster.crashNode("coordinator0", Duration.ofSeconds(1).toNanos());
           cluster.getMetadata().restoreBackup(backup);
@@ -142,6 +153,35 @@ final class SavepointShareTest {
           assertThat(shares).isEmpty();
           assertThat(sharedNames).allMatch(cluster.getStoredObjects()::containsObject);
         });
+  }
+
+  private void replaceMarker(MarkerOrigin origin) {
+    String expectedPrefix =
+        "%sdata/shares-v1/fork.%s/%s."
+            .formatted(
+                parent.getStorageChecker().getJobPrefix(),
+                fork.getStorageChecker().getJobPrefix().split("/", -1)[1],
+                shares.getFirst().savepoint().manifestObject().substring("data/".length()));
+    if (origin != MarkerOrigin.SUBMISSION) cluster.getStoredObjects().deleteObjects(listMarkers());
+    if (origin == MarkerOrigin.FIXTURE) {
+      String name = expectedPrefix + "3f2b8c1e-7a54-4d09-b6e3-91c0d5a7f248-try2";
+      cluster.getStoredObjects().putObject(name, new byte[1], 0, 1);
+    }
+    if (origin == MarkerOrigin.NEXT_LEADER) {
+      cluster.crashNode("coordinator0", Duration.ofSeconds(1).toNanos());
+      loop.sleepFor(Duration.ofSeconds(30).toNanos());
+    }
+    assertThat(listMarkers())
+        .singleElement()
+        .asString()
+        .matches(Pattern.quote(expectedPrefix) + "[\\w-]+");
+  }
+
+  private List<String> listMarkers() {
+    return cluster.getStoredObjects().listObjects("").stream()
+        .map(ObjectInfo::name)
+        .filter(name -> name.contains("/shares-"))
+        .toList();
   }
 
   private void sendRequest(Function<ClusterControl, CompletableFuture<Void>> request) {

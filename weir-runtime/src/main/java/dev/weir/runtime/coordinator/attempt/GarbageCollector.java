@@ -183,6 +183,8 @@ public final class GarbageCollector {
     List<String> garbage = finder.takeGarbage(log.withRetained(unrecordedShares), audit);
     job.leader().observeStep(ProtocolStep.GARBAGE_LISTED);
     if (!garbage.isEmpty()) job.objects().deleteObjects(garbage);
+    // This follows the deletion, because a full store refuses the write.
+    if (audit != null) markers.storeMissingMarkers(record.shares(), audit);
     return unlistedNames;
   }
 }
