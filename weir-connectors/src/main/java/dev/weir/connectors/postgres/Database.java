@@ -61,6 +61,7 @@ final class Database implements AutoCloseable {
       SET default_transaction_isolation = 'read committed';
       SELECT set_config(name, '0', false) FROM pg_settings
       WHERE name IN ('statement_timeout', 'idle_session_timeout', 'transaction_timeout');
+      SET quote_all_identifiers = off;
       SET client_min_messages = 'warning';
       SET idle_in_transaction_session_timeout = '10min';
       SELECT set_config('synchronous_commit',

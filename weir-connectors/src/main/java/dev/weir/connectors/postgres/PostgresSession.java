@@ -121,6 +121,7 @@ final class PostgresSession implements SinkSession {
         // The lock on a table does not exclude a new partition; only a write locks that.
         checkLogged();
         database.commitTransaction();
+        progress.confirmCommit();
       } catch (SQLException exception) {
         throw Database.convertFailure(location, exception);
       }

@@ -18,7 +18,8 @@ import java.util.Optional;
  *
  * <p>Invariant: every transaction starts by updating the row, provided that it still names the
  * transaction's session. The row lock therefore orders each transaction wholly before the next
- * session's claim, which then sees its commit record, or after it, where it is refused.
+ * session's claim, which then sees its commit record, or after it, where it is refused. The row
+ * must also still have the session's last commit record, so no commit follows one that was lost.
  */
 final class ProgressTable {
   private static final int FORMAT_VERSION = 1;
@@ -30,6 +31,12 @@ final class ProgressTable {
   private final Database database;
   private final String progressTable;
   private final String commitsTable;
+
+  /** The value of {@code last_commit} that this session has claimed or committed. */
+  private String committedJson = "";
+
+  /** The value of {@code last_commit} in the open transaction. */
+  private String pendingJson = "";
 
   ProgressTable(Database database, String schema) {
     this.database = database;
@@ -89,7 +96,8 @@ final class ProgressTable {
                   .formatted(context.getEpoch(), progressTable));
         }
         database.executeStatement(Database.SET_LOCK_TIMEOUT);
-        return decodeCommit(lastCommits.getFirst());
+        committedJson = lastCommits.getFirst();
+        return decodeCommit(committedJson);
       } catch (SQLException exception) {
         boolean isLocked = LOCK_NOT_AVAILABLE.equals(exception.getSQLState());
         if (!isLocked || attempt == MAX_CLAIM_ATTEMPTS) throw exception;
@@ -111,24 +119,38 @@ final class ProgressTable {
   }
 
   /** Records {@code commit} in the open transaction, which holds the row lock from here on. */
-  void recordCommit(CommitRecord commit) throws SQLException, FencedException {
-    String json = new String(CommitRecordJson.encodeCommit(commit), UTF_8);
+  void recordCommit(CommitRecord commit) throws SQLException, IOException {
+    pendingJson = new String(CommitRecordJson.encodeCommit(commit), UTF_8);
     List<String> insertedRows =
         database.queryValues(
             """
-            WITH owned AS (UPDATE %s SET last_commit = ? WHERE session_id = ? RETURNING last_commit)
+            WITH owned AS (
+              UPDATE %s SET last_commit = ? WHERE session_id = ? AND last_commit = ? RETURNING last_commit)
             INSERT INTO %s (checkpoint, commit_record) SELECT ?, last_commit::jsonb FROM owned
             RETURNING checkpoint
             """
                 .formatted(progressTable, commitsTable),
-            json,
+            pendingJson,
             database.getApplicationName(),
+            committedJson,
             commit.checkpoint());
-    if (insertedRows.isEmpty()) {
-      throw new FencedException(
-          "Checkpoint %d cannot be published: a later session has opened %s"
+    if (!insertedRows.isEmpty()) return;
+    if (database
+        .queryValues("SELECT session_id FROM " + progressTable)
+        .contains(database.getApplicationName())) {
+      // The engine compares the next session's last commit with the job's state.
+      throw new IOException(
+          "Checkpoint %d cannot be published: %s no longer has the previous commit"
               .formatted(commit.checkpoint(), progressTable));
     }
+    throw new FencedException(
+        "Checkpoint %d cannot be published: a later session has opened %s"
+            .formatted(commit.checkpoint(), progressTable));
+  }
+
+  /** Must follow the commit of the transaction that called {@link #recordCommit}. */
+  void confirmCommit() {
+    committedJson = pendingJson;
   }
 
   /**

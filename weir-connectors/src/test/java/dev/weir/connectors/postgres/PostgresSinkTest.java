@@ -28,6 +28,7 @@ import dev.weir.connectors.SinkFixtures.Context;
 import dev.weir.connectors.SinkFixtures.Row;
 import dev.weir.servers.PostgresServer;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -43,6 +44,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -141,6 +143,70 @@ class PostgresSinkTest extends FencingContract {
           .isInstanceOf(FencedException.class);
     }
     assertThat(sink.readLastCommit()).isEmpty();
+  }
+
+  @Test
+  void refusesCommitAfterRestoreUnderOpenSession() throws Exception {
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      publishCheckpoint(session, 1);
+      List<String> tables = List.of("events", "totals", "weir_commits", "weir_progress");
+      for (String table : tables)
+        executeInSchema("CREATE TABLE $.%s_backup AS TABLE $.%s".formatted(table, table));
+      publishCheckpoint(session, 2);
+      for (String table : tables) {
+        executeInSchema(
+            "TRUNCATE $.%s; INSERT INTO $.%s TABLE $.%s_backup".formatted(table, table, table));
+      }
+      assertThatThrownBy(() -> publishCheckpoint(session, 3))
+          .isExactlyInstanceOf(IOException.class)
+          .hasMessageContaining("no longer has the previous commit");
+    }
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      assertThat(session.getLastCommit()).contains(createCommit(1));
+      publishCheckpoint(session, 2);
+    }
+    assertPublished(2);
+  }
+
+  @Test
+  void publishesIfServerQuotesAllIdentifiers() throws Exception {
+    executeInSchema("ALTER DATABASE postgres SET quote_all_identifiers = on");
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      publishCheckpoint(session, 1);
+    } finally {
+      executeInSchema("ALTER DATABASE postgres RESET quote_all_identifiers");
+    }
+    assertPublished(1);
+  }
+
+  /** Reads the privileges from the manual, so that its list stays sufficient. */
+  @Test
+  void publishesWithDocumentedTablePrivileges() throws Exception {
+    String sentence =
+        Files.readString(Path.of("../docs/postgresql.md"))
+            .replaceFirst("(?s).*table that another role owns([^.]*).*", "$1");
+    List<String> privileges =
+        Stream.of("SELECT", "INSERT", "UPDATE").filter(sentence::contains).toList();
+    executeInSchema(
+        """
+        DROP TABLE $.weir_progress, $.weir_commits;
+        CREATE ROLE writer LOGIN PASSWORD 'writer';
+        GRANT USAGE, CREATE ON SCHEMA $ TO writer;
+        GRANT %s ON $.events, $.totals TO writer
+        """
+            .formatted(String.join(", ", privileges)));
+    Sink writerSink =
+        new PostgresSink(
+            PostgresLocation.parseLocation(
+                "postgresql://writer@127.0.0.1:%d/postgres?schema=%s"
+                    .formatted(server.getPort(), URLEncoder.encode(location.schema(), UTF_8))),
+            "writer");
+    writerSink.prepareStreams(STREAMS, 1);
+    try (SinkSession session = writerSink.openSession(createContext(1))) {
+      publishCheckpoint(session, 1);
+      publishCheckpoint(session, 2);
+    }
+    assertPublished(2);
   }
 
   /** A deferred trigger delays the commit on the server, and the client disconnects meanwhile. */
