@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Publishes each checkpoint as one directory of JSON Lines files, which appears in one rename. */
 public final class DirectorySink implements Sink {
@@ -91,7 +92,8 @@ public final class DirectorySink implements Sink {
     } catch (IOException exception) {
       throw DurableFiles.describeWriteFailure(output.path(), exception);
     }
-    return new Session(output, directory, output.readLastCommit());
+    Path lastMarker = output.getMarkers().findLastMarker().orElse(null);
+    return new Session(output, directory, output.readLastCommit(), lastMarker);
   }
 
   private static void checkStreamName(String name) {
@@ -104,9 +106,23 @@ public final class DirectorySink implements Sink {
             .formatted(name, OutputDirectory.COMMIT_FILE_NAME));
   }
 
-  private record Session(
-      OutputDirectory output, SessionDirectory directory, Optional<CommitRecord> lastCommit)
-      implements SinkSession {
+  private static final class Session implements SinkSession {
+    private final OutputDirectory output;
+    private final SessionDirectory directory;
+    private final Optional<CommitRecord> lastCommit;
+    private @Nullable Path lastMarker;
+
+    Session(
+        OutputDirectory output,
+        SessionDirectory directory,
+        Optional<CommitRecord> lastCommit,
+        @Nullable Path lastMarker) {
+      this.output = output;
+      this.directory = directory;
+      this.lastCommit = lastCommit;
+      this.lastMarker = lastMarker;
+    }
+
     @Override
     public Optional<CommitRecord> getLastCommit() {
       return lastCommit;
@@ -115,7 +131,8 @@ public final class DirectorySink implements Sink {
     @Override
     public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
         throws IOException {
-      return new DirectoryTransaction(output, directory, commit, rowCounts.keySet());
+      return new DirectoryTransaction(
+          output, directory, commit, rowCounts.keySet(), lastMarker, marker -> lastMarker = marker);
     }
 
     @Override

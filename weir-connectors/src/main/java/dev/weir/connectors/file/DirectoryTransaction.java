@@ -16,11 +16,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one checkpoint directory within the session's directory.
  *
- * <p>Invariant: the commit follows the sync of every file and directory that it exposes.
+ * <p>Invariant: the commit follows the sync of every file and directory that it exposes, and a
+ * check that the output still has the session's previous commit.
  */
 final class DirectoryTransaction implements SinkTransaction {
   private static final int MAX_CONCURRENCY = 8;
@@ -28,6 +31,8 @@ final class DirectoryTransaction implements SinkTransaction {
   private final OutputDirectory output;
   private final SessionDirectory session;
   private final CommitRecord commit;
+  private final @Nullable Path previousMarker;
+  private final Consumer<Path> markerListener;
   private final String checkpointName;
   private final Path stagedMarker;
   private final Path stagedDirectory;
@@ -35,11 +40,18 @@ final class DirectoryTransaction implements SinkTransaction {
   private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
 
   DirectoryTransaction(
-      OutputDirectory output, SessionDirectory session, CommitRecord commit, Set<Shard> shards)
+      OutputDirectory output,
+      SessionDirectory session,
+      CommitRecord commit,
+      Set<Shard> shards,
+      @Nullable Path previousMarker,
+      Consumer<Path> markerListener)
       throws IOException {
     this.output = output;
     this.session = session;
     this.commit = commit;
+    this.previousMarker = previousMarker;
+    this.markerListener = markerListener;
     checkpointName = OutputDirectory.formatCheckpointName(commit.checkpoint());
     stagedMarker = session.resolveEntry(checkpointName);
     stagedDirectory = CommitMarkers.resolveContent(stagedMarker);
@@ -96,7 +108,13 @@ final class DirectoryTransaction implements SinkTransaction {
       DurableFiles.syncDirectory(stagedMarker);
       CommitMarkers markers = output.getMarkers();
       Path marker = markers.root().resolve(checkpointName);
+      if (previousMarker != null && !Files.exists(previousMarker)) {
+        // The engine compares the next session's last commit with the job's state.
+        throw new IOException(
+            "the marker %s of the previous commit is missing".formatted(previousMarker));
+      }
       session.publishEntry(stagedMarker, marker);
+      markerListener.accept(marker);
       markers.exposeCheckpoint(marker);
     } catch (IOException exception) {
       throw session.convertWriteFailure(output.path(), exception);

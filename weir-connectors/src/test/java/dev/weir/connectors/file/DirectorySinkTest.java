@@ -152,6 +152,34 @@ class DirectorySinkTest extends FencingContract {
   }
 
   @Test
+  void refusesCommitAfterRestoreUnderOpenSession() throws Exception {
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      publishCheckpoint(session, 1);
+      publishCheckpoint(session, 2);
+      assertCommitFailsAfterRestore(session);
+    }
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      assertThat(session.getLastCommit()).contains(createCommit(1));
+      publishCheckpoint(session, 2);
+    }
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      assertCommitFailsAfterRestore(session);
+    }
+    assertPublished(1);
+  }
+
+  /** Rewinds the output from checkpoint 2 to checkpoint 1. */
+  private void assertCommitFailsAfterRestore(SinkSession session) throws IOException {
+    DurableFiles.deleteRecursively(output.resolve("checkpoint-000000000002"));
+    Files.move(
+        output.resolve("_commits-v1/checkpoint-000000000002"),
+        output.resolve("_commits-v1/checkpoint-000000000001"));
+    assertThatThrownBy(() -> publishCheckpoint(session, 3))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("of the previous commit is missing");
+  }
+
+  @Test
   void exposesACheckpointWhoseSessionFailedAfterItsCommit() throws IOException {
     try (SinkSession session = sink.openSession(createContext(1))) {
       publishCheckpoint(session, 1);
