@@ -118,8 +118,7 @@ public final class KafkaTableSource<T> implements Source<T> {
         List<Integer> partitions = savedPositions.stream().map(KafkaPosition::partition).toList();
         Map<Integer, Long> firstOffsets =
             inspector.listOffsets(metadata, partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
-        Map<Integer, Long> endOffsets =
-            inspector.listOffsets(metadata, partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
+        Map<Integer, Long> endOffsets = inspector.listHighWatermarks(metadata, partitions);
         Map<Integer, Observation> observations = new HashMap<>();
         for (int partition : partitions) {
           long firstOffset = KafkaSource.getOffset(firstOffsets, partition);

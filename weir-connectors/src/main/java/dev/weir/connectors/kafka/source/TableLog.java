@@ -8,7 +8,10 @@ import java.util.Map;
 
 /** The partitions of one {@link KafkaTableReader} in Kafka. Each method may block. */
 interface TableLog<T> {
-  /** What a confirmed leader has reported. {@code start} is the partition's first offset. */
+  /**
+   * What a confirmed leader has reported. {@code start} is the partition's first offset. {@code
+   * endOffset} is its high watermark, because committed rows may follow an open transaction.
+   */
   record Observation(int leaderEpoch, PartitionPosition start, long endOffset) {}
 
   /** Returns an observation of each partition. */

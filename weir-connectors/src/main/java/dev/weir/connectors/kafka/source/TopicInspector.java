@@ -204,6 +204,15 @@ final class TopicInspector {
    */
   Map<Integer, Long> listOffsets(
       TopicMetadata metadata, Collection<Integer> partitions, long timestamp) throws IOException {
+    return listOffsets(metadata, partitions, timestamp, IsolationLevel.READ_COMMITTED);
+  }
+
+  private Map<Integer, Long> listOffsets(
+      TopicMetadata metadata,
+      Collection<Integer> partitions,
+      long timestamp,
+      IsolationLevel isolationLevel)
+      throws IOException {
     Map<Node, List<ListOffsetsPartition>> queriesByBroker = new HashMap<>();
     for (int partition : partitions) {
       Leader leader = getLeader(metadata, partition);
@@ -222,7 +231,7 @@ final class TopicInspector {
       ListOffsetsResponse response =
           client.executeRequest(
               entry.getKey(),
-              ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_COMMITTED)
+              ListOffsetsRequest.Builder.forConsumer(false, isolationLevel)
                   .setTargetTimes(List.of(query)),
               ListOffsetsResponse.class,
               REQUEST_TIMEOUT);
@@ -232,6 +241,13 @@ final class TopicInspector {
       }
     }
     return offsetsByPartition;
+  }
+
+  /** Returns the end of each of {@code partitions}, including records of open transactions. */
+  Map<Integer, Long> listHighWatermarks(TopicMetadata metadata, Collection<Integer> partitions)
+      throws IOException {
+    return listOffsets(
+        metadata, partitions, ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
   }
 
   /** Checks that the link to each leader carries a fetch of all of its {@code partitions}. */

@@ -135,6 +135,35 @@ final class KafkaSourceTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"direct,true", "consumer,false"})
+  void loadsTableRowBehindOpenTransaction(String readerName, String isBounded) throws Exception {
+    topic.createTopic(1);
+    topic.appendValues(0, List.of("before"));
+    try (var producer = createTransactionalProducer("open")) {
+      producer.beginTransaction();
+      topic.appendValues(producer, 0, List.of("open"));
+      topic.appendValues(0, List.of("committed"));
+      try (ReaderDriver driver =
+          new ReaderDriver(
+              TestTopic.createTable(topic.getLocation(), readerName, "bounded", isBounded))) {
+        driver.readRecords(0, 1);
+        ReaderDriver.waitUntil(
+            "the reader has observed the transaction",
+            () -> driver.reader.listEndOffsets().stream().allMatch(EndOffset::awaitsTransaction));
+        assertThat(driver.reader.readRecords(0, 1_000, driver.getCollector(0)))
+            .isEqualTo(ReadStatus.FETCHING);
+
+        producer.abortTransaction();
+        // A transaction that begins after the load does not delay it.
+        producer.beginTransaction();
+        topic.appendValues(producer, 0, List.of("later"));
+        assertThat(driver.readToOffset(0, 4)).containsExactly("0=before", "2=committed");
+        producer.abortTransaction();
+      }
+    }
+  }
+
   /** The consumer's own fetch uses the principal's quota up before a marker is fetched again. */
   @Test
   void passesTransactionMarkerUnderQuota() throws Exception {

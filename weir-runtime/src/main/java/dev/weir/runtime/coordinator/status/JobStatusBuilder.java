@@ -127,7 +127,8 @@ public record JobStatusBuilder(
         .or(
             () ->
                 Optional.of("The streams wait until the tables are read to their ends.")
-                    .filter(_ -> current.isLoadingTables()))
+                    .filter(_ -> current.isLoadingTables())
+                    .map(cause -> cause + findOpenTransaction(current).map(" "::concat).orElse("")))
         .or(() -> findHighLag(current, lagMillis))
         // Partitions drift apart while the job reads a backlog as fast as it can.
         .or(
