@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param term the leader term that last claimed the record
  * @param workerCount the most workers of an attempt since the latest saved checkpoint; a new leader
- *     waits briefly for as many
+ *     waits briefly for as many; 0 if the job has had no attempt or was denied heap
  * @param configuration null until the first submission is accepted
  * @param shares absent in records of version 1
  * @param origin null unless the job has started from a savepoint; absent before version 3

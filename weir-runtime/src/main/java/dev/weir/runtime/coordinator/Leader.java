@@ -41,6 +41,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -320,7 +321,9 @@ final class Leader {
                       context.fenceHandler().run();
                       return;
                     }
-                    JobController job = new JobController(context, store.get(), this::countTasks);
+                    JobController job =
+                        new JobController(
+                            context, store.get(), this::countTasks, this::sumRecoveryBytes);
                     jobsByName.put(name, job);
                     if (job.isActive()) recordTakeover(job.getContext().history());
                     claimFailuresByName.remove(name);
@@ -338,6 +341,17 @@ final class Leader {
                   });
           return claim;
         });
+  }
+
+  private OptionalLong sumRecoveryBytes() {
+    if (!jobsLoaded.isDone()) return OptionalLong.empty();
+    long totalBytes = 0;
+    for (JobController job : jobsByName.values()) {
+      OptionalLong byteCount = job.estimateRecoveryBytes();
+      if (byteCount.isEmpty()) return byteCount;
+      totalBytes += byteCount.getAsLong();
+    }
+    return OptionalLong.of(totalBytes);
   }
 
   private void recordTakeover(JobHistory history) {
@@ -661,15 +675,22 @@ final class Leader {
                 () ->
                     new RequestException(
                         RequestException.Reason.NOT_FOUND, "There is no worker " + name));
-    long remainingCount =
-        workers.stream().filter(other -> other.isPreferred() && !other.equals(worker)).count();
+    List<WorkerSession> remaining =
+        workers.stream().filter(other -> other.isPreferred() && !other.equals(worker)).toList();
+    Map<WorkerSession, Long> addedBytesByWorker = new HashMap<>();
     for (JobController job : jobsByName.values()) {
-      if (job.isActive()
-          && remainingCount < job.getContext().getConfiguration().settings().minWorkerCount()) {
+      if (job.isActive() && !job.planMove(remaining, addedBytesByWorker)) {
+        boolean lacksHeap =
+            remaining.size() >= job.getContext().getConfiguration().settings().minWorkerCount();
         throw new RequestException(
             RequestException.Reason.REFUSED,
-            "Only %d workers would remain, too few for the job %s"
-                .formatted(remainingCount, job.getContext().getRecord().name()));
+            "Only %d workers would remain, too few for the job %s%s"
+                .formatted(
+                    remaining.size(),
+                    job.getContext().getRecord().name(),
+                    lacksHeap
+                        ? ": their heap cannot hold its tasks. Add a worker, or lower --parallelism."
+                        : ""));
       }
     }
     worker.markDraining();

@@ -175,12 +175,14 @@ public final class Worker implements AutoCloseable {
     loop.runBlocking(
         () -> {
           try (JobCatalog.Lease lease = new JobCatalog.Lease()) {
-            return new JobPreparer(
-                    retryingPlatform, catalog.withLease(lease), command, address.name())
-                .prepareJob();
+            JobPreparer preparer =
+                new JobPreparer(
+                    retryingPlatform, catalog.withLease(lease), command, address.name());
+            return new Report.Prepared(
+                command.requestId(), preparer.prepareJob(), preparer.getTaskBytes());
           }
         },
-        restorePoint -> leader.sendReport(new Report.Prepared(command.requestId(), restorePoint)),
+        leader::sendReport,
         thrown -> {
           Failure failure = Failure.classifyFailure("start the job", thrown);
           if (failure.haltCount() > 1)

@@ -24,6 +24,7 @@ import dev.weir.testkit.simulation.SimulatedSource;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,6 +62,9 @@ final class CopyingCluster {
 
   /** If set, each record requests a checkpoint callback, which passes its key to this. */
   @Nullable LongConsumer callbackObserver;
+
+  /** Replaces {@link #sink} for the job with that working directory. */
+  final Map<String, Sink> sinksByDirectory = new HashMap<>();
 
   boolean hasTable;
   boolean hasEventTime;
@@ -101,8 +105,9 @@ final class CopyingCluster {
   void runScript(Runnable script) {
     try (cluster) {
       cluster.startNodes(
-          (_, _) -> {
-            Pipeline pipeline = new Pipeline(sink);
+          (definition, _) -> {
+            Pipeline pipeline =
+                new Pipeline(sinksByDirectory.getOrDefault(definition.workingDirectory(), sink));
             var keyed =
                 (hasEventTime
                         ? pipeline.readSource(

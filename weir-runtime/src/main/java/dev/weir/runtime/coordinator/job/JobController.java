@@ -33,9 +33,12 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -120,9 +123,15 @@ public final class JobController implements AttemptListener {
   /** The increase of the epoch at a restart. It exceeds 1 only while the output refuses epochs. */
   private int epochStep = 1;
 
-  /** Creates a controller. {@code taskCounter} gives a worker's task count over all jobs. */
+  /**
+   * Creates a controller. {@code taskCounter} gives a worker's task count over all jobs, and {@code
+   * recoveryBytes} the sum of their {@link #estimateRecoveryBytes}, if all are known.
+   */
   public JobController(
-      LeaderContext leader, JobRecordStore store, ToIntFunction<WorkerSession> taskCounter) {
+      LeaderContext leader,
+      JobRecordStore store,
+      ToIntFunction<WorkerSession> taskCounter,
+      Supplier<OptionalLong> recoveryBytes) {
     ObjectTracker objects =
         new ObjectTracker(
             leader.platform().objects().withPrefix(JobRecord.getPrefix(store.getRecord().id())));
@@ -133,12 +142,12 @@ public final class JobController implements AttemptListener {
             objects,
             new ManifestCache(objects),
             new JobHistory(store.getRecord().name(), leader));
-    placements = new PlacementPolicy(job, taskCounter);
+    placements = new PlacementPolicy(job, taskCounter, recoveryBytes);
     collector = new GarbageCollector(job);
     verifier = new SavepointVerifier(job, collector);
     definitions = new DefinitionCollector(job);
     monitor = new JobMonitor(job);
-    supervisor = new WorkerSupervisor(job, monitor);
+    supervisor = new WorkerSupervisor(job, monitor, placements);
     phase = leader.settings().resumesJobs() ? new Waiting() : new Suspended();
   }
 
@@ -203,6 +212,23 @@ public final class JobController implements AttemptListener {
     return placements.wasUsed(worker);
   }
 
+  PlacementPolicy getPlacements() {
+    return placements;
+  }
+
+  /** See {@link PlacementPolicy#planMove}. */
+  public boolean planMove(
+      List<WorkerSession> candidates, Map<WorkerSession, Long> addedBytesByWorker) {
+    return placements.planMove(candidates, addedBytesByWorker);
+  }
+
+  /** Returns the heap on each worker that is kept for the job's next attempt, if it is known. */
+  public OptionalLong estimateRecoveryBytes() {
+    return isActive() && getAttempt().filter(AttemptController::isDeployed).isEmpty()
+        ? placements.estimateRecoveryBytes()
+        : OptionalLong.of(0);
+  }
+
   public WorkerSupervisor getSupervisor() {
     return supervisor;
   }
@@ -231,6 +257,7 @@ public final class JobController implements AttemptListener {
       }
       case Waiting _ -> {
         if (canStartAttempt()) raiseEpoch();
+        else if (isActive() && !job.store().hasPendingChanges()) placements.recordHeapShortage();
       }
       case BackingOff _, Suspended _ -> {}
     }
@@ -241,6 +268,7 @@ public final class JobController implements AttemptListener {
         && !job.store().hasPendingChanges()
         && isActive()
         && placements.findShortage().isEmpty()
+        && !placements.awaitsRecoveryEstimates()
         // Workers that fail together then cost one restore.
         && !job.leader().workers().expectsLoss()
         && RecordLimit.findAttemptExcess(job.getRecord()).isEmpty();

@@ -2,6 +2,8 @@ package dev.weir.runtime.coordinator.job;
 
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.TaskHeap;
+import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.membership.TaskPlacer;
 import dev.weir.runtime.coordinator.membership.WorkerRegistry;
@@ -18,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
@@ -40,6 +44,7 @@ final class PlacementPolicy {
   private final JobContext job;
   private final WorkerRegistry workers;
   private final ToIntFunction<WorkerSession> taskCounter;
+  private final Supplier<OptionalLong> recoveryBytes;
 
   private Set<WorkerAddress> lastWorkers = Set.of();
 
@@ -54,8 +59,16 @@ final class PlacementPolicy {
 
   private long peakNanos;
 
-  /** Creates a policy. {@code taskCounter} gives a worker's task count over all jobs. */
-  PlacementPolicy(JobContext job, ToIntFunction<WorkerSession> taskCounter) {
+  /** Whether the job has had heap, which other jobs must then leave to it between its attempts. */
+  private boolean hasHeapPriority;
+
+  /** Creates a policy. {@link JobController} describes the parameters. */
+  PlacementPolicy(
+      JobContext job,
+      ToIntFunction<WorkerSession> taskCounter,
+      Supplier<OptionalLong> recoveryBytes) {
+    this.recoveryBytes = recoveryBytes;
+    hasHeapPriority = job.getRecord().workerCount() > 0;
     this.job = job;
     this.taskCounter = taskCounter;
     workers = job.leader().workers();
@@ -63,6 +76,7 @@ final class PlacementPolicy {
 
   void recordSubmission(Optional<String> newOriginJobId) {
     originJobId = newOriginJobId;
+    hasHeapPriority = false;
     isColdStart = true;
     peakWorkerCount = -1;
   }
@@ -90,7 +104,7 @@ final class PlacementPolicy {
 
   /** Returns why no attempt can start. */
   Optional<String> findShortage() {
-    List<WorkerSession> usable = workers.listUsable(getMinWorkerCount());
+    List<WorkerSession> usable = listUsable();
     int count = usable.size();
     int neededCount = getMinWorkerCount();
     int previousCount = job.getRecord().workerCount();
@@ -106,46 +120,153 @@ final class PlacementPolicy {
       neededCount = Math.max(neededCount, previousCount);
     }
     return count >= neededCount
-        ? findHeapShortage(usable)
+        ? findHeapShortage(getSettings(), estimateTaskBytes())
+            .map(shortage -> "The job waits for heap: " + shortage)
         : Optional.of(
             "The job waits for workers: %d are available, and it needs %d."
                 .formatted(count, neededCount));
   }
 
-  private Optional<String> findHeapShortage(List<WorkerSession> usable) {
-    if (filterByHeap(usable).size() >= getMinWorkerCount()) return Optional.empty();
+  /** Returns why not even the excluded workers give enough heap to tasks of {@code taskBytes}. */
+  Optional<String> findHeapShortage(JobSettings settings, long taskBytes) {
+    List<WorkerSession> usable = listUsable(settings, taskBytes);
+    if (usable.size() < settings.minWorkerCount() || canRunOn(usable, settings, taskBytes))
+      return Optional.empty();
     WorkerSession smallest =
         Collections.min(usable, Comparator.comparingLong(this::computeAvailableBytes));
     return Optional.of(
-        "The job waits for heap: at parallelism %d, its tasks need at least %d MiB on each of %d workers, and worker %s has %d MiB for them. Add workers, raise their heap, or lower --parallelism."
+        "at parallelism %d, its tasks need at least %d MiB on each of %d workers, and worker %s has %d MiB for them. Add workers, raise their heap, or lower --parallelism."
             .formatted(
-                getParallelism(),
-                Math.ceilDiv(estimateWorkerBytes(usable.size()), 1 << 20),
+                settings.parallelism(),
+                Math.ceilDiv(estimateWorkerBytes(usable.size(), settings, taskBytes), 1 << 20),
                 usable.size(),
                 smallest.getName(),
                 computeAvailableBytes(smallest) >> 20));
   }
 
-  /** Returns the largest subset of {@code candidates} in which each can hold an equal share. */
+  private List<WorkerSession> listUsable() {
+    return listUsable(getSettings(), estimateTaskBytes());
+  }
+
+  /** Includes as many excluded workers as {@code --min-workers} and the tasks' heap require. */
+  private List<WorkerSession> listUsable(JobSettings settings, long taskBytes) {
+    List<WorkerSession> usable = workers.listUsable(settings.minWorkerCount());
+    while (!canRunOn(usable, settings, taskBytes)) {
+      List<WorkerSession> extended = workers.listUsable(usable.size() + 1);
+      if (extended.size() == usable.size()) break;
+      usable = extended;
+    }
+    return usable;
+  }
+
+  /** Returns whether {@code candidates} satisfy {@code --min-workers} and can hold the tasks. */
+  boolean canRunOn(List<WorkerSession> candidates) {
+    return canRunOn(candidates, getSettings(), estimateTaskBytes());
+  }
+
+  private boolean canRunOn(List<WorkerSession> candidates, JobSettings settings, long taskBytes) {
+    return filterByHeap(candidates, settings, taskBytes, Map.of()).size()
+        >= settings.minWorkerCount();
+  }
+
+  /**
+   * Returns whether the job can move to {@code candidates} after other jobs have taken {@code
+   * addedBytesByWorker} more of their heap, and adds its own increase to that map.
+   */
+  boolean planMove(List<WorkerSession> candidates, Map<WorkerSession, Long> addedBytesByWorker) {
+    // A job that lacks heap already loses nothing.
+    if (!canRunOn(listUsable())) return candidates.size() >= getMinWorkerCount();
+    long taskBytes = estimateTaskBytes();
+    List<WorkerSession> selected =
+        filterByHeap(candidates, getSettings(), taskBytes, addedBytesByWorker);
+    if (selected.size() < getMinWorkerCount()) return false;
+    long byteCount = estimateWorkerBytes(selected.size(), getSettings(), taskBytes);
+    for (WorkerSession worker : selected)
+      addedBytesByWorker.merge(
+          worker, byteCount - worker.getTaskBytes(job.getRecord().id()), Long::sum);
+    return true;
+  }
+
   private List<WorkerSession> filterByHeap(List<WorkerSession> candidates) {
+    return filterByHeap(candidates, getSettings(), estimateTaskBytes(), Map.of());
+  }
+
+  /** Returns the largest subset of {@code candidates} in which each can hold an equal share. */
+  private List<WorkerSession> filterByHeap(
+      List<WorkerSession> candidates,
+      JobSettings settings,
+      long taskBytes,
+      Map<WorkerSession, Long> addedBytesByWorker) {
     if (candidates.isEmpty()) return candidates;
-    long byteCount = estimateWorkerBytes(candidates.size());
+    long byteCount = estimateWorkerBytes(candidates.size(), settings, taskBytes);
     List<WorkerSession> sufficient =
-        candidates.stream().filter(worker -> computeAvailableBytes(worker) >= byteCount).toList();
-    return sufficient.size() == candidates.size() ? candidates : filterByHeap(sufficient);
+        candidates.stream()
+            .filter(
+                worker ->
+                    computeAvailableBytes(worker)
+                        >= byteCount + addedBytesByWorker.getOrDefault(worker, 0L))
+            .toList();
+    return sufficient.size() == candidates.size()
+        ? candidates
+        : filterByHeap(sufficient, settings, taskBytes, addedBytesByWorker);
+  }
+
+  private static long estimateWorkerBytes(int workerCount, JobSettings settings, long taskBytes) {
+    return Math.ceilDiv(settings.parallelism(), workerCount) * taskBytes;
   }
 
   /** Returns 0 until an attempt has read the manifest; {@link #reserveHeap} checks that attempt. */
-  private long estimateWorkerBytes(int workerCount) {
-    return Math.ceilDiv(getParallelism(), workerCount)
-        * job.manifests()
-            .findManifest(job.getRecord().checkpoints().saved())
-            .map(manifest -> TaskHeap.estimateTaskBytes(manifest, getParallelism()))
-            .orElse(0L);
+  private long estimateTaskBytes() {
+    return job.manifests()
+        .findManifest(job.getRecord().checkpoints().saved())
+        .map(manifest -> TaskHeap.estimateTaskBytes(manifest, getParallelism()))
+        .orElse(0L);
   }
 
   private long computeAvailableBytes(WorkerSession worker) {
-    return TaskHeap.computeAvailableBytes(worker, job.getRecord().id());
+    long reservedBytes = worker.sumOtherTaskBytes(job.getRecord().id());
+    if (!hasHeapPriority) reservedBytes += recoveryBytes.get().orElse(0);
+    return TaskHeap.computeAvailableBytes(worker.getHeapBytes(), reservedBytes);
+  }
+
+  /**
+   * Returns the heap on each worker that the job, which has no tasks now, needs for its recovery.
+   * It is empty while an attempt is about to read the manifest.
+   */
+  OptionalLong estimateRecoveryBytes() {
+    int workerCount = job.getRecord().workerCount();
+    if (!hasHeapPriority || workerCount == 0) return OptionalLong.of(0);
+    long taskBytes = estimateTaskBytes();
+    if (taskBytes == 0
+        && (canRunOn(listUsable()) || workers.hasGrownWithin(MINORITY_ARRIVAL_TIMEOUT)))
+      return OptionalLong.empty();
+    long byteCount = estimateWorkerBytes(workerCount, getSettings(), taskBytes);
+    boolean canFit =
+        workers.listResponsive().stream()
+            .anyMatch(worker -> computeAvailableBytes(worker) >= byteCount);
+    return OptionalLong.of(canFit ? byteCount : 0);
+  }
+
+  /** Returns whether the job was denied heap, and the need of jobs with priority is unknown yet. */
+  boolean awaitsRecoveryEstimates() {
+    return wasDeniedHeap() && recoveryBytes.get().isEmpty();
+  }
+
+  private boolean wasDeniedHeap() {
+    return job.getRecord().epoch() > 0 && job.getRecord().workerCount() == 0;
+  }
+
+  /**
+   * Ends the priority of a job that lacks heap, unless a missing worker explains that. A {@code
+   * workerCount} of 0 in the record tells later leaders.
+   */
+  void recordHeapShortage() {
+    int workerCount = job.getRecord().workerCount();
+    if (workerCount == 0
+        || (hasHeapPriority && listUsable().size() < workerCount)
+        || findHeapShortage(getSettings(), estimateTaskBytes()).isEmpty()) return;
+    hasHeapPriority = false;
+    job.store().updateRecord(record -> record.withWorkerCount(0), () -> {});
   }
 
   /** Returns whether all workers can hold their tasks. Either result needs {@link #releaseHeap}. */
@@ -157,6 +278,7 @@ final class PlacementPolicy {
       if (byteCount > computeAvailableBytes(worker)) return false;
       worker.setTaskBytes(job.getRecord().id(), byteCount);
     }
+    hasHeapPriority = true;
     return true;
   }
 
@@ -176,6 +298,7 @@ final class PlacementPolicy {
           ? Optional.empty()
           : Optional.of("Worker %s shuts down".formatted(leaving.getFirst().getName()));
     List<WorkerSession> selected = selectWorkers();
+    if (selected.size() < getMinWorkerCount()) return Optional.empty();
     if (current.stream().anyMatch(worker -> worker.isDraining() && !selected.contains(worker)))
       return Optional.of("A worker is drained");
     if (Set.copyOf(current).containsAll(selected)
@@ -187,6 +310,7 @@ final class PlacementPolicy {
 
   /** Returns how many workers a later leader should wait for. */
   int countWorkers() {
+    if (wasDeniedHeap() && estimateTaskBytes() == 0) return 0;
     return Math.min(getParallelism(), selectWorkers().size());
   }
 
@@ -233,7 +357,7 @@ final class PlacementPolicy {
    * majority.
    */
   private List<WorkerSession> selectWorkers() {
-    List<WorkerSession> usable = filterByHeap(workers.listUsable(getMinWorkerCount()));
+    List<WorkerSession> usable = filterByHeap(listUsable());
     if (isColdStart) return usable;
     Command.LoadJob load =
         new Command.LoadJob(job.getRecord().id(), job.getConfiguration().definitionObject());
@@ -248,11 +372,15 @@ final class PlacementPolicy {
     return warm.size() >= neededCount && filterByHeap(warm).equals(warm) ? warm : usable;
   }
 
+  private JobSettings getSettings() {
+    return job.getConfiguration().settings();
+  }
+
   private int getParallelism() {
-    return job.getConfiguration().settings().parallelism();
+    return getSettings().parallelism();
   }
 
   private int getMinWorkerCount() {
-    return job.getConfiguration().settings().minWorkerCount();
+    return getSettings().minWorkerCount();
   }
 }

@@ -107,7 +107,12 @@ final class Upgrade {
   }
 
   void handlePrepared(Report.Prepared report) {
-    if (step == Step.CHECKING && trial.hasRequestId(report.requestId())) step = Step.LOADING;
+    if (step != Step.CHECKING || !trial.hasRequestId(report.requestId())) return;
+    step = Step.LOADING;
+    controller
+        .getPlacements()
+        .findHeapShortage(configuration.settings(), report.taskBytes())
+        .ifPresent(shortage -> refuseRequest("The upgraded job would lack heap: " + shortage));
   }
 
   void handlePrepareFailed(Report.PrepareFailed report) {

@@ -40,6 +40,7 @@ public final class WorkerSupervisor {
 
   private final JobContext job;
   private final JobMonitor monitor;
+  private final PlacementPolicy placements;
   private final LinkCheck linkCheck;
   private final Map<Resource, PeerComparison> comparisons = new EnumMap<>(Resource.class);
 
@@ -50,7 +51,8 @@ public final class WorkerSupervisor {
   private int attemptTickCount;
   private int reachableTickCount;
 
-  WorkerSupervisor(JobContext job, JobMonitor monitor) {
+  WorkerSupervisor(JobContext job, JobMonitor monitor, PlacementPolicy placements) {
+    this.placements = placements;
     this.monitor = monitor;
     this.job = job;
     linkCheck = new LinkCheck(job.leader().workers());
@@ -127,7 +129,7 @@ public final class WorkerSupervisor {
                   new PeerComparison.Request(
                       attempt.getWorkers(),
                       suspects,
-                      job.getConfiguration().settings().minWorkerCount(),
+                      placements::canRunOn,
                       roundNumber -> createProbe(attempt, resource, roundNumber)));
       if (cause.isPresent()) {
         lastFailedWorker = null;

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ public final class PeerComparison {
   public record Request(
       List<WorkerSession> attemptWorkers,
       List<WorkerSession> suspects,
-      int minWorkerCount,
+      Predicate<List<WorkerSession>> capacityCheck,
       LongFunction<Command> probeFactory) {}
 
   private final Resource resource;
@@ -249,10 +250,12 @@ public final class PeerComparison {
   }
 
   private boolean canSpareSuspects(Request request) {
-    return workers.listResponsive().stream()
-            .filter(worker -> !worker.isImpaired() && !suspects.contains(worker))
-            .count()
-        >= request.minWorkerCount();
+    return request
+        .capacityCheck()
+        .test(
+            workers.listResponsive().stream()
+                .filter(worker -> !worker.isImpaired() && !suspects.contains(worker))
+                .toList());
   }
 
   private void excludeWorker(WorkerSession worker) {

@@ -95,7 +95,11 @@ public final class WorkerSession {
 
   /** Returns the estimated heap of the tasks of all jobs but {@code jobId}. */
   public long sumOtherTaskBytes(String jobId) {
-    return totalTaskBytes - taskBytesByJobId.getOrDefault(jobId, 0L);
+    return totalTaskBytes - getTaskBytes(jobId);
+  }
+
+  public long getTaskBytes(String jobId) {
+    return taskBytesByJobId.getOrDefault(jobId, 0L);
   }
 
   public boolean isResponsive() {

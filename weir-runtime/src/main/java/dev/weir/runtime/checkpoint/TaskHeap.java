@@ -1,14 +1,12 @@
-package dev.weir.runtime.coordinator.job;
+package dev.weir.runtime.checkpoint;
 
-import dev.weir.runtime.checkpoint.CheckpointManifest;
-import dev.weir.runtime.checkpoint.JobShape;
-import dev.weir.runtime.coordinator.membership.WorkerSession;
+import java.util.Collection;
 
 /**
  * Estimates the heap that tasks hold without any load. The sizes are lower bounds, so that no job
  * waits that could run. See journal/bug-high-parallelism-ends-worker.md.
  */
-final class TaskHeap {
+public final class TaskHeap {
   private static final long SOURCE_BYTES = 5 << 10;
   private static final long FUNCTION_BYTES = 34 << 10;
   private static final long TIME_MAP_BYTES = 6 << 10;
@@ -21,20 +19,25 @@ final class TaskHeap {
   private TaskHeap() {}
 
   /** Returns the size of one task of each stage together. */
-  static long estimateTaskBytes(CheckpointManifest manifest, int parallelism) {
+  public static long estimateTaskBytes(CheckpointManifest manifest, int parallelism) {
+    return estimateTaskBytes(
+        manifest.sources().size(), manifest.shape().operators().values(), parallelism);
+  }
+
+  public static long estimateTaskBytes(
+      int sourceCount, Collection<JobShape.OperatorShape> operators, int parallelism) {
     long timeMapCount =
-        manifest.shape().operators().values().stream()
+        operators.stream()
             .flatMap(operator -> operator.states().values().stream())
             .filter(JobShape.StateShape::isTimeMap)
             .count();
-    return manifest.sources().size() * SOURCE_BYTES
-        + manifest.operators().size() * (FUNCTION_BYTES + parallelism * CHANNEL_BYTES)
+    return sourceCount * SOURCE_BYTES
+        + operators.size() * (FUNCTION_BYTES + parallelism * CHANNEL_BYTES)
         + timeMapCount * TIME_MAP_BYTES;
   }
 
-  /** Returns what other jobs leave to {@code jobId} of the old generation, 5/6 of the heap. */
-  static long computeAvailableBytes(WorkerSession worker, String jobId) {
-    return Math.max(
-        0, worker.getHeapBytes() / 6 * 5 - IDLE_WORKER_BYTES - worker.sumOtherTaskBytes(jobId));
+  /** Returns what {@code reservedBytes} leave of the old generation, 5/6 of the heap. */
+  public static long computeAvailableBytes(long heapBytes, long reservedBytes) {
+    return Math.max(0, heapBytes / 6 * 5 - IDLE_WORKER_BYTES - reservedBytes);
   }
 }
