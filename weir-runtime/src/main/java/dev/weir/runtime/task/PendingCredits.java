@@ -16,6 +16,9 @@ import java.util.Queue;
 final class PendingCredits {
   private static final long TARGET_DRAIN_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** So few reads run in parallel, and must not throttle the records of cached keys. */
+  private static final int MAX_IGNORED_COUNT = 8;
+
   /** For each request, the count of all records that were deferred before it. */
   private final Queue<Long> requestEndCounts = new ArrayDeque<>();
 
@@ -32,7 +35,7 @@ final class PendingCredits {
 
   /** Adds a request that follows the {@code deferredCount} records that wait at present. */
   void addRequest(int deferredCount) {
-    requestEndCounts.add(processedCount + deferredCount);
+    requestEndCounts.add(processedCount + (deferredCount > MAX_IGNORED_COUNT ? deferredCount : 0));
   }
 
   /** Records that the task has processed {@code count} deferred records. */

@@ -28,13 +28,19 @@ class PendingCreditsTest {
   }
 
   @Test
+  void answersRequestBehindFewDeferredRecords() {
+    credits.addRequest(8);
+    assertThat(credits.pollDueRequest(computeNanos(1))).isTrue();
+  }
+
+  @Test
   void forgetsEarlierRate() {
     credits.addRequest(2000);
     credits.countProcessedRecords(2000, computeNanos(1));
     assertThat(credits.pollDueRequest(computeNanos(1))).isTrue();
-    credits.addRequest(1);
+    credits.addRequest(9);
     assertThat(credits.pollDueRequest(computeNanos(11))).isFalse();
-    credits.countProcessedRecords(1, computeNanos(12));
+    credits.countProcessedRecords(9, computeNanos(12));
     assertThat(credits.pollDueRequest(computeNanos(100_000))).isTrue();
   }
 
