@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /**
@@ -47,6 +48,9 @@ public final class KafkaSource<T> implements Source<T> {
   private final RecordDecoding<T> decoding;
   private final Optional<OffsetListener> groupCommitter;
   private final String readerName;
+
+  /** The brokers of the last discovery. Like a reader's, they outlast an outage of any length. */
+  private volatile List<Node> knownBrokers = List.of();
 
   public KafkaSource(
       InputOptions options,
@@ -102,7 +106,9 @@ public final class KafkaSource<T> implements Source<T> {
     try (BrokerClient client = new BrokerClient(location, config)) {
       TopicInspector inspector = new TopicInspector(client, location);
       if (savedPositions.isEmpty()) return waitForStartPositions(inspector);
+      client.setKnownBrokers(knownBrokers);
       TopicMetadata metadata = inspector.refreshTopic(decodedPositions, !isBounded);
+      knownBrokers = metadata.brokers();
       if (!isTable) inspector.checkCleanupPolicy();
       List<PartitionPosition> positions = new ArrayList<>(savedPositions);
       while (!isBounded && positions.size() < metadata.partitionCount()) {

@@ -12,6 +12,7 @@ import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.Source;
+import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.servers.KafkaCluster;
 import dev.weir.servers.Polling;
 import java.io.IOException;
@@ -107,6 +108,14 @@ final class KafkaSourceFaultTest {
 
     cluster.getBroker(0).kill();
     // Checkpoints wait for this call, so it must not depend on the bootstrap server.
+    assertThat(singleServerSource.discoverPartitions(positions)).isEqualTo(positions);
+    assertThat(
+            MetadataCache.PROCESS.findEntry(
+                KafkaLocation.parseLocation(topic.getLocation()),
+                KafkaPosition.decodePosition(positions.getFirst()).topic(),
+                /* nowMillis= */ Long.MAX_VALUE))
+        .as("all cache entries have expired")
+        .isNull();
     assertThat(singleServerSource.discoverPartitions(positions)).isEqualTo(positions);
     List<ReaderDriver> boundedDrivers = openDrivers(topic::createBoundedSource, boundedPositions);
     topic.waitForLeader(0, 1);
