@@ -10,7 +10,7 @@ public sealed interface ExchangeMessage {
    * The merged progress of some senders. It follows all batches that it covers.
    *
    * @param barrier the checkpoint whose barrier this is, or {@link #NO_BARRIER}
-   * @param paceWatermark the lowest watermark of a partition that has a backlog, or {@link
+   * @param paceWatermark the lowest clock of a partition that has a backlog, or {@link
    *     Long#MAX_VALUE}
    * @param lastWorkerIndex the sending worker whose barrier arrived last
    */

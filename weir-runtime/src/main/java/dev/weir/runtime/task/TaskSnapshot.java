@@ -26,8 +26,8 @@ public record TaskSnapshot(
   /**
    * The partitions of a source task, and why one cannot be read further, if so.
    *
-   * @param watermarkAdvanceNanos when a partition's watermark last advanced in this attempt; null
-   *     if none has, or if the source is bounded or a table
+   * @param watermarkAdvanceNanos a time by which all records existed that have advanced a watermark
+   *     in this attempt; null if none has, or if the source is bounded or a table
    */
   public record SourceState(
       List<PartitionState> partitions,

@@ -2,7 +2,9 @@ package dev.weir.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -110,6 +112,31 @@ final class AddedPartitionTest {
 
           workersWithoutDiscovery = List.of();
           run.waitForRows(1000);
+        });
+  }
+
+  /** The reader knows {@code endOffset} from the start, and passes 1000 records on slowly. */
+  @ParameterizedTest
+  @ValueSource(longs = {500, 1000})
+  void publishesRecordsThatPredateAnOutageOfDiscovery(long endOffset) {
+    run.source =
+        CopyingCluster.interceptMethod(
+            Source.class,
+            run.source,
+            "openReader",
+            (_, original) ->
+                CopyingCluster.interceptMethod(
+                    SourceReader.class,
+                    (SourceReader<?>) original.call(),
+                    "listEndOffsets",
+                    (_, _) -> List.of(new EndOffset(0, endOffset, 0))));
+    interceptDiscovery(true);
+    runJob(
+        () -> {
+          workersWithoutDiscovery = WORKERS;
+          run.sleepFor(Duration.ofSeconds(100));
+
+          assertThat(countRows()).isBetween(endOffset - 2 * RECORDS_PER_SECOND, endOffset);
         });
   }
 

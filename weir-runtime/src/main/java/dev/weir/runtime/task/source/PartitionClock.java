@@ -94,6 +94,10 @@ final class PartitionClock {
     return watermark;
   }
 
+  long subtractAllowedDelay(long time) {
+    return StateDescriptor.computeExpiredTime(time, allowedDelayMillis);
+  }
+
   long getExpiryLimit() {
     return expiryLimit;
   }
@@ -114,7 +118,7 @@ final class PartitionClock {
   private void moveClock(long newClock) {
     clock = newClock;
     clearRun();
-    watermark = Math.max(watermark, StateDescriptor.computeExpiredTime(clock, allowedDelayMillis));
+    watermark = Math.max(watermark, subtractAllowedDelay(clock));
     if (hasRetention)
       expiryLimit =
           Math.max(expiryLimit, StateDescriptor.computeExpiredTime(watermark, retentionMillis));

@@ -191,13 +191,14 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   }
 
   /**
-   * Returns the watermark that other partitions may have to wait for. They never wait for one with
+   * Returns the clock that other partitions may have to wait for. Unlike a watermark, it is
+   * comparable between sources with different allowed delays. They never wait for a partition with
    * nothing to read.
    */
   long getPaceWatermark() {
     if (!hasBacklog()) return Long.MAX_VALUE;
     if (isFirstRecordCheckPending()) return UNKNOWN_PACE;
-    if (clock.getWatermark() != Long.MIN_VALUE) return clock.getWatermark();
+    if (clock.getWatermark() != Long.MIN_VALUE) return clock.getClock();
     return recordCount == 0 ? UNKNOWN_PACE : Long.MAX_VALUE;
   }
 
@@ -219,11 +220,16 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   /** While the pace is unknown, the drift counts from where this partition started. */
   boolean isTooFarAhead(long paceWatermark, DriftLimit limit) {
     if (guard.getFirstOffset() != null) return false;
-    long reference = paceWatermark == UNKNOWN_PACE ? firstWatermark : paceWatermark;
+    boolean isPaceUnknown = paceWatermark == UNKNOWN_PACE;
+    long referenceWatermark =
+        isPaceUnknown ? firstWatermark : clock.subtractAllowedDelay(paceWatermark);
     long limitMillis =
-        hasCaughtUp ? limit.maxDriftMillis() : limit.computeReplayLimit(firstWatermark, reference);
-    long watermark = clock.getWatermark();
-    return watermark > reference && watermark - reference > limitMillis;
+        hasCaughtUp
+            ? limit.maxDriftMillis()
+            : limit.computeReplayLimit(firstWatermark, referenceWatermark);
+    long reference = isPaceUnknown ? firstWatermark : paceWatermark;
+    long time = isPaceUnknown ? clock.getWatermark() : clock.getClock();
+    return time > reference && time - reference > limitMillis;
   }
 
   /** Returns whether the partition has been read to its end at some time in this attempt. */

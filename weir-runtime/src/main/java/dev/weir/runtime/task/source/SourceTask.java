@@ -18,6 +18,7 @@ import dev.weir.runtime.task.Task;
 import dev.weir.runtime.task.TaskEnvironment;
 import dev.weir.runtime.task.TaskSnapshot;
 import dev.weir.runtime.task.table.TableAdvice;
+import dev.weir.state.snapshot.StateDescriptor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +47,9 @@ public final class SourceTask<T> extends Task {
   private final boolean isTable;
   private final OperatorOutputs<T> outputs;
   private final DriftLimit driftLimit;
+  private final long allowedDelayMillis;
+  private final WatermarkAdvanceTracker advanceTracker =
+      new WatermarkAdvanceTracker(this::listEndOffsets, this::getNanos);
   private final LongSupplier paceSupplier;
   private final List<PartitionCursor<T>> cursors = new ArrayList<>();
   private final CatchUpTracker catchUp;
@@ -64,7 +68,6 @@ public final class SourceTask<T> extends Task {
   private int readRecordCount = 16;
   private double shuffledBytesPerRecord;
   private long sentPaceWatermark = Long.MAX_VALUE;
-  private @Nullable Long watermarkAdvanceNanos;
 
   public SourceTask(
       TaskEnvironment environment,
@@ -76,11 +79,19 @@ public final class SourceTask<T> extends Task {
     source = node.source();
     isTable = node.isTable();
     isTableStartDue = isTable && task == 0;
+    allowedDelayMillis = node.eventTime().allowedDelay().toMillis();
+    long minAllowedDelayMillis =
+        environment.plan().listSources().stream()
+            .filter(other -> !other.isTable())
+            .mapToLong(other -> other.eventTime().allowedDelay().toMillis())
+            .reduce(allowedDelayMillis, Math::min);
+    // The restored watermarks understate the lead of this source's clocks by up to this time.
+    long extraLeadMillis = Math.min(allowedDelayMillis - minAllowedDelayMillis, Long.MAX_VALUE / 2);
     driftLimit =
         new DriftLimit(
             node.eventTime().maxDrift().toMillis(),
             assignment.restoredWatermark(),
-            REPLAY_TOLERANCE.toMillis());
+            REPLAY_TOLERANCE.toMillis() + extraLeadMillis);
     paceSupplier = environment.exchange().createPaceSupplier(stage);
     int nodeIndex = environment.plan().getNodeIndex(stage);
     Operator<Object> consumer = chain.connectConsumers(new Port(nodeIndex, null));
@@ -289,7 +300,7 @@ public final class SourceTask<T> extends Task {
       throw adaptHalt(halt);
     }
     recordCount += count;
-    if (cursor.getWatermark() > previousWatermark) watermarkAdvanceNanos = getNanos();
+    if (cursor.getWatermark() > previousWatermark) advanceTracker.recordAdvance();
     if (count > 0)
       resizeReads(count, getNanos() - startNanos, chain.countShuffledBytes() - startByteCount);
     if (cursor.getHaltMessage() != null) environment.gate().requestCheckpoint(checkpoint);
@@ -333,7 +344,9 @@ public final class SourceTask<T> extends Task {
       sentPaceWatermark = paceWatermark;
     } else if (paceWatermark != Long.MAX_VALUE
         && paceWatermark - sentPaceWatermark
-            > driftLimit.computeReportStep(sentPaceWatermark, !isCaughtUp)) {
+            > driftLimit.computeReportStep(
+                StateDescriptor.computeExpiredTime(sentPaceWatermark, allowedDelayMillis),
+                !isCaughtUp)) {
       sendProgress(ExchangeMessage.Progress.NO_BARRIER);
     }
   }
@@ -380,7 +393,9 @@ public final class SourceTask<T> extends Task {
     completeCheckpoint(
         checkpoint++,
         new TaskSnapshot.SourceState(
-            partitions, isTable || source.isBounded() ? null : watermarkAdvanceNanos, haltMessage),
+            partitions,
+            isTable || source.isBounded() ? null : advanceTracker.findAdvanceNanos(partitions),
+            haltMessage),
         new CheckpointTimings(startDelayMillis, 0, 0, 0, ""));
   }
 

@@ -21,17 +21,35 @@ class PartitionCursorTest {
   private static final PartitionPosition START = new PartitionPosition(0, 0, false, "");
   private static final DriftLimit DRIFT_LIMIT = new DriftLimit(100, Long.MIN_VALUE, 10);
 
+  private PartitionCursor<Long> cursor = createCursor(Duration.ZERO);
+
   @SuppressWarnings("NullAway") // No record is invalid, so the side outputs are unused.
-  private final PartitionCursor<Long> cursor =
-      new PartitionCursor<>(
-          new PartitionState(START, EventTime.NO_CLOCK, Long.MIN_VALUE, null, null),
-          "0",
-          EventTime.<Long>fromClock(clock -> clock, Duration.ZERO),
-          new ClockJumpDecisions(Map.of()),
-          () -> 0,
-          new RecordPosition(),
-          _ -> {},
-          null);
+  private static PartitionCursor<Long> createCursor(Duration allowedDelay) {
+    return new PartitionCursor<>(
+        new PartitionState(START, EventTime.NO_CLOCK, Long.MIN_VALUE, null, null),
+        "0",
+        EventTime.<Long>fromClock(clock -> clock, allowedDelay),
+        new ClockJumpDecisions(Map.of()),
+        () -> 0,
+        new RecordPosition(),
+        _ -> {},
+        null);
+  }
+
+  @Test
+  void driftExcludesTheAllowedDelay() throws IOException {
+    cursor = createCursor(Duration.ofMillis(600));
+    readClocks(ReadStatus.AVAILABLE, 1000);
+    long delayedPace = cursor.getPaceWatermark();
+    assertThat(cursor.isTooFarAhead(900, DRIFT_LIMIT)).isFalse();
+    assertThat(cursor.isTooFarAhead(899, DRIFT_LIMIT)).isTrue();
+
+    cursor = createCursor(Duration.ZERO);
+    readClocks(ReadStatus.AVAILABLE, 1100);
+    assertThat(cursor.isTooFarAhead(delayedPace, DRIFT_LIMIT)).isFalse();
+    readClocks(ReadStatus.AVAILABLE, 1101);
+    assertThat(cursor.isTooFarAhead(delayedPace, DRIFT_LIMIT)).isTrue();
+  }
 
   @Test
   void holdsOthersBackOnlyWhileItHasABacklog() throws IOException {
