@@ -1,15 +1,17 @@
-# A broadcast table below its limit ended the process
+# A broadcast table below its limit ends the process
 
-**Found by** the independent test of files.
+**Found by** the independent test of the core.
 
 **How it showed.** 25,000 rows of 48 decimals are below the default `maxBytes`. With 128 MiB of heap, their load ended in `OutOfMemoryError`. So did any table above the heap with a raised `maxBytes`.
 
-**Cause.** The limit counts encoded bytes, but `BroadcastReplica` held decoded objects, of at least 64 bytes each. Nothing related a table to the heap.
+**Cause.** The limit counts encoded bytes, but `BroadcastReplica` holds decoded objects, of at least 64 bytes each. Nothing relates a table to the heap.
 
-**Fix.** Rows are held decoded only within a share of `HeapBudget`, and otherwise encoded. `ReplicaMemory` halts the job if a table has an eighth of the heap, and less than an eighth is free after a full collection.
+**An attempt that failed.** 10bca468 held rows encoded beyond 1/32 of the heap, and halted a job whose large table left little free heap. Its independent test found that it broke jobs that run, so it was undone:
 
-**Considered.** A halt at an estimated size would refuse jobs that run. Soft references to decoded rows would fill the heap between full collections.
+- Look-ups in 20 wide rows gave 53,000 rows in 31 s, instead of a million in 3 s.
+- It halted another job on the worker, a job under `-XX:+DisableExplicitGC`, and a table of Japanese text, which is larger when encoded.
+- Several smaller tables still ended the process.
 
-**Cost.** Each read of an encoded row decodes it, also in `forEachRow`. That was not measured.
+**Open.** Untried: encoding rows only once the measured heap is short. A halt at an estimated size would refuse jobs that run.
 
-**Test.** `BroadcastHeapTest`.
+**Test.** The expected failure `files/broadcast-table-fills-heap`.

@@ -16,7 +16,7 @@ to what the receiver drained in the target time, but not below the initial size.
 The end of a table load resets the windows. In 200 s of the finder's job, one gap took 108 s, and all others at most 1 s. In a second run, the first checkpoint did not end within the 200 s.
 
 **Cost.** After a receiver's pause of that length, the window needs a few round trips to regrow. The meter job read 48 million records from files, with `--cores 4` and an interval of 1 s, on an idle machine.
-The median of five alternating runs was 10.2 s (9.6 to 10.4) before, and 10.3 s (9.5 to 10.7) with this fix and [that of combiners](bug-combiner-flush-stretches-checkpoints.md).
+The median of five alternating runs was 10.2 s (9.6 to 10.4) before, and 10.3 s (9.5 to 10.7) with this fix and [the undone one of combiners](bug-combiner-flush-stretches-checkpoints.md).
 These runs and the first one of 200 s preceded the lower bound of the initial size.
 
 | Attempt that was not kept | Result |

@@ -27,10 +27,7 @@ public enum HeapBudget {
   TABLE(32, 3),
 
   /** The lists that order the earliest timers. */
-  TIMER_LISTS(32, 1),
-
-  /** The rows of a broadcast table that are held as objects. The others are held encoded. */
-  DECODED_BROADCAST_ROWS(32, 1);
+  TIMER_LISTS(32, 1);
 
   private static final long RESERVED_BYTES = 32 << 20;
 

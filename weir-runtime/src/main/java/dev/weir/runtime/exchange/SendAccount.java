@@ -34,7 +34,6 @@ final class SendAccount {
   private volatile long firstFullCheckpoint = Long.MAX_VALUE;
 
   private volatile int taskBufferBytes;
-  private volatile long windowShareBytes;
   private volatile int slowestTask;
 
   SendAccount(
@@ -70,11 +69,6 @@ final class SendAccount {
     return taskBufferBytes;
   }
 
-  /** Returns the window divided by the number of sending tasks. */
-  long getWindowShareBytes() {
-    return windowShareBytes;
-  }
-
   /** Returns the receiving task that delayed the latest credit. */
   int getSlowestTask() {
     return slowestTask;
@@ -103,7 +97,6 @@ final class SendAccount {
             MIN_PEER_BYTES,
             MAX_PEER_BYTES);
     taskBufferBytes = (int) (Math.min(windowBytes / 8, peerBytes / 2) / senderCount);
-    windowShareBytes = windowBytes / senderCount;
     if (ledger.getUnrequestedByteCount() >= window.getRequestBytes()
         || ledger.findMaxUnrequestedByteCount() >= peerBytes / 2) {
       // At once: a single request for a whole window would leave the path idle for a round trip.

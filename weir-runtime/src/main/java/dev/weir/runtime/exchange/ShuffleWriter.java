@@ -155,11 +155,6 @@ public abstract class ShuffleWriter<T> {
     return account.getTaskBufferBytes();
   }
 
-  /** Returns this task's share of the worker's send window. */
-  public long getWindowShareBytes() {
-    return account.getWindowShareBytes();
-  }
-
   private BatchWriter openBatch(int receiverTask) {
     maxOpenByteCount = account.getTaskBufferBytes();
     BatchWriter batch =

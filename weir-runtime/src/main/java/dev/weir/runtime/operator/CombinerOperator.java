@@ -36,9 +36,8 @@ public final class CombinerOperator<T> extends GroupingOperator<T> {
       RecordPosition position,
       Operator<Object> consumer,
       BufferBudget budget,
-      GroupLimit limit,
       @Nullable RecordSizeSampler<T> sampler) {
-    super(node.name(), position, consumer, budget, limit, BYTES_PER_SLOT);
+    super(node.name(), position, consumer, budget, BYTES_PER_SLOT);
     combiner = node.combiner();
     this.sampler = sampler;
   }
@@ -47,7 +46,7 @@ public final class CombinerOperator<T> extends GroupingOperator<T> {
   public void processRecord(T record) {
     boolean isFull;
     try {
-      isFull = sampler == null ? isRunAlmostFull() : sampler.addRecord(record);
+      isFull = sampler == null ? runLength == RUN_LENGTH - 1 : sampler.addRecord(record);
     } catch (Exception exception) {
       throw OperatorException.attributeTo(name, exception);
     }

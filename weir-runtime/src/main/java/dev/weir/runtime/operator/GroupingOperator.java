@@ -4,9 +4,8 @@ import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.spill.BufferBudget;
 
 /**
- * Merges records by group in a bounded hash table, which is flushed when it is full or reaches its
- * {@link GroupLimit}, and before each watermark or barrier. Records are merged in runs, so that
- * their cache misses overlap.
+ * Merges records by group in a bounded hash table, which is flushed when it is full and before each
+ * watermark or barrier. Records are merged in runs, so that their cache misses overlap.
  */
 public abstract sealed class GroupingOperator<T> implements Operator<T>
     permits CombinerOperator, SummationOperator {
@@ -19,13 +18,10 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
    */
   private static final int SLOTS_PER_GROUP = 4;
 
-  private static final int MIN_GROUP_COUNT = INITIAL_SLOT_COUNT / SLOTS_PER_GROUP;
-
   final String name;
   final Operator<Object> consumer;
   private final RecordPosition position;
   private final BufferBudget budget;
-  private final GroupLimit limit;
   private final int bytesPerSlot;
 
   /** The number of records that are not merged yet. */
@@ -33,8 +29,6 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
 
   private int slotCount = INITIAL_SLOT_COUNT;
   private int groupCount;
-  private int maxGroupCount = Integer.MAX_VALUE;
-  private int maxRunLength = RUN_LENGTH;
   private long lowestWatermark = Long.MAX_VALUE;
 
   /** {@code bytesPerSlot} is the heap that a full table takes, divided by its slots. */
@@ -43,9 +37,7 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
       RecordPosition position,
       Operator<Object> consumer,
       BufferBudget budget,
-      GroupLimit limit,
       int bytesPerSlot) {
-    this.limit = limit;
     this.budget = budget;
     this.bytesPerSlot = bytesPerSlot;
     budget.registerBuffer();
@@ -66,29 +58,16 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
   final void extendRun() {
     position.checkBeforeBarrier();
     lowestWatermark = Math.min(lowestWatermark, position.watermark);
-    if (++runLength == maxRunLength) drainRun(false);
-  }
-
-  /** Returns whether the next record completes the run. */
-  final boolean isRunAlmostFull() {
-    return runLength == maxRunLength - 1;
+    if (++runLength == RUN_LENGTH) drainRun(false);
   }
 
   /** May empty or replace the table. */
   final void countNewGroup() {
-    if (++groupCount <= Math.min(slotCount / SLOTS_PER_GROUP, maxGroupCount)) return;
-    // The slots for maxGroupCount are rounded up, and those of the budget down.
-    long fittingCount =
-        Long.highestOneBit(
-            Math.min(
-                budget.getShareBytes() / bytesPerSlot, 2L * SLOTS_PER_GROUP * maxGroupCount - 1));
+    if (++groupCount <= slotCount / SLOTS_PER_GROUP) return;
+    long fittingCount = Long.highestOneBit(budget.getShareBytes() / bytesPerSlot);
     slotCount =
         Math.clamp(fittingCount, INITIAL_SLOT_COUNT, Math.min(slotCount * 4, MAX_SLOT_COUNT));
-    emitTable();
-  }
-
-  private void emitTable() {
-    limit.measureEmission(groupCount, () -> emitGroups(slotCount));
+    emitGroups(slotCount);
     groupCount = 0;
   }
 
@@ -105,12 +84,13 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
     try {
       mergeRun();
       runLength = 0;
-      if (emitsGroups) emitTable();
+      if (emitsGroups) {
+        emitGroups(slotCount);
+        groupCount = 0;
+      }
     } catch (Exception exception) {
       throw OperatorException.attributeTo(name, exception);
     }
     position.moveTo(partition, offset, watermark);
-    maxGroupCount = Math.max(MIN_GROUP_COUNT, limit.computeMaxGroupCount());
-    maxRunLength = Math.min(RUN_LENGTH, maxGroupCount);
   }
 }

@@ -29,9 +29,8 @@ public final class SummationOperator<T> extends GroupingOperator<T> {
       SummationNode<T> node,
       RecordPosition position,
       Operator<Object> consumer,
-      BufferBudget budget,
-      GroupLimit limit) {
-    super(node.name(), position, consumer, budget, limit, Integer.BYTES + Long.BYTES);
+      BufferBudget budget) {
+    super(node.name(), position, consumer, budget, Integer.BYTES + Long.BYTES);
     summation = node.summation();
   }
 

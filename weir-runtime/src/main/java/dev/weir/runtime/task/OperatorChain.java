@@ -16,7 +16,6 @@ import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.exchange.ShuffleWriter;
 import dev.weir.runtime.operator.CombinerOperator;
-import dev.weir.runtime.operator.GroupLimit;
 import dev.weir.runtime.operator.GroupingOperator;
 import dev.weir.runtime.operator.Operator;
 import dev.weir.runtime.operator.OperatorException;
@@ -172,8 +171,7 @@ public final class OperatorChain {
                         node,
                         position,
                         connectConsumers(new Port(nodeIndex, null)),
-                        environment.spills().getBudget(),
-                        createGroupLimit());
+                        environment.spills().getBudget());
                 case KeyedNode<?, ?, ?> node -> createShuffleOperator(node, nodeIndex);
                 case OutputNode<?> node -> createOutputOperator(node);
                 case SourceNode<?> node ->
@@ -212,16 +210,7 @@ public final class OperatorChain {
       }
     }
     return new CombinerOperator<>(
-        node,
-        position,
-        connectConsumers(output),
-        environment.spills().getBudget(),
-        createGroupLimit(),
-        sampler);
-  }
-
-  private GroupLimit createGroupLimit() {
-    return new GroupLimit(writers, environment.platform().scheduler()::getNanos);
+        node, position, connectConsumers(output), environment.spills().getBudget(), sampler);
   }
 
   private <K, T> Operator<T> createShuffleOperator(KeyedNode<K, T, ?> node, int nodeIndex) {

@@ -42,8 +42,7 @@ class GroupingOperatorTest {
             new SummationNode<>("sum", List.of(), new KeySummation()),
             position,
             _ -> watermarks.add(position.watermark),
-            new BufferBudget(1 << 20),
-            new GroupLimit(List.of(), () -> 0));
+            new BufferBudget(1 << 20));
     position.moveTo(0, 0, 100);
     for (long index = 1; index < GroupingOperator.RUN_LENGTH; index++)
       operator.processRecord(index % 16);

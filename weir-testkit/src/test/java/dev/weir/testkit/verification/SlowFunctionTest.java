@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.api.DataStream;
 import dev.weir.api.KeyedStream;
 import dev.weir.api.Pipeline;
-import dev.weir.api.Summation;
 import dev.weir.api.TableChange;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.RowFormat;
@@ -42,20 +41,6 @@ final class SlowFunctionTest {
   private final List<Duration> checkpointDurations = new ArrayList<>();
   private long processedCount;
   private long triggerNanos;
-
-  @Test
-  void keepsIntervalIfSummationFeedsSlowShuffle() {
-    runBacklog((_, keys) -> applySlowFunction(partitionKeys(keys.sumRecords(new KeySummation()))));
-
-    assertThat(checkpointDurations).allMatch(duration -> duration.compareTo(INTERVAL) < 0);
-  }
-
-  @Test
-  void keepsIntervalIfSummationFeedsSlowFunctionOfSameTask() {
-    runBacklog((_, keys) -> keys.sumRecords(new KeySummation()).mapRecords(this::delayRecord));
-
-    assertThat(checkpointDurations).allMatch(duration -> duration.compareTo(INTERVAL) < 0);
-  }
 
   @Test
   void keepsIntervalAfterTableLoad() {
@@ -134,27 +119,5 @@ final class SlowFunctionTest {
     if (step == ProtocolStep.CHECKPOINT_TRIGGERED) triggerNanos = loop.getNanos();
     if (step == ProtocolStep.CHECKPOINT_SAVED)
       checkpointDurations.add(Duration.ofNanos(loop.getNanos() - triggerNanos));
-  }
-
-  private static final class KeySummation implements Summation<Long> {
-    @Override
-    public long getKey(Long key) {
-      return key;
-    }
-
-    @Override
-    public long getTime(Long key) {
-      return 0;
-    }
-
-    @Override
-    public long getValue(Long key) {
-      return 1;
-    }
-
-    @Override
-    public Long createRecord(long key, long time, long value) {
-      return key;
-    }
   }
 }

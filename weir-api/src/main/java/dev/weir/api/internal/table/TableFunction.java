@@ -7,6 +7,7 @@ import dev.weir.api.KeyedFunction;
 import dev.weir.api.TableChange;
 import dev.weir.api.state.StateRegistry;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +80,7 @@ public final class TableFunction<K, T, R>
     }
   }
 
-  public <L, V> Iterable<TableChange<L, V>> getBroadcastRows(
+  public <L, V> Collection<TableChange<L, V>> getBroadcastRows(
       TableSchema<L, V> schema, KeyedContext<?, ?> context) {
     try {
       return getReplica(schema).getRows(getRuntime().getCheckpoint());

@@ -5,7 +5,6 @@ import dev.weir.api.RecordContext;
 import dev.weir.api.TableChange;
 import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.BinaryOutput;
-import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
@@ -191,15 +190,5 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
     ByteArrayOutput output = new ByteArrayOutput(16);
     keyCodec.writeValue(key, output);
     return ByteBuffer.wrap(output.getArray(), 0, output.getLength());
-  }
-
-  /**
-   * Inverts {@link #createLookupKey}, which returns the key itself or wraps an array at index 0.
-   */
-  @SuppressWarnings({"unchecked", "ByteBufferBackingArray"})
-  K decodeLookupKey(Object lookupKey) {
-    return lookupKey instanceof ByteBuffer bytes
-        ? keyCodec.readValue(new ByteArrayInput(bytes.array()))
-        : (K) lookupKey;
   }
 }
