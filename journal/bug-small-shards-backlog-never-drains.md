@@ -16,3 +16,4 @@ The lag was then 9 s at 59 s after the pause, and no attempt was lost. The cases
 **Not tested.** A slow link behind a proxy that buffers whole requests. It hides the progress, so only `BatchSizeLimit` applies there, as before.
 
 **Test.** `SlowLinkOutputTest.directWriterPublishesInFirstAttemptWhileRequestIsTransmitted` and `expiresRequestWhoseTransmissionHasStalled`.
+`system-tests/known-issues/kafka/small-shards-backlog-never-drains/verify` drains a backlog to 256 partitions over a shared link, and allows no aborted transaction.

@@ -3,6 +3,7 @@ package dev.weir.api.source;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A partitioned input that returns the same records whenever it is read from the same position.
@@ -29,6 +30,15 @@ public interface Source<T> {
    */
   default void checkReachable(List<PartitionPosition> savedPositions) throws IOException {
     var _ = discoverPartitions(savedPositions);
+  }
+
+  /**
+   * Is like {@link #checkReachable(List)}, for a source whose requests grow with the partitions of
+   * one reader. {@code taskByPartition} maps a partition to the index of the task that reads it.
+   */
+  default void checkReachable(
+      List<PartitionPosition> savedPositions, IntUnaryOperator taskByPartition) throws IOException {
+    checkReachable(savedPositions);
   }
 
   /**

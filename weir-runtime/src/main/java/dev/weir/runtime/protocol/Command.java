@@ -107,6 +107,7 @@ public sealed interface Command {
       String jobName,
       String definitionObject,
       List<SourceSnapshot> sources,
+      Placement placement,
       long roundNumber)
       implements Command {}
 

@@ -2,6 +2,7 @@ package dev.weir.runtime.worker;
 
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.platform.Platform;
@@ -35,7 +36,12 @@ final class ServerProbe {
       throws IOException {
     List<SourceNode<?>> sources = plan.listSources();
     for (int index = 0; index < probe.sources().size(); index++) {
-      sources.get(index).source().checkReachable(probe.sources().get(index).listPositions());
+      List<PartitionPosition> positions = probe.sources().get(index).listPositions();
+      sources
+          .get(index)
+          .source()
+          .checkReachable(
+              positions, partition -> probe.placement().findTask(partition, positions.size()));
     }
     JobGraph graph = plan.getGraph();
     graph.sink().checkReachable(graph.getOutputSchemas());

@@ -417,7 +417,7 @@ final class ConsumerFetcher extends Fetcher {
       if (endOffsets.getOrDefault(position.partition(), 0L) > position.offset()
           && stallDetector.detectStall(position.partition(), nowMillis)) {
         try {
-          inspector.checkLeaderLinks(metadata, partitions);
+          inspector.checkLeaderLinks(metadata, partitions, _ -> 0);
           if (TopicInspector.findFirstBatch(inspector.fetchBatches(metadata, position, 1))
               .isEmpty()) {
             unreadableQueues.add(queue);

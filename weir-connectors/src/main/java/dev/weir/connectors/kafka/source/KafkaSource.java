@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -129,12 +130,18 @@ public final class KafkaSource<T> implements Source<T> {
   /** Asks each partition's leader, and checks what else a reader of this process may wait for. */
   @Override
   public void checkReachable(List<PartitionPosition> savedPositions) throws IOException {
+    checkReachable(savedPositions, _ -> 0);
+  }
+
+  @Override
+  public void checkReachable(
+      List<PartitionPosition> savedPositions, IntUnaryOperator taskByPartition) throws IOException {
     try (BrokerClient client = new BrokerClient(location, config)) {
       TopicInspector inspector = new TopicInspector(client, location);
       TopicMetadata metadata = inspector.describeConfirmedTopic(decodePositions(savedPositions));
       List<Integer> partitions = savedPositions.stream().map(PartitionPosition::partition).toList();
       inspector.listOffsets(metadata, partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
-      inspector.checkLeaderLinks(metadata, partitions);
+      inspector.checkLeaderLinks(metadata, partitions, taskByPartition);
     }
     decoding.checkRegistryReachable();
     InputMemory.PROCESS.codecs.loadAwaitedCodecs(location.name());

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** The changes of a table in one Kafka topic, which may be compacted. */
@@ -72,7 +73,13 @@ public final class KafkaTableSource<T> implements Source<T> {
 
   @Override
   public void checkReachable(List<PartitionPosition> savedPositions) throws IOException {
-    topic.checkReachable(unwrapPositions(savedPositions));
+    checkReachable(savedPositions, _ -> 0);
+  }
+
+  @Override
+  public void checkReachable(
+      List<PartitionPosition> savedPositions, IntUnaryOperator taskByPartition) throws IOException {
+    topic.checkReachable(unwrapPositions(savedPositions), taskByPartition);
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -250,12 +251,18 @@ final class TopicInspector {
         metadata, partitions, ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
   }
 
-  /** Checks that the link to each leader carries a fetch of all of its {@code partitions}. */
-  void checkLeaderLinks(TopicMetadata metadata, Collection<Integer> partitions) throws IOException {
+  /** Checks that the link to each leader carries each task's fetch of its {@code partitions}. */
+  void checkLeaderLinks(
+      TopicMetadata metadata, Collection<Integer> partitions, IntUnaryOperator taskByPartition)
+      throws IOException {
+    record Fetch(int taskIndex, Node broker) {}
+    Map<Fetch, Integer> bytesByFetch = new HashMap<>();
     Map<Node, Integer> paddingBytesByBroker = new HashMap<>();
     for (int partition : partitions) {
-      paddingBytesByBroker.merge(
-          getLeader(metadata, partition).broker(), FETCH_PARTITION_BYTES, Integer::sum);
+      Fetch fetch =
+          new Fetch(taskByPartition.applyAsInt(partition), getLeader(metadata, partition).broker());
+      int fetchBytes = bytesByFetch.merge(fetch, FETCH_PARTITION_BYTES, Integer::sum);
+      paddingBytesByBroker.merge(fetch.broker(), fetchBytes, Math::max);
     }
     BrokerLinkProbe.checkLinks(client, topicName, paddingBytesByBroker, REQUEST_TIMEOUT);
   }

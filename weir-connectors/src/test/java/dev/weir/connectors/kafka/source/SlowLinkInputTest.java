@@ -86,6 +86,17 @@ final class SlowLinkInputTest {
     assertProbeFailsOnlyWithLimits(48, 1_400, Integer.MAX_VALUE);
   }
 
+  @Test
+  void probeRequiresOnlyRequestSizeOfLargestTask() throws Exception {
+    topic.createTopic(48);
+    Source<String> source = TestTopic.createSource(getSlowLocation(), "direct");
+    List<PartitionPosition> positions = source.discoverPartitions(List.of());
+    proxy.setFrameLimits(1_400, Integer.MAX_VALUE);
+    source.checkReachable(positions, partition -> partition / 12);
+    assertThatThrownBy(() -> source.checkReachable(positions, partition -> partition / 47))
+        .isInstanceOf(IOException.class);
+  }
+
   /** The first batch is small, so a fetch of that batch alone succeeds. */
   @Test
   void consumerReaderReportsOutageWhileLargeResponsesFail() throws Exception {

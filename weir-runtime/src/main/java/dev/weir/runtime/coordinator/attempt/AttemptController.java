@@ -397,6 +397,11 @@ public final class AttemptController {
     return savedManifest == null ? List.of() : savedManifest.sources();
   }
 
+  /** Returns the workers that have been writing their shards for more than {@code threshold}. */
+  public List<WorkerSession> listSlowWriters(Duration threshold) {
+    return publication.listSlowWriters(threshold);
+  }
+
   /** Returns which store, input or sink the attempt waits for. */
   public Optional<String> findOutage() {
     return retrier

@@ -38,6 +38,9 @@ public final class WorkerSupervisor {
   /** Above the longest pause between two probes of the servers. */
   private static final int PROBE_VALIDITY_TICKS = Timeouts.countTicks(Duration.ofMinutes(1));
 
+  /** A write that still makes progress neither fails nor reports an outage, however slow it is. */
+  private static final Duration MIN_SLOW_WRITE_THRESHOLD = Duration.ofSeconds(10);
+
   private final JobContext job;
   private final JobMonitor monitor;
   private final PlacementPolicy placements;
@@ -46,6 +49,12 @@ public final class WorkerSupervisor {
 
   /** The workers of the attempt, by the time of their latest restore or acknowledgement. */
   private final Set<WorkerSession> workersByReportTime = new LinkedHashSet<>();
+
+  /**
+   * Doubles with each exclusion during a slow write, until the job keeps up. A write may saturate
+   * the link of whichever worker has it and so fail its probes, and must complete nevertheless.
+   */
+  private Duration slowWriteThreshold = MIN_SLOW_WRITE_THRESHOLD;
 
   private @Nullable WorkerSession lastFailedWorker;
   private int attemptTickCount;
@@ -82,6 +91,8 @@ public final class WorkerSupervisor {
   }
 
   void recordPublication() {
+    if (!slowWriteThreshold.equals(MIN_SLOW_WRITE_THRESHOLD) && !isLagHigh())
+      slowWriteThreshold = MIN_SLOW_WRITE_THRESHOLD;
     lastFailedWorker = null;
   }
 
@@ -133,6 +144,8 @@ public final class WorkerSupervisor {
                       roundNumber -> createProbe(attempt, resource, roundNumber)));
       if (cause.isPresent()) {
         lastFailedWorker = null;
+        if (!attempt.listSlowWriters(slowWriteThreshold).isEmpty())
+          slowWriteThreshold = slowWriteThreshold.multipliedBy(2);
         // One slow resource of a machine under load can delay the probe of another.
         if (resource != Resource.SERVERS) {
           Set<WorkerSession> excluded = new LinkedHashSet<>(entry.getValue().getExcludedWorkers());
@@ -148,9 +161,18 @@ public final class WorkerSupervisor {
   }
 
   private List<WorkerSession> listCutOffSuspects(AttemptController attempt) {
+    // A slow writer may be the only control for a worker that reports an outage.
+    List<WorkerSession> slowWriters =
+        attempt.getWorkers().stream().anyMatch(worker -> worker.hasOutage(attempt.getId()))
+            ? List.of()
+            : attempt.listSlowWriters(slowWriteThreshold);
     List<WorkerSession> suspects =
         attempt.getWorkers().stream()
-            .filter(worker -> worker.equals(lastFailedWorker) || worker.hasOutage(attempt.getId()))
+            .filter(
+                worker ->
+                    worker.equals(lastFailedWorker)
+                        || worker.hasOutage(attempt.getId())
+                        || slowWriters.contains(worker))
             .toList();
     // The failure may be long past, and its worker the only one that could be a control.
     if (!suspects.isEmpty() && suspects.size() == job.leader().workers().listResponsive().size())
@@ -200,6 +222,7 @@ public final class WorkerSupervisor {
             job.getRecord().name(),
             job.getConfiguration().definitionObject(),
             attempt.listSavedSources(),
+            attempt.getPlacement(),
             roundNumber)
         : new Command.ProbeMachine(job.getRecord().name(), resource, roundNumber);
   }
