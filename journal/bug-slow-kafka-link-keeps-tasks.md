@@ -13,7 +13,7 @@ The rows were then published 24 s after the fault, with a queue of 6 KB or 100 K
 
 **Cost.** The servers are probed during each write of more than 10 s. A write that saturates one worker's link can lose attempts.
 
-**Limit.** A link that passes the probe within 4 s keeps its tasks, even if the other workers write much faster. Write rates are not compared.
+**Limit.** A link that passes the probe within 4 s [keeps its tasks](bug-slow-kafka-link-passes-probe.md), even if the other workers write much faster. Write rates are not compared.
 
 **Not tested.** The doubling: no run excluded a worker for a link that it had saturated itself, down to 250 kbit/s.
 
