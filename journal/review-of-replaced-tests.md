@@ -100,7 +100,7 @@ The independent tests of these fixes reviewed their tests too.
 | `AvroSelectionTest` replaces three tests, and expects a halt in two unions | Less strict: it checked no value and no message. `decodesValuesOfNamedRecordAndNamesItsNullField` restores both |
 | `avro-halt-advice-changes-file-records` has no successor with a file source | The advice that it tested is gone |
 | `UncachedStateTest` replaces `late-readings-delay-alignment` | An equal bound, but one simulator seed. The script passes on real processes |
-| `SlowLinkOutputTest` replaces `small-shards-backlog-never-drains` | Less strict: it wrote one row. Its proxy also no longer buffers whole requests |
+| `SlowLinkOutputTest` replaces `small-shards-backlog-never-drains` | Less strict: it wrote one row, so the script is back as a test that must pass. Its proxy also no longer buffers whole requests |
 | `StoreSimulation` runs queued merges above roots of 128 KiB | Accepted as slightly narrower, with the same assertions |
 | `frozen-store-stops-checkpoints` needs four checkpoints instead of two | At least as strict |
 | `small-memory-delays-checkpoint` is a directed scenario instead of three seeds | Covers only due timers. The seeds pass, and no test keeps them, because each change of a message changes their schedules |

@@ -132,14 +132,6 @@ public final class Exchange {
         });
   }
 
-  /** Lowers all windows to their initial size, before records of an unknown cost are sent. */
-  public synchronized void resetWindows() {
-    for (Shuffle shuffle : shufflesByStage.values()) {
-      shuffle.getAccount().resetWindow(scheduler.getNanos());
-      sendMessages(shuffle);
-    }
-  }
-
   /** Starts the timers that ask tasks to flush when barriers are rare. */
   public void startTimers() {
     shufflesByStage.values().forEach(this::checkFlushPeriod);

@@ -79,10 +79,6 @@ final class SendAccount {
     slowestTask = request.slowestCredit.slowestTask();
   }
 
-  void resetWindow(long nowNanos) {
-    window.resetWindow(junction.getLedger().getSentByteCount(), nowNanos);
-  }
-
   /** Applies the junction's current byte counts, and returns whether a task may continue. */
   boolean updateLimits(long nowNanos) {
     CreditLedger ledger = junction.getLedger();

@@ -28,7 +28,6 @@ final class SendWindow {
   private final long maxRoundTripNanos;
   private final long targetNanos;
   private final long minBytes;
-  private final long initialBytes;
   private final long efficientBytes;
   private long windowBytes;
   private long sampleStartNanos;
@@ -40,8 +39,7 @@ final class SendWindow {
     targetNanos = targetQueueTime.toNanos();
     minBytes = (long) MIN_BYTES_PER_TASK * localTaskCount;
     efficientBytes = (long) EFFICIENT_FRAME_BYTES * Math.max(1, linkCount);
-    initialBytes = (long) INITIAL_BYTES_PER_TASK * localTaskCount;
-    windowBytes = initialBytes;
+    windowBytes = (long) INITIAL_BYTES_PER_TASK * localTaskCount;
     sampleStartNanos = nowNanos;
   }
 
@@ -51,11 +49,6 @@ final class SendWindow {
 
   void raiseWindow(long byteCount) {
     windowBytes = Math.max(windowBytes, byteCount);
-  }
-
-  /** Discards the growth so far, because the next records may cost more than the previous ones. */
-  void resetWindow(long sentByteCount, long nowNanos) {
-    lowerWindow(initialBytes, sentByteCount, nowNanos);
   }
 
   /** Returns the bytes after which credit is requested, so that several requests overlap. */
@@ -68,22 +61,13 @@ final class SendWindow {
     return computeBudgetNanos(maxRoundTripNanos);
   }
 
-  /**
-   * Adapts the window to a completed request. One that was sent before the last adaptation counts
-   * only if its queue time exceeds {@link #getMaxWaitNanos}.
-   */
+  /** Adapts the window to a completed request, unless it was sent before the last adaptation. */
   void recordCredit(CreditLedger.Request request, long sentByteCount, long nowNanos) {
+    if (request.sentNanos - sampleStartNanos < 0) return;
     long delayNanos = Math.max(1, nowNanos - request.sentNanos);
     long roundTripNanos =
         Math.clamp(delayNanos - request.slowestCredit.queueNanos(), 0, maxRoundTripNanos);
     double budgetNanos = (double) computeBudgetNanos(roundTripNanos);
-    if (request.slowestCredit.queueNanos() > getMaxWaitNanos()) {
-      // Halving alone would repeat the stall at half its length. The cause may be the latency of
-      // remote reads, and below initialBytes too few of them would overlap.
-      long drainedBytes = (long) (request.inFlightByteCount * budgetNanos / delayNanos);
-      lowerWindow(Math.max(initialBytes, drainedBytes), sentByteCount, nowNanos);
-    }
-    if (request.sentNanos - sampleStartNanos < 0) return;
 
     double factor = budgetNanos / delayNanos;
     // With no queue, the delay says nothing about the capacity.
@@ -95,19 +79,9 @@ final class SendWindow {
             * budgetNanos
             / Math.max(1, nowNanos - sampleStartNanos);
     long limit = (long) Math.min(delayLimit, Math.max(rateLimit, (double) efficientBytes));
-    // One pause of the sender, or a short one of any receiver, at most halves the window.
-    resizeWindow(
-        Math.clamp(limit, Math.max(minBytes, windowBytes / 2), windowBytes * MAX_GROWTH_FACTOR),
-        sentByteCount,
-        nowNanos);
-  }
-
-  private void lowerWindow(long maxBytes, long sentByteCount, long nowNanos) {
-    if (maxBytes < windowBytes) resizeWindow(Math.max(minBytes, maxBytes), sentByteCount, nowNanos);
-  }
-
-  private void resizeWindow(long byteCount, long sentByteCount, long nowNanos) {
-    windowBytes = byteCount;
+    // One pause, of the sender or of any receiver, at most halves the window.
+    windowBytes =
+        Math.clamp(limit, Math.max(minBytes, windowBytes / 2), windowBytes * MAX_GROWTH_FACTOR);
     sampleStartNanos = nowNanos;
     sampleStartByteCount = sentByteCount;
   }

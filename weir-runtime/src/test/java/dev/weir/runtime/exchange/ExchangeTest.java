@@ -121,21 +121,6 @@ class ExchangeTest {
     assertThat(model.runCheckpoints(5)).isLessThan(Duration.ofMillis(400));
   }
 
-  /** The first barrier waits for the window that was sent before the slowdown. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 20})
-  void delaysOnlyOneBarrierIfSaturatedReceiverSlowsDown(int workerCount) {
-    ClusterModel model = createModel(workerCount, workerCount);
-    model.setCapacityPerTask(20_000);
-    model.setInputRate(UNLIMITED_RATE);
-    model.runCheckpoints(3);
-    model.receivers.getFirst().recordsPerSecond = 200;
-    model.runFor(Duration.ofMillis(200));
-    assertThat(model.runCheckpoint()).isGreaterThan(Duration.ofSeconds(3));
-
-    assertThat(model.runCheckpoints(10)).isLessThan(Duration.ofSeconds(1));
-  }
-
   /** With 20 workers, a path has two links. */
   @ParameterizedTest
   @CsvSource({"4, 20", "4, 100", "4, 200", "20, 100", "20, 200"})

@@ -60,13 +60,11 @@ public final class SourceTask<T> extends Task {
   private volatile boolean isFinished;
   private volatile boolean isTableLoaded;
   private boolean isTableStartDue;
-  private boolean wasWaitingForTables;
   private volatile boolean hasReachedReplayTarget;
   private long wakeUpCheckpoint = -1;
   private double backlogFraction;
   private int nextCursorIndex;
   private int readRecordCount = 16;
-  private double shuffledBytesPerRecord;
   private long sentPaceWatermark = Long.MAX_VALUE;
 
   public SourceTask(
@@ -201,17 +199,13 @@ public final class SourceTask<T> extends Task {
     boolean isDeferred = isTriggered && isBarrierDeferred();
     if (isDeferred) scheduleBarrierTimeout();
     else if (isTriggered) injectBarrier();
-    boolean isWaiting = isWaitingForTables();
-    // The windows have adapted to table rows, which call no function.
-    if (wasWaitingForTables && !isWaiting) environment.exchange().resetWindows();
-    wasWaitingForTables = isWaiting;
     SourceReader<T> openReader = reader;
     if (openReader == null) return false;
     if (isOutageDue) {
       isOutageDue = false;
       outage = openReader.findOutage().orElse(null);
     }
-    if (isWaiting) return false;
+    if (isWaitingForTables()) return false;
     if (environment.gate().isAfterLastCheckpoint(checkpoint)) return false;
     boolean hasProgress = !isBackPressured(false) && readNextPartition(openReader, isDeferred);
     if (catchUp.isCaughtUp(getNanos()) != isCaughtUp) updateIntake();
@@ -245,7 +239,6 @@ public final class SourceTask<T> extends Task {
 
   private boolean readNextPartition(SourceReader<T> openReader, boolean isBarrierDeferred)
       throws IOException {
-    limitReadsToWindow();
     long paceWatermark = Math.min(paceSupplier.getAsLong(), computePaceWatermark());
     boolean hasProgress = false;
     for (int visitCount = 0; visitCount < cursors.size() && !hasProgress; visitCount++) {
@@ -319,16 +312,10 @@ public final class SourceTask<T> extends Task {
   /** Credit and triggers are checked only between reads, so one read must be small and short. */
   private void resizeReads(int count, long durationNanos, long byteCount) {
     long fittingCount = count * MAX_READ_NANOS / Math.max(1, durationNanos);
-    shuffledBytesPerRecord = (double) byteCount / count;
+    if (byteCount > 0)
+      fittingCount = Math.min(fittingCount, (long) count * chain.getStepBytes() / byteCount);
     readRecordCount =
         Math.clamp(fittingCount, 1, Math.min(2 * readRecordCount, MAX_READ_RECORD_COUNT));
-  }
-
-  /** Runs before a read, because a window may have shrunk while the task waited for credit. */
-  private void limitReadsToWindow() {
-    if (shuffledBytesPerRecord <= 0) return;
-    long fittingCount = (long) (chain.getStepBytes() / shuffledBytesPerRecord);
-    readRecordCount = Math.clamp(fittingCount, 1, readRecordCount);
   }
 
   /**
