@@ -104,3 +104,5 @@ The independent tests of these fixes reviewed their tests too.
 | `StoreSimulation` runs queued merges above roots of 128 KiB | Accepted as slightly narrower, with the same assertions |
 | `frozen-store-stops-checkpoints` needs four checkpoints instead of two | At least as strict |
 | `small-memory-delays-checkpoint` is a directed scenario instead of three seeds | Covers only due timers. The seeds pass, and no test keeps them, because each change of a message changes their schedules |
+| `FileMemoryTest.retainsNoHeaderOfEachFile` no longer needed the release of headers, once they were compressed | Less strict. It now has headers that do not compress |
+| `KafkaSourceArgumentsTest` no longer refuses `ID:RECORD` for Avro | Intended. No test has that error for a job without a sealed interface |

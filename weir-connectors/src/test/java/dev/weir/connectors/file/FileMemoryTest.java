@@ -13,9 +13,13 @@ import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,10 +66,17 @@ class FileMemoryTest {
    * The first headers are distinct. The second has another column order, which must be restored.
    */
   @ParameterizedTest
-  @CsvSource({".csv, 600", ".csv.gz, 300"})
-  void retainsNoHeaderOfEachFile(String extension, int fileCount) throws Exception {
+  @CsvSource({".csv, 600, true", ".csv.gz, 300, true", ".csv, 800, false"})
+  void retainsNoHeaderOfEachFile(String extension, int fileCount, boolean isCompressible)
+      throws Exception {
+    Random random = new Random(1);
     for (int index = 0; index < fileCount; index++) {
-      String names = (",column_" + index).repeat(1_000).substring(1);
+      String names =
+          isCompressible
+              ? (",column_" + index).repeat(1_000).substring(1)
+              : Stream.generate(() -> "c" + new BigInteger(256, random).toString(32))
+                  .limit(1_000)
+                  .collect(Collectors.joining(","));
       String cells = ",".repeat(1_000);
       writeFile(
           directory.resolve(index + extension),
