@@ -6,8 +6,8 @@ Found by the independent test of the fixes to formats. 6e56040 has it too.
 
 **Cause.** `TextFile.readRecord` returns null at the end of a file, and also passed on a format's null. A parameter table ended likewise, and a null from `Message.getValue` became a deletion in a reference table.
 
-**Fix.** The check that Kafka input had now applies to files, and to the values and keys that a mapper receives. The job halts at the record.
+**Fix.** The check that Kafka input had now applies to files, and [to the rows of tables](bug-caught-null-check-drops-tombstone.md). The job halts at the record.
 
-**Cost.** A chain of mappers can no longer pass null. A file that 6e56040 has saved as finished stays finished.
+**Cost.** A file that 6e56040 has saved as finished stays finished.
 
 **Test.** `NullRecordTest`.

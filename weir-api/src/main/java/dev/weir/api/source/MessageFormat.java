@@ -1,7 +1,5 @@
 package dev.weir.api.source;
 
-import static dev.weir.api.internal.FormatResults.checkRecord;
-
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,7 +44,7 @@ public record MessageFormat<V, T>(InputFormat<V> valueFormat, Message.Mapper<V, 
 
   @Override
   public T decodeFields(FieldValues fields) throws InvalidRecordException {
-    return mapper.mapMessage(new ValueMessage<>(checkRecord(valueFormat.decodeFields(fields))));
+    return mapper.mapMessage(new ValueMessage<>(valueFormat.decodeFields(fields)));
   }
 
   @Override
@@ -56,8 +54,7 @@ public record MessageFormat<V, T>(InputFormat<V> valueFormat, Message.Mapper<V, 
 
   @Override
   public T decodeBinary(byte[] bytes, int offset, int length) throws InvalidRecordException {
-    return mapper.mapMessage(
-        new ValueMessage<>(checkRecord(valueFormat.decodeBinary(bytes, offset, length))));
+    return mapper.mapMessage(new ValueMessage<>(valueFormat.decodeBinary(bytes, offset, length)));
   }
 
   private record ValueMessage<V>(V value) implements Message<V> {
@@ -97,7 +94,7 @@ public record MessageFormat<V, T>(InputFormat<V> valueFormat, Message.Mapper<V, 
 
     @Override
     public T getValue() throws InvalidRecordException {
-      return checkRecord(mapper.mapMessage(message));
+      return mapper.mapMessage(message);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.weir.api.internal.table;
 
+import static dev.weir.api.internal.FormatResults.checkRecord;
+
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.TableChange;
 import dev.weir.api.source.FieldValues;
@@ -82,7 +84,7 @@ public final class TableFormats {
     public TableChange<K, V> mapMessage(Message<V> message) throws InvalidRecordException {
       K key =
           isKeyText ? parseKey(message.getKeyText()) : message.decodeKey(new KeyFormat<>(keyType));
-      return new TableChange<>(key, message.hasValue() ? message.getValue() : null);
+      return new TableChange<>(key, message.hasValue() ? checkRecord(message.getValue()) : null);
     }
 
     private K parseKey(String text) throws InvalidRecordException {
@@ -116,7 +118,7 @@ public final class TableFormats {
     public TableChange<K, V> decodeFields(FieldValues fields) throws InvalidRecordException {
       K key = readKey(fields, keyIndex, keyType);
       try {
-        return new TableChange<>(key, rowFormat.decodeFields(fields));
+        return new TableChange<>(key, checkRecord(rowFormat.decodeFields(fields)));
       } catch (InvalidRecordException exception) {
         if (fields.hasUnknownJsonField()) throw exception;
         for (int index = 0; index < names.size(); index++) {

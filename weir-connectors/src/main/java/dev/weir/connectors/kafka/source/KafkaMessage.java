@@ -1,6 +1,5 @@
 package dev.weir.connectors.kafka.source;
 
-import static dev.weir.api.internal.FormatResults.checkRecord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.ConfigurationException;
@@ -172,7 +171,7 @@ final class KafkaMessage<V> implements Message<V> {
       throws InvalidRecordException {
     if (field.length() < 0) throw new InvalidRecordException("the record " + name + " is null");
     try {
-      return checkRecord(decoder.decodeRecord(bytes, field.index(), field.length()));
+      return decoder.decodeRecord(bytes, field.index(), field.length());
     } catch (SchemaPendingException
         | UnknownSchemaException
         | AmbiguousRecordException
