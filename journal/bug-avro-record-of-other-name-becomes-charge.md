@@ -7,7 +7,7 @@ Found by the independent test of the fixes to formats. 6e56040 has it too.
 **Cause.** Under every rule, the fields decided for a name of no permitted record. `ID:RECORD` was refused for Avro.
 
 **Fix.** Avro has [the rule of Protobuf and JSON](bug-protobuf-default-selects-other-record.md): `ID:RECORD` decides, and without it the job halts, unless the Avro name is a permitted record's or `record-selection=fields` is set.
-An unlisted version or a union's branch takes the record of the listed ids with its full name, and halts the job if they differ.
+An unlisted version first took the record of the listed ids with its full name, which [was wrong](bug-unlisted-avro-id-inherits-record.md).
 
 **Cost.** A job whose one Avro record of another name serves several types needs the option. With `ID:RECORD`, an unlisted version or a branch waits until the registry has all listed ids.
 

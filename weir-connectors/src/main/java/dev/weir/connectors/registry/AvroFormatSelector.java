@@ -34,12 +34,32 @@ record AvroFormatSelector<T>(
     if (isNameOptional && recordNamesById.values().stream().allMatch(String::isEmpty))
       return format;
     List<Integer> versionIds = listVersionIds(schemaId, schema, branch);
-    if (versionIds.stream().map(recordNamesById::get).distinct().count() > 1)
+    String defaultName =
+        isNameOptional && selection.rule() != AvroSelection.Rule.FIELDS ? branch.getName() : "";
+    // Another version of an Avro record may hold another permitted record.
+    List<Integer> selectingIds =
+        versionIds.stream()
+            .filter(
+                id ->
+                    permittedFormats.isEmpty()
+                        || (isUnion(schema)
+                            ? check.hasMatchingRecord(Set.of(id), branch::equals)
+                            : id == schemaId))
+            .toList();
+    if (selectingIds.isEmpty()) {
+      if (isNameOptional
+          && listRecordNames(versionIds, defaultName).stream().allMatch(defaultName::equals))
+        return format;
+      if (isUnion(schema))
+        throw UnknownSchemaException.createForUnlistedBranch(
+            schemaId, branch.getFullName(), check.optionName());
+    }
+    if (listRecordNames(selectingIds, defaultName).size() > 1)
       throw UnknownSchemaException.createForConflictingVersions(
-          schemaId, branch.getFullName(), versionIds, check.optionName());
-    int listedId = versionIds.isEmpty() ? schemaId : versionIds.getFirst();
+          schemaId, branch.getFullName(), selectingIds, check.optionName());
+    int listedId = selectingIds.isEmpty() ? schemaId : selectingIds.getFirst();
     String recordName = recordNamesById.getOrDefault(listedId, "");
-    if (isNameOptional && recordName.isEmpty()) return format;
+    if (isNameOptional && recordName.isEmpty() && !selectingIds.isEmpty()) return format;
     InputFormat<T> selected = permittedFormats.get(recordName);
     if (selected != null) return selected;
     throw UnknownSchemaException.createForUnknownRecord(
@@ -51,11 +71,23 @@ record AvroFormatSelector<T>(
         selection.optionName());
   }
 
+  private List<String> listRecordNames(List<Integer> schemaIds, String defaultName) {
+    return schemaIds.stream()
+        .map(id -> recordNamesById.getOrDefault(id, ""))
+        .map(name -> name.isEmpty() ? defaultName : name)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns whether {@code schema} has several records, so that its id identifies none. */
+  private static boolean isUnion(Schema schema) {
+    return AvroTypeCheck.listRecords(schema).size() > 1;
+  }
+
   /** Returns the data's own id if that identifies {@code branch}, or else its listed versions. */
   private List<Integer> listVersionIds(int schemaId, Schema schema, Schema branch) {
-    if (recordNamesById.containsKey(schemaId) && AvroTypeCheck.listRecords(schema).size() <= 1)
-      return List.of(schemaId);
-    return recordNamesById.keySet().stream()
+    if (recordNamesById.containsKey(schemaId) && !isUnion(schema)) return List.of(schemaId);
+    return check.listResolvableKnownIds().stream()
         .sorted()
         .filter(id -> check.isVersionOfAny(branch, Set.of(id)))
         .toList();

@@ -3,6 +3,7 @@ package dev.weir.connectors.registry;
 import dev.weir.api.source.InvalidRecordException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.avro.Schema;
 
@@ -29,15 +30,17 @@ record AvroTypeCheck(
       // Data that is no record has no name, and is told apart by its Avro type.
       if (knownIds.isEmpty() || knownIds.contains(schemaId)) return;
       if (branch.getType() == Schema.Type.NULL
-          && records.stream().anyMatch(record -> isVersionOfAny(record, knownIds))) return;
-      throw new UnknownSchemaException(schemaId, optionName);
-    }
-    if (records.size() == 1) {
-      if (knownIds.contains(schemaId) || hasTypeName(branch) || isVersionOfAny(branch, knownIds))
+          && records.stream().anyMatch(record -> isVersionOfAny(record, listResolvableKnownIds())))
         return;
       throw new UnknownSchemaException(schemaId, optionName);
     }
-    if (isVersionOfAny(branch, knownIds)) return;
+    if (records.size() == 1) {
+      if (knownIds.contains(schemaId)
+          || hasTypeName(branch)
+          || isVersionOfAny(branch, listResolvableKnownIds())) return;
+      throw new UnknownSchemaException(schemaId, optionName);
+    }
+    if (isVersionOfAny(branch, listResolvableKnownIds())) return;
     long firstCheckNanos = registry.recordBranchCheck(schemaId, branch.getFullName());
     invalidIds.forEach(registry::refreshAbsence);
     Set<Integer> resolvableIds =
@@ -59,18 +62,29 @@ record AvroTypeCheck(
       throw new UnknownSchemaException(schemaId, branch.getFullName(), optionName, absentIds);
   }
 
+  /** Returns {@code knownIds} without those of {@code invalidIds} that the registry lacks. */
+  Set<Integer> listResolvableKnownIds() {
+    knownIds.stream().filter(invalidIds::contains).forEach(registry::refreshAbsence);
+    return knownIds.stream()
+        .filter(id -> !invalidIds.contains(id) || !registry.isNotFound(id))
+        .collect(Collectors.toSet());
+  }
+
   private boolean hasTypeName(Schema record) {
     return knownIds.isEmpty() && typeNames.contains(record.getName());
   }
 
-  /** An id whose schema is missing is awaited only if no other id has the record. */
   boolean isVersionOfAny(Schema record, Set<Integer> schemaIds) {
+    return hasMatchingRecord(schemaIds, other -> other.getFullName().equals(record.getFullName()));
+  }
+
+  /** An id whose schema is missing is awaited only if no other id has a matching record. */
+  boolean hasMatchingRecord(Set<Integer> schemaIds, Predicate<Schema> predicate) {
     SchemaPendingException pending = null;
     for (int schemaId : schemaIds) {
       try {
         List<Schema> records = listRecords(registry.getAvroSchema(schemaId));
-        if (records.size() == 1 && records.getFirst().getFullName().equals(record.getFullName()))
-          return true;
+        if (records.size() == 1 && predicate.test(records.getFirst())) return true;
       } catch (InvalidRecordException _) {
         // That id has no Avro schema, which says nothing about this record.
       } catch (SchemaPendingException exception) {

@@ -78,6 +78,14 @@ public final class UnknownSchemaException extends RuntimeException {
             .formatted(schemaId, branchName, versionIds, optionName));
   }
 
+  static UnknownSchemaException createForUnlistedBranch(
+      int schemaId, String branchName, String optionName) {
+    return new UnknownSchemaException(
+        ("the record is the branch %2$s of the union with schema id %1$d, and no id in the option %3$s has that version of %2$s;"
+                + " resume the job with ID:RECORD in it, where ID is a schema that has exactly that version and no other record; register that schema if it has no id")
+            .formatted(schemaId, branchName, optionName));
+  }
+
   static UnknownSchemaException createForAmbiguousBranch(
       int schemaId, String branchName, String optionName) {
     return new UnknownSchemaException(

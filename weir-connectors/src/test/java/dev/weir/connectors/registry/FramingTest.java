@@ -172,6 +172,69 @@ final class FramingTest {
     }
   }
 
+  sealed interface Payment permits Charge, Refund {}
+
+  record Charge(long cents) implements Payment {}
+
+  record Refund(long cents, long chargeId) implements Payment {}
+
+  /**
+   * Id 1 has the fields of a charge, and ids 2 to 4 those of a refund. Id 5 is a union with that
+   * refund. Id 9 is deleted and invalid.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "Event, 1:Charge, 2, 2:Charge or 2:Refund",
+    "Event, 1:Charge, 5, exactly that version",
+    "Event, 1:Charge 2:Refund, 5, Refund[",
+    "Charge, 1:Charge, 2, AmbiguousRecordException",
+    "Refund, 2:Charge, 3, 3:Charge or 3:Refund",
+    "Refund, 2: 3:Refund, 4, Refund[",
+    "Refund, 2: 3:Refund, 5, Refund[",
+    "Refund, 9:Charge 2:Refund, 3, Refund[",
+    "Refund, 9:Charge, 3, not in the option schema-ids",
+  })
+  void selectsRecordOfUnlistedSchema(
+      String avroName, String listedIds, int schemaId, String expectedText) throws Exception {
+    String template = "{'type':'record','name':'%s','fields':[{'name':'cents','type':'long'}%s]}";
+    String refund = template.formatted(avroName, ",{'name':'charge_id','type':'long'}");
+    String union = "[%s,%s]".formatted(refund, template.formatted("Other", ""));
+    List<String> schemas = List.of(template.formatted(avroName, ""), refund, refund, refund, union);
+    try (MockRegistry server = new MockRegistry("a:b")) {
+      for (int index = 0; index < schemas.size(); index++)
+        server.addDocument(
+            "/schemas/ids/" + (index + 1), Map.of("schema", schemas.get(index).replace('\'', '"')));
+      RecordDecoder<Payment> decoder =
+          Framing.createAvroDecoder(
+              InputFormat.forSealedInterface(Payment.class),
+              new SchemaRegistry(
+                  server.getUrl(), () -> Map.of("basic.auth.user.info", "a:b"), Duration.ZERO),
+              Stream.of(listedIds.split(" ", -1))
+                  .map(entry -> entry.split(":", -1))
+                  .collect(Collectors.toMap(parts -> Integer.valueOf(parts[0]), parts -> parts[1])),
+              Set.of(9),
+              "schema-ids",
+              AvroSelection.DEFAULT);
+      assertThat(
+              describeResult(decoder, "000000000" + schemaId + (schemaId == 5 ? "000202" : "0202")))
+          .contains(expectedText);
+    }
+  }
+
+  private static String describeResult(RecordDecoder<Payment> decoder, String hex)
+      throws InvalidRecordException {
+    for (int lookupCount = 0; lookupCount < 10; lookupCount++) {
+      try {
+        return decodeHex(decoder, hex).toString();
+      } catch (SchemaPendingException pending) {
+        pending.getLookup().join();
+      } catch (RuntimeException exception) {
+        return exception.toString();
+      }
+    }
+    return "pending";
+  }
+
   private static Set<Integer> parseIds(String text) {
     return Stream.of(text.split(" ", -1))
         .filter(id -> !id.isEmpty())

@@ -733,6 +733,13 @@ final class KafkaInputOptionsTest {
           3,
           "the ids [2, 3]");
       for (String ids : List.of("1:Charge,2:Refund", "1,2:Refund&record-selection=fields")) {
+        assertHaltsAt(
+            createAvroStream(registry, "a:b", "&schema-ids=" + ids, format, directory),
+            2,
+            "3:Charge or 3:Refund");
+      }
+      for (String ids :
+          List.of("1:Charge,2:Refund,3:Refund", "1,2:Refund,3:Refund&record-selection=fields")) {
         try (ReaderDriver driver =
             new ReaderDriver(
                 createAvroStream(registry, "a:b", "&schema-ids=" + ids, format, directory))) {
