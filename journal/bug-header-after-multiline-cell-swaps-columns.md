@@ -6,7 +6,7 @@ Found by the independent test of the fixes to formats. 6e56040 has it too.
 
 **Cause.** [The check for an appended header](bug-appended-header-after-quote-swaps-columns.md) required too many cells. The line `late"cents,id,note` has the right count, as has one that starts with a footer.
 
-**Fix.** Such a line halts the job if it changes the column order, or if its first cell has a quote and a second name follows.
+**Fix.** Such a line halts the job if it changes the column order, or if its first cell has a quote and a second name follows. [A later fix](bug-valid-row-taken-for-appended-header.md) exempts valid records.
 
 **Rejected.** Halting at every such line: `context,` is ordinary data below `text,`. Halting only at an invalid record: the line is valid for a job of strings.
 

@@ -8,7 +8,9 @@ import dev.weir.api.source.InvalidRecordException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +114,7 @@ final class CsvFile<T> extends TextFile<T> {
       if (scanIntegers(lines)) return checkRecord(decoder.decodeIntegers());
       List<String> cells = readCells(lines);
       if (!applyHeader(cells, lines, /* isSaved= */ false)) {
-        if (endsWithAppendedHeader(cells)) throw createEmbeddedHeaderException(lines);
+        if (endsWithAppendedHeader(cells, lines)) throw createEmbeddedHeaderException(lines);
         return checkRecord(
             decoder.decodeCells(
                 cells, lines.getBuffer(), lines.getLineOffset(), checkLineLength(lines)));
@@ -211,53 +213,89 @@ final class CsvFile<T> extends TextFile<T> {
   /** A header that is appended to a quoted cell makes the line's quoting malformed. */
   private void checkMalformedLine(LineReader lines) {
     if (lines.isLineOversized()) return;
-    List<String> cells = header.splitWithoutQuotes(lines.getLineText());
-    if ((header.mayRecur(cells, fieldNames) && !hasIsolatedName(cells))
-        || endsWithAppendedHeader(cells)) throw createEmbeddedHeaderException(lines);
+    String line = lines.getLineText();
+    List<String> cells = header.splitWithoutQuotes(line);
+    if ((header.mayRecur(cells, fieldNames)
+            && (!hasIsolatedName(cells) || hasNameAfterClosingQuote(line)))
+        || endsWithAppendedHeader(cells, lines)) throw createEmbeddedHeaderException(lines);
   }
 
   /** One name alone is data, unless it may end a header of two columns. */
   private boolean hasIsolatedName(List<String> cells) {
     if (columnNames.size() <= 2 && isColumnName(cells.getLast())) return false;
-    return cells.stream().map(String::strip).filter(this::endsWithColumnName).count() <= 1;
+    return cells.stream().flatMap(cell -> findNameSuffix(cell.strip()).stream()).distinct().count()
+        <= 1;
   }
 
-  private boolean endsWithColumnName(String cell) {
+  private Optional<String> findNameSuffix(String cell) {
     return columnNames.stream()
-        .anyMatch(
-            name ->
-                !name.isEmpty()
-                    && cell.regionMatches(
-                        true, cell.length() - name.length(), name, 0, name.length()));
+        .filter(name -> !name.isEmpty() && endsWithName(cell, name))
+        .max(Comparator.comparingInt(String::length));
+  }
+
+  private static boolean endsWithName(String cell, String name) {
+    return cell.regionMatches(true, cell.length() - name.length(), name, 0, name.length());
+  }
+
+  /** Returns whether text that names a field is appended to a complete quoted cell. */
+  private boolean hasNameAfterClosingQuote(String line) {
+    int quoteIndex = line.indexOf("\"\ufeff");
+    if (quoteIndex < 0) quoteIndex = line.lastIndexOf('"');
+    List<String> cells = header.splitWithoutQuotes(line.substring(quoteIndex + 1));
+    return line.chars().filter(character -> character == '"').count() % 2 == 0
+        && !cells.getFirst().isBlank()
+        && CsvHeader.containsFieldName(cells, fieldNames);
   }
 
   /** Such a header's first name ends the last cell of the record, which may be the line's first. */
-  private boolean endsWithAppendedHeader(List<String> cells) {
+  private boolean endsWithAppendedHeader(List<String> cells, LineReader lines) {
     int startIndex = cells.size() - columnNames.size();
     if (startIndex < 0 || columnNames.size() == 1) return false;
+    String joinedCell = cells.get(startIndex).replace("\"", "").strip();
+    // The first missing name ends these searches. Those below are quadratic in the column count.
+    if (lacksAnyName(joinedCell, cells, fieldNames) || lacksAnyName(joinedCell, cells, columnNames))
+      return false;
     for (int index = startIndex + 1; index < cells.size(); index++) {
       if (!isColumnName(cells.get(index))) return false;
     }
-    String joinedCell = cells.get(startIndex).strip().replace("\"", "");
     List<String> names = new ArrayList<>(cells.subList(startIndex, cells.size()));
     for (String name : columnNames) {
       names.set(0, joinedCell.substring(Math.max(0, joinedCell.length() - name.length())));
       if (!name.isEmpty() && hasAllColumnNames(names))
-        return startIndex > 0 || !isRecordWithNameSuffix(cells, names);
+        return startIndex > 0 || !isRecordWithNameSuffix(cells, names, lines);
+    }
+    return false;
+  }
+
+  private static boolean lacksAnyName(String joinedCell, List<String> cells, List<String> names) {
+    for (String name : names) {
+      if (!endsWithName(joinedCell, name) && !CsvHeader.containsFieldName(cells, List.of(name)))
+        return true;
     }
     return false;
   }
 
   /**
-   * A line such as {@code monkey,value} is data if {@code names} keep the column order, unless a
-   * quote and a second name show the end of a multiline cell.
+   * A line such as {@code monkey,value} is data if {@code names} keep the column order, or if it is
+   * a valid record, unless a quote and a second name show the end of a multiline cell.
    */
-  private boolean isRecordWithNameSuffix(List<String> cells, List<String> names) {
+  private boolean isRecordWithNameSuffix(List<String> cells, List<String> names, LineReader lines) {
+    boolean hasSecondName = !cells.stream().skip(1).allMatch(String::isBlank);
+    if (hasSecondName && endsMultilineCell(cells.getFirst(), names.getFirst(), lines)) return false;
     return names.stream()
             .map(name -> CsvHeader.findField(name, fieldNames))
             .toList()
             .equals(header.fieldIndexes())
-        && (!cells.getFirst().contains("\"") || cells.stream().skip(1).allMatch(String::isBlank));
+        || isValidRecord(lines);
+  }
+
+  /**
+   * Returns whether {@code firstCell} is unquoted, and has a quote directly before {@code name}.
+   */
+  private static boolean endsMultilineCell(String firstCell, String name, LineReader lines) {
+    String text = firstCell.replace("\ufeff", "").strip();
+    return lines.getLineText().startsWith(firstCell)
+        && (text.endsWith("\"" + name) || text.endsWith("\"\"" + name + "\""));
   }
 
   private ConfigurationException createEmbeddedHeaderException(LineReader lines) {
@@ -288,7 +326,7 @@ final class CsvFile<T> extends TextFile<T> {
 
   /** Returns whether {@code cells} are a header, which then applies to the following records. */
   private boolean applyHeader(List<String> cells, LineReader lines, boolean isSaved) {
-    if (isRecordWithOneName(cells)) return false;
+    if (!CsvHeader.containsFieldName(cells, fieldNames) || isRecordWithOneName(cells)) return false;
     CsvHeader nextHeader = header.findRecurrence(fileName, cells, fieldNames);
     if (nextHeader == null) return false;
     if (!isSaved && !hasAllColumnNames(cells) && isValidRecord(lines)) {

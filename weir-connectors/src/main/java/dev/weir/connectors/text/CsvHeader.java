@@ -70,7 +70,6 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
    * {@link ConfigurationException} if they are neither, because the columns below are then unknown.
    */
   @Nullable CsvHeader findRecurrence(String fileName, List<String> cells, List<String> fieldNames) {
-    if (!containsFieldName(cells, fieldNames)) return null;
     CsvHeader candidate = matchCells(cells, separator, fieldNames);
     int nameCount = fieldNames.size() - candidate.findMissingNames(fieldNames).size();
     boolean hasSameCount = cells.size() == fieldIndexes.size();
@@ -188,7 +187,7 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
     return -1;
   }
 
-  private static boolean containsFieldName(List<String> cells, List<String> fieldNames) {
+  static boolean containsFieldName(List<String> cells, List<String> fieldNames) {
     for (String cell : cells) {
       if (findField(cell, fieldNames) >= 0) return true;
     }

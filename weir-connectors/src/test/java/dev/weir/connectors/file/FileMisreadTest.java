@@ -123,6 +123,9 @@ class FileMisreadTest {
         "1,2,\"Doe\"\ufeff\"amount\",\"id\",\"note\"",
         "1,2,\"Doamount,id,note",
         "1,2,\"Doe\"price,id,note",
+        "1,2,\"Doe\"price,id,comment",
+        "1,2,\"Doe\"paid,id,comment,extra",
+        "1,2,\"Doe\"\ufeff\"price\",\"id\",\"comment\"",
         "1,\"2\"x,Doeamount,id,note",
         "amount,id,\"note"
       })
@@ -146,6 +149,9 @@ class FileMisreadTest {
       strings = {
         "1,2,\"id",
         "1,2,\"form \"B\" too, ID, photo\"",
+        "1,2,\"form \"B\" paid, ID, photo\"",
+        "1,2,\"bring \"form, ID, photo\" too\"",
+        "1,\"form \"B\", too\",ID",
         "1,2,\"the \"id\", and the \"amount\" differ\""
       })
   void rejectsMalformedRecordThatMentionsFields(String line) throws IOException {
@@ -158,7 +164,6 @@ class FileMisreadTest {
       strings = {
         "key,value,note\n1,2,\"a\nb\"value,key,note\n4,3,x\n",
         "key,value,note\n1,2,\"a\nb\"\ufeff\"value\",\"key\",\"note\"\n4,3,x\n",
-        "key,value,note\n(0 rows)key,note,value\n3,x,4\n",
         "key,value\n1,\"a\nb\"value,key\n4,3\n",
         "key,value\n1,\"a\nb\"key,value\n3,4\n"
       })
@@ -171,6 +176,19 @@ class FileMisreadTest {
             () ->
                 SourceDriver.readRemainder(source, source.discoverPartitions(List.of()).getFirst()))
         .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("contains a second CSV header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"devalue", "net value", "12\" value", "a \"value\"", "\"a\"\"value\""})
+  void readsValidRecordWhoseFirstCellEndsWithAnotherName(String cell) throws IOException {
+    assertThat(readRecords(Entry.class, "a.csv", "key,value\n" + cell + ",key\n")).hasSize(1);
+  }
+
+  @Test
+  void haltsAtReorderedHeaderAfterFooterThatIsNoValidRecord() throws IOException {
+    writeFile(directory.resolve("a.csv"), "id,amount\n(0 rows)amount,id\n4,3\n");
+    assertThatThrownBy(() -> readPartitions(directory))
         .hasMessageContaining("contains a second CSV header");
   }
 
