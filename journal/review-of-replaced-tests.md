@@ -106,3 +106,5 @@ The independent tests of these fixes reviewed their tests too.
 | `small-memory-delays-checkpoint` is a directed scenario instead of three seeds | Covers only due timers. The seeds pass, and no test keeps them, because each change of a message changes their schedules |
 | `FileMemoryTest.retainsNoHeaderOfEachFile` no longer needed the release of headers, once they were compressed | Less strict. It now has headers that do not compress |
 | `KafkaSourceArgumentsTest` no longer refuses `ID:RECORD` for Avro | Intended. No test has that error for a job without a sealed interface |
+| `PendingCreditsTest.forgetsEarlierRate` has 9 records instead of 1 | Intended; it still checks the decay |
+| `SnapshotDirectoryTest` puts another cluster's marker at the first former path | Harder. The review missed a move from an absent path, which the test's second move is |
