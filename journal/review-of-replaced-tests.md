@@ -108,3 +108,5 @@ The independent tests of these fixes reviewed their tests too.
 | `KafkaSourceArgumentsTest` no longer refuses `ID:RECORD` for Avro | Intended. No test has that error for a job without a sealed interface |
 | `PendingCreditsTest.forgetsEarlierRate` has 9 records instead of 1 | Intended; it still checks the decay |
 | `SnapshotDirectoryTest` puts another cluster's marker at the first former path | Harder. The review missed a move from an absent path, which the test's second move is |
+| Three finders' scripts of slow Kafka links became `verify` scripts | Each fails without its fix, and checks its cause, but has about twice the timeout. The backlog's lacks the broker's pause |
+| `slow-kafka-link-keeps-tasks` allowed no failed write | Wrong: its control failed. It now allows one within the finder's 70 s. That edit had no review |
