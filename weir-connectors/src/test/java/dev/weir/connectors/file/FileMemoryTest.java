@@ -66,7 +66,7 @@ class FileMemoryTest {
    * The first headers are distinct. The second has another column order, which must be restored.
    */
   @ParameterizedTest
-  @CsvSource({".csv, 600, true", ".csv.gz, 300, true", ".csv, 700, false"})
+  @CsvSource({".csv, 600, true", ".csv.gz, 300, true", ".csv, 800, false"})
   void retainsNoHeaderOfEachFile(String extension, int fileCount, boolean isCompressible)
       throws Exception {
     Random random = new Random(1);
