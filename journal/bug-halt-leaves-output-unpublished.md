@@ -12,4 +12,4 @@
 
 **Cost.** Such a halt shows up to 10 s later. If the sink is down for that long, the job must still be resumed once before it can be stopped.
 
-**Test.** `StatusTest.publishesSavedCheckpointsBeforeAHaltAtARecord`.
+**Test.** `StatusTest.publishesSavedCheckpointsBeforeAHaltInAFunction`.

@@ -1,15 +1,15 @@
-# A row format's null deletes a table's row again
+# A row format's null deleted a table's row
 
 **Found by** the independent test of the fix named below.
 
-**Promise.** journal/bug-null-from-mapper-ends-file.md calls this fixed: the check applies "to the rows of tables". The row is deleted, with exit code 0.
+**How it showed.** A row format returned null for a negative price, and the mapper of the manual put that into a `TableChange`. The row was deleted, with exit code 0. 6e56040 has it too.
 
-**Trigger.** A mapper as in docs/reference-tables.md:67, `new TableChange<>(key, message.hasValue() ? message.getValue() : null)`, on a row format that returns null.
+**Cause.** A null row means a deletion, and [only the engine's own table formats](bug-caught-null-check-drops-tombstone.md) checked for it.
 
-**Cause.** 5b7e2f41 moved the check to TableFormats.java:87 and :121. No job reaches either with a null: Connectors.java:62-63 always passes `InputFormat.forRecord`. The test of the reachable path was replaced by tests of these two. The new journal entry names the cost, but no known issue has it.
+**Fix.** The job halts if a mapper has received null as the value of a message that has one, and returns a deletion. The check follows the mapper's call, so the mapper cannot catch it. Other nulls still pass between mappers.
 
-**6e56040** has it too.
+**An attempt that failed.** An exception in `Message.getValue` was caught by a mapper.
 
-**Open. Untried:** Keep it for compatibility: say in docs/reference-tables.md that this null deletes the row, test that, remove the two dead checks, and correct the journal. Or make it a known issue.
+**Cost.** A job that deletes rows this way on purpose must change its mapper; the changelog has the step.
 
-**Test.** The expected failure `files/null-from-row-format-deletes-row`.
+**Test.** `NullRecordTest.failsAtNullTableRow`. The finder's script passed on real processes.

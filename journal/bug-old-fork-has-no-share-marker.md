@@ -9,9 +9,8 @@ After the restore, `weir savepoint --delete` deleted tables of the second job's 
 
 **Fix.** Each sweep of the first job stores the markers that the shares in its record lack. A new leader sweeps an ended job at once, and a running one after 15 s.
 
-**Open.** If the backup is restored before this revision has swept with the metadata that has the share, nothing below the first job's prefix names the second job.
-A fix would have to list the whole store, and read the manifests and roots of each unknown job, before any savepoint is released. That was not attempted.
+That missed a backup that was restored before such a sweep. So the deletion of a savepoint also lists the store, reads the checkpoints of each job that the metadata lacks, and stores a marker for one that uses the savepoint's objects.
 
-**Cost.** Each sweep reads one job record for each share.
+**Cost.** Each sweep reads one job record for each share. `weir savepoint --delete` now needs the snapshot store, and lists all of its jobs.
 
-**Tests.** `SavepointShareTest.keepsSavepointOfForkThatRestoredMetadataLacks` with `NEXT_LEADER`. `system-tests/known-issues/stores/restored-metadata-lacks-old-fork` is expected to fail.
+**Tests.** `SavepointShareTest.keepsSavepointOfForkThatRestoredMetadataLacks` with `NEXT_LEADER` and `NONE`. The script that showed the bug passed on real processes.

@@ -1,13 +1,15 @@
-# A restore that leaves the newer marker in place leaves a gap
+# A restore that kept the newest marker left a gap
 
 **Found by** the independent test of the fix named below.
 
-**Promise.** B2, and docs/files.md:111: "If the output is restored from an earlier backup under a running job, the job halts before its next commit." 8b183a18 is incomplete. 6e56040 has no such check (not run).
+**How it showed.** Under a running job, the checkpoint directories were removed, and a backup was copied into the output. The job continued, and 2,048 rows were missing.
 
-**Trigger.** `rm -rf OUT/checkpoint-* && cp -aT BACKUP OUT`, with a full backup. The job continues with "Nothing holds the job up", and the checkpoints since the backup are missing (2,048 rows). `--control` also removes `_commits-v1`, and the job halts. A backup of only `checkpoint-*` gives the same gap.
+**Cause.** A commit required only the marker of the previous one, which the copy left in place.
 
-**Cause.** DirectoryTransaction.java:111 checks only that the previous marker exists. The backup's marker has returned beside it, which no consumer causes, and CommitMarkers.exposeCheckpoint deletes that evidence.
+**Fix.** A commit also fails if the previous commit's directory is missing while an earlier marker or checkpoint directory exists. The next session halts the job.
 
-**Open. Untried:** Also fail the commit if `_commits-v1` has a marker below the previous one. The next session then halts if the newest directory is missing, and continues otherwise. Say in docs/files.md that a restore must replace `_commits-v1`.
+**What cannot be known.** A commit between the removal and the copy sees exactly what a consumer leaves that has removed every directory, and a running job continues after that. So the manual says to replace `_commits-v1` too, or to stop the job.
 
-**Test.** The expected failure `stores/restore-over-markers-leaves-gap`.
+**Cost.** One more file look-up for each checkpoint. A consumer that removes the newest directory before an earlier one, which the manual forbids, now halts the job before its next recovery would.
+
+**Test.** `DirectorySinkTest.refusesCommitAfterRestoreThatKeepsNewestMarker`. The finder's script passed on real processes.

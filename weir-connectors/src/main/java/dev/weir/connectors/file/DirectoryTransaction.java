@@ -108,11 +108,7 @@ final class DirectoryTransaction implements SinkTransaction {
       DurableFiles.syncDirectory(stagedMarker);
       CommitMarkers markers = output.getMarkers();
       Path marker = markers.root().resolve(checkpointName);
-      if (previousMarker != null && !Files.exists(previousMarker)) {
-        // The engine compares the next session's last commit with the job's state.
-        throw new IOException(
-            "the marker %s of the previous commit is missing".formatted(previousMarker));
-      }
+      if (previousMarker != null) output.checkNotRestored(previousMarker);
       session.publishEntry(stagedMarker, marker);
       markerListener.accept(marker);
       markers.exposeCheckpoint(marker);

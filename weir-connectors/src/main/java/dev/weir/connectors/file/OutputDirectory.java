@@ -61,6 +61,23 @@ record OutputDirectory(Path path) {
     return Optional.empty();
   }
 
+  /**
+   * Throws if an earlier backup has replaced the commit of {@code marker}. The engine then compares
+   * the next session's last commit with the job's state. A consumer that removes every checkpoint
+   * directory leaves that marker, and no earlier marker or directory.
+   */
+  void checkNotRestored(Path marker) throws IOException {
+    if (!Files.exists(marker))
+      throw new IOException("the marker %s of the previous commit is missing".formatted(marker));
+    Path directory = path.resolve(marker.getFileName());
+    if (!Files.exists(directory)
+        && (DurableFiles.listEntries(getMarkers().root()).size() > 1
+            || findLastCheckpointName().isPresent())) {
+      throw new IOException(
+          "the directory %s of the previous commit is missing".formatted(directory));
+    }
+  }
+
   void checkNoForeignEntries() throws IOException {
     Optional<String> foreignName =
         reduceNames(

@@ -38,6 +38,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectorySinkTest extends FencingContract {
   @TempDir Path directory;
@@ -166,6 +168,26 @@ class DirectorySinkTest extends FencingContract {
       assertCommitFailsAfterRestore(session);
     }
     assertPublished(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint-000000000001", "_commits-v1/checkpoint-000000000001"})
+  void refusesCommitAfterRestoreThatKeepsNewestMarker(String restoredEntry) throws Exception {
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      for (long checkpoint = 1; checkpoint <= 2; checkpoint++) {
+        publishCheckpoint(session, checkpoint);
+        DurableFiles.deleteRecursively(
+            output.resolve(OutputDirectory.formatCheckpointName(checkpoint)));
+      }
+      Files.createDirectory(output.resolve(restoredEntry));
+
+      assertThatThrownBy(() -> publishCheckpoint(session, 3))
+          .isExactlyInstanceOf(IOException.class)
+          .hasMessageContaining("of the previous commit is missing");
+    }
+    assertThatThrownBy(() -> sink.openSession(createContext(1)))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("checkpoint-000000000002 was published and then removed");
   }
 
   /** Rewinds the output from checkpoint 2 to checkpoint 1. */

@@ -46,6 +46,9 @@ public record JobRecord(
       new DocumentFormat<>("definition", 1, JobDefinition.class);
   public static final String PARENT_KEY = "jobs";
 
+  /** The prefix of all jobs in the snapshot store. */
+  public static final String JOBS_PREFIX = "jobs/";
+
   /** The prefix of a job's definitions, below the job's own. */
   public static final String DEFINITION_PREFIX = "definitions/";
 
@@ -120,7 +123,7 @@ public record JobRecord(
 
   /** Returns the prefix of the job's objects in the snapshot store. */
   public static String getPrefix(String jobId) {
-    return "jobs/" + jobId + "/";
+    return JOBS_PREFIX + jobId + "/";
   }
 
   /** Requires an accepted job, which has a saved manifest. */

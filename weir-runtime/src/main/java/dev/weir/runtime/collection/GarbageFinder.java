@@ -120,7 +120,7 @@ public final class GarbageFinder {
     Set<String> publishedNames =
         applied != null && applied.ref().equals(published)
             ? referenceCounts.keySet()
-            : readReferences(published);
+            : readReferences(objects, published.manifestObject());
     if (!isIndependent) {
       candidates.removeIf(ObjectNames::isSharedName);
       isIndependent =
@@ -157,10 +157,9 @@ public final class GarbageFinder {
     return savepoints.findDamage();
   }
 
-  private Set<String> readReferences(CheckpointRef ref) throws IOException {
-    Set<String> names = new HashSet<>(List.of(ref.manifestObject()));
-    CheckpointManifest manifest =
-        CheckpointManifest.FORMAT.readDocument(objects, ref.manifestObject());
+  static Set<String> readReferences(ObjectStore objects, String manifestName) throws IOException {
+    Set<String> names = new HashSet<>(List.of(manifestName));
+    CheckpointManifest manifest = CheckpointManifest.FORMAT.readDocument(objects, manifestName);
     for (StateHandle handle : manifest.streamHandles().toList())
       names.addAll(Snapshots.listReferencedObjects(objects, handle));
     return names;

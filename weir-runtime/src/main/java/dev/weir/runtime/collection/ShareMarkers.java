@@ -16,10 +16,14 @@ import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,18 +37,27 @@ public final class ShareMarkers {
   private static final String PREFIX = ObjectNames.DATA_PREFIX + "shares-v1/";
   private static final Pattern NAME_PATTERN =
       Pattern.compile(PREFIX + "(?<name>[^/]+)\\.(?<id>[^/.]+)/(?<manifest>[^/.]+)\\.[^/]+");
+  private static final Pattern OBJECT_PATTERN =
+      Pattern.compile(JobRecord.JOBS_PREFIX + "(?<id>[^/.]+)/(?<name>.+)");
+  private static final String UNKNOWN_JOB_NAME = "unknown";
 
   private final Platform platform;
+  private final String parentId;
   private final ObjectStore objects;
 
   public ShareMarkers(Platform platform, String parentId) {
     this.platform = platform;
+    this.parentId = parentId;
     objects = platform.objects().withPrefix(JobRecord.getPrefix(parentId));
   }
 
   /** Returns the marker's name, which holds all of its information. */
   public String storeMarker(JobRecord fork, CheckpointRef savepoint) throws IOException {
-    String name = formatMarkerPrefix(fork, savepoint) + platform.scheduler().createUniqueId();
+    return uploadMarker(formatMarkerPrefix(fork.name(), fork.id(), savepoint));
+  }
+
+  private String uploadMarker(String prefix) throws IOException {
+    String name = prefix + platform.scheduler().createUniqueId();
     return new RetryingObjectStore(objects, platform.scheduler())
         .uploadObject(new UploadNames(name), new byte[1]);
   }
@@ -58,16 +71,53 @@ public final class ShareMarkers {
       Optional<JobRecord> fork = findRecord(share.jobName());
       // A submission that is in progress stores its own marker.
       if (fork.isEmpty() || fork.get().configuration() == null) continue;
-      String prefix = formatMarkerPrefix(fork.get(), share.savepoint());
+      String prefix = formatMarkerPrefix(share.jobName(), fork.get().id(), share.savepoint());
       if (audit.listNames().stream().noneMatch(name -> name.startsWith(prefix))) {
         var _ = storeMarker(fork.get(), share.savepoint());
       }
     }
   }
 
-  private static String formatMarkerPrefix(JobRecord fork, CheckpointRef savepoint) {
+  /**
+   * Stores a marker for each job that the metadata lacks and that reads objects of {@code
+   * savepoint}. If an earlier revision has started it, only its own checkpoints show that.
+   */
+  public void markUnknownForks(CheckpointRef savepoint) throws IOException {
+    Set<String> checkedIds = new HashSet<>();
+    for (String jobName : platform.metadata().listChildren(JobRecord.PARENT_KEY)) {
+      findRecord(jobName)
+          .filter(record -> record.configuration() != null)
+          .ifPresent(record -> checkedIds.add(record.id()));
+    }
+    Set<String> savepointNames = readFullNames(parentId, savepoint.manifestObject());
+    for (ObjectInfo object : platform.objects().listObjects(JobRecord.JOBS_PREFIX)) {
+      Matcher path = OBJECT_PATTERN.matcher(object.name());
+      if (!path.matches() || !ObjectNames.isManifestName(path.group("name"))) continue;
+      String id = path.group("id");
+      if (checkedIds.contains(id)
+          || Collections.disjoint(savepointNames, readFullNames(id, path.group("name")))) continue;
+      var _ = uploadMarker(formatMarkerPrefix(UNKNOWN_JOB_NAME, id, savepoint));
+      checkedIds.add(id);
+    }
+  }
+
+  /** Returns the objects of a checkpoint, or none if it is deleted or damaged. */
+  private Set<String> readFullNames(String jobId, String manifestName) throws IOException {
+    String prefix = JobRecord.getPrefix(jobId);
+    try {
+      return GarbageFinder.readReferences(platform.objects().withPrefix(prefix), manifestName)
+          .stream()
+          .map(name -> ObjectNames.resolveName(prefix, name))
+          .collect(Collectors.toSet());
+    } catch (ObjectNotFoundException | CorruptObjectException _) {
+      return Set.of();
+    }
+  }
+
+  private static String formatMarkerPrefix(
+      String forkName, String forkId, CheckpointRef savepoint) {
     String manifest = savepoint.manifestObject().substring(ObjectNames.DATA_PREFIX.length());
-    return "%s%s.%s/%s.".formatted(PREFIX, fork.name(), fork.id(), manifest);
+    return "%s%s.%s/%s.".formatted(PREFIX, forkName, forkId, manifest);
   }
 
   /**

@@ -110,12 +110,21 @@ final class SavepointShareTest {
     /** The submission has stored no marker, as in 6e56040. */
     NEXT_LEADER,
     /** The marker has the literal name of version 1 in docs/formats.md. */
-    FIXTURE
+    FIXTURE,
+    /** An earlier revision has started the fork, and no later leader has seen its share. */
+    NONE
   }
 
   /** With {@code hasShare}, the backup has the share, but not the acceptance of the fork. */
   @ParameterizedTest
-  @CsvSource({"false,SUBMISSION", "true,SUBMISSION", "false,NEXT_LEADER", "false,FIXTURE"})
+  @CsvSource({
+    "false,SUBMISSION",
+    "true,SUBMISSION",
+    "false,NEXT_LEADER",
+    "false,FIXTURE",
+    "false,NONE",
+    "true,NONE"
+  })
   void keepsSavepointOfForkThatRestoredMetadataLacks(boolean hasShare, MarkerOrigin origin) {
     loop.runScenario(
         () -> {
@@ -163,6 +172,7 @@ final class SavepointShareTest {
                 fork.getStorageChecker().getJobPrefix().split("/", -1)[1],
                 shares.getFirst().savepoint().manifestObject().substring("data/".length()));
     if (origin != MarkerOrigin.SUBMISSION) cluster.getStoredObjects().deleteObjects(listMarkers());
+    if (origin == MarkerOrigin.NONE) return;
     if (origin == MarkerOrigin.FIXTURE) {
       String name = expectedPrefix + "3f2b8c1e-7a54-4d09-b6e3-91c0d5a7f248-try2";
       cluster.getStoredObjects().putObject(name, new byte[1], 0, 1);

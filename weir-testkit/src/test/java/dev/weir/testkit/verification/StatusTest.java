@@ -18,10 +18,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The lag, rate, history and counters of the status agree with what happened. */
 final class StatusTest {
@@ -256,18 +258,21 @@ final class StatusTest {
         });
   }
 
-  @Test
-  void publishesSavedCheckpointsBeforeAHaltAtARecord() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publishesSavedCheckpointsBeforeAHaltInAFunction(boolean isInCallback) {
     runJob(
         () -> {
           run.cluster.getService("sink").freezeServer(Duration.ofSeconds(6).toNanos());
           run.sleepFor(Duration.ofSeconds(3));
           assertThat(run.getStatus().publishedCheckpoint())
               .isLessThan(run.getStatus().latestCheckpoint());
-          run.recordObserver =
+          LongConsumer haltingObserver =
               _ -> {
                 throw new JobHaltedException("Invalid tariff");
               };
+          if (isInCallback) run.callbackObserver = haltingObserver;
+          else run.recordObserver = haltingObserver;
 
           JobStatus halted = run.waitForStatus(job -> job.state() == JobState.HALTED);
           assertThat(halted.publishedCheckpoint()).isEqualTo(halted.latestCheckpoint());

@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.source;
 
+import static dev.weir.api.internal.FormatResults.checkDeletion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.ConfigurationException;
@@ -60,6 +61,8 @@ final class KafkaMessage<V> implements Message<V> {
   /** The first failure that is no property of the record, and which the mapper may have caught. */
   private @Nullable Throwable engineFailure;
 
+  private boolean hasNullValue;
+
   KafkaMessage(
       byte[] bytes,
       int index,
@@ -106,7 +109,7 @@ final class KafkaMessage<V> implements Message<V> {
       throw thrown;
     }
     checkEngineFailure();
-    return record;
+    return checkDeletion(record, hasNullValue);
   }
 
   @Override
@@ -116,7 +119,9 @@ final class KafkaMessage<V> implements Message<V> {
 
   @Override
   public V getValue() throws InvalidRecordException {
-    return decodeField("value", value, valueDecoder);
+    V decoded = decodeField("value", value, valueDecoder);
+    hasNullValue |= decoded == null;
+    return decoded;
   }
 
   @Override

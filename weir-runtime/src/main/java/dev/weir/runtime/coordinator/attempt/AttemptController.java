@@ -179,7 +179,9 @@ public final class AttemptController {
         String damagedObject = failed.failure().damagedObject();
         // If the saved checkpoint needs it, the next snapshot repairs it or halts the job.
         if (damagedObject != null) job.reportSuspects(List.of(damagedObject));
-        listener.handleFailure(failed.failure().tolerateDamageOfEpoch(id.epoch()));
+        Failure failure = failed.failure().tolerateDamageOfEpoch(id.epoch());
+        if (isRunning() && damagedObject == null) listener.handleTaskFailure(failure);
+        else listener.handleFailure(failure);
       }
       case Report.LinkFailed failed ->
           listener.handleBrokenLink(worker, workers.get(failed.peerIndex()), failed.cause());

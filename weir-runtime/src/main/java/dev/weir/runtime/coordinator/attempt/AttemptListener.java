@@ -53,6 +53,9 @@ public interface AttemptListener {
 
   void handleFailure(Failure failure);
 
+  /** A worker has reported a failure after the restore, and it names no damaged object. */
+  void handleTaskFailure(Failure failure);
+
   /**
    * The output keeps refusing the job's current epoch, and is not ahead of the job. The metadata
    * store has then lost a later epoch that had opened the output, as in a restore from a backup.

@@ -534,11 +534,20 @@ public final class JobController implements AttemptListener {
 
   @Override
   public void handleFailure(Failure failure) {
+    restartOrHaltJob(failure, failure.isFatal() && failure.position() == null);
+  }
+
+  @Override
+  public void handleTaskFailure(Failure failure) {
+    restartOrHaltJob(failure, false);
+  }
+
+  private void restartOrHaltJob(Failure failure, boolean mayConcernOutput) {
     restarts
         .recordFailure(
             failure, getAttempt().map(AttemptController::listSavedSources).orElse(List.of()))
         .ifPresentOrElse(
-            message -> haltJob(failure, message),
+            message -> haltJob(message, mayConcernOutput),
             () -> restartJob(failure.message(), false, restarts.countRestart()));
   }
 
@@ -546,9 +555,9 @@ public final class JobController implements AttemptListener {
    * A job with unpublished output cannot be stopped, so its parameters could not be corrected. A
    * last attempt publishes that output, unless the failure is a fatal one that may concern it.
    */
-  private void haltJob(Failure failure, String message) {
+  private void haltJob(String message, boolean mayConcernOutput) {
     if (isHaltPending()
-        || (failure.isFatal() && failure.position() == null)
+        || mayConcernOutput
         || getAttempt().isEmpty()
         || !mayHaveUnpublishedOutput()) {
       endJob(JobState.HALTED, message, UnaryOperator.identity(), () -> {});

@@ -392,9 +392,18 @@ public record JobOperations(JobController controller) {
   }
 
   public CompletableFuture<Void> deleteSavepoint(long checkpoint) {
-    findSavepoint(checkpoint);
-    return updateRecord(
-        record -> record.withCheckpoints(record.checkpoints().withoutSavepoint(checkpoint)));
+    CheckpointRef savepoint = findSavepoint(checkpoint);
+    ShareMarkers markers = new ShareMarkers(getJob().leader().platform(), getRecord().id());
+    return runBlocking(
+            () -> {
+              markers.markUnknownForks(savepoint);
+              return true;
+            })
+        .thenCompose(
+            _ ->
+                updateRecord(
+                    record ->
+                        record.withCheckpoints(record.checkpoints().withoutSavepoint(checkpoint))));
   }
 
   /** Also finds a deleted savepoint that an earlier attempt to submit {@code forkName} retains. */
