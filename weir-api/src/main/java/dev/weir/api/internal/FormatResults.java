@@ -1,6 +1,8 @@
 package dev.weir.api.internal;
 
 import dev.weir.api.TableChange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Objects;
 
 /** Checks the results of a job's input formats and mappers. */
@@ -22,5 +24,17 @@ public final class FormatResults {
           "A table's row format returned null. Throw InvalidRecordException for an invalid row, or return TableChange.createDeletion from a mapper of the decoded value to delete the row");
     }
     return result;
+  }
+
+  /**
+   * Returns {@code exception}, wrapped if it is checked. A format in another JVM language may throw
+   * one, and its {@link IOException} must not count as an outage of the input.
+   */
+  public static RuntimeException wrapCheckedException(Exception exception) {
+    return switch (exception) {
+      case RuntimeException unchecked -> unchecked;
+      case IOException cause -> new UncheckedIOException(cause);
+      default -> new IllegalStateException(exception);
+    };
   }
 }

@@ -53,7 +53,7 @@ final class CsvRecordDecoder<T> implements RecordDecoder<T> {
   /** Decodes the record that {@link #scanIntegers} has just accepted. */
   T decodeIntegers() throws InvalidRecordException {
     if (hasUnknownColumn) fields.recordUnknownJsonField();
-    return format.decodeFields(fields);
+    return RecordDecoder.decodeFields(format, fields);
   }
 
   /** Decodes {@code cells}, which {@link #splitRecord} returned for the same bytes. */
@@ -61,7 +61,7 @@ final class CsvRecordDecoder<T> implements RecordDecoder<T> {
       throws InvalidRecordException {
     try {
       storeCells(cells, bytes, offset, length);
-      return format.decodeFields(fields);
+      return RecordDecoder.decodeFields(format, fields);
     } finally {
       fields.releaseTexts();
     }

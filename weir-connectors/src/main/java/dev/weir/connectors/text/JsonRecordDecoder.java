@@ -40,7 +40,7 @@ public final class JsonRecordDecoder<T> implements RecordDecoder<T> {
     try {
       if (!flatScanner.scanRecord(bytes, offset, offset + length))
         parseRecord(bytes, offset, length);
-      return format.decodeFields(fields);
+      return RecordDecoder.decodeFields(format, fields);
     } finally {
       fields.releaseTexts();
     }

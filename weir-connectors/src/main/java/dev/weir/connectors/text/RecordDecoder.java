@@ -2,6 +2,9 @@ package dev.weir.connectors.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.api.internal.FormatResults;
+import dev.weir.api.source.FieldValues;
+import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -18,6 +21,18 @@ public interface RecordDecoder<T> {
   char REPLACEMENT_CHARACTER = '\ufffd';
 
   T decodeRecord(byte[] bytes, int offset, int length) throws InvalidRecordException;
+
+  /** Calls {@code format}, and wraps a checked exception that it does not declare. */
+  static <T> T decodeFields(InputFormat<T> format, FieldValues fields)
+      throws InvalidRecordException {
+    try {
+      return format.decodeFields(fields);
+    } catch (InvalidRecordException exception) {
+      throw exception;
+    } catch (Exception exception) {
+      throw FormatResults.wrapCheckedException(exception);
+    }
+  }
 
   static void checkUtf8(byte[] bytes, int offset, int length) throws InvalidRecordException {
     try {

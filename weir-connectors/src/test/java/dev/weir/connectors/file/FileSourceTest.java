@@ -19,6 +19,7 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
+import dev.weir.connectors.CheckedExceptions;
 import dev.weir.connectors.file.SourceDriver.RecordList;
 import dev.weir.connectors.text.TestFormats;
 import java.io.IOException;
@@ -73,6 +74,40 @@ class FileSourceTest {
     }
     assertThat(consumer.records).hasSize(2);
     assertThat(consumer.failedOffset).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,note\n1,a\n2,a\n3,fails999\n",
+        "id,note\n1,1\n2,2\n3,999\n",
+        "{\"id\":1,\"note\":\"a\"}\n{\"id\":2,\"note\":\"a\"}\n{\"id\":3,\"note\":\"999\"}\n"
+      })
+  void namesTheRecordWhoseMapperThrowsCheckedException(String content) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve(content.startsWith("{") ? "input.jsonl" : "input.csv"), content);
+    for (Exception exception : CheckedExceptions.createExceptions()) {
+      Source<String> source =
+          new FileSource<>(
+              file,
+              TestFormats.ID_AND_NOTE.mapMessages(
+                  message -> {
+                    if (message.getValue().contains("999"))
+                      CheckedExceptions.throwUndeclared(exception);
+                    return message.getValue();
+                  }));
+      RecordList consumer = new RecordList(() -> true);
+      try (SourceReader<String> reader =
+          source.openReader(source.discoverPartitions(List.of()), () -> {})) {
+        assertThatThrownBy(() -> reader.readRecords(0, 10, consumer))
+            .isInstanceOf(RuntimeException.class)
+            .cause()
+            .isSameAs(exception);
+      }
+      assertThat(consumer.records).hasSize(2);
+      assertThat(consumer.failedOffset).isEqualTo(2);
+    }
   }
 
   @Test

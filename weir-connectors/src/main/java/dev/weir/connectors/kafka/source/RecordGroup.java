@@ -1,6 +1,7 @@
 package dev.weir.connectors.kafka.source;
 
 import static dev.weir.api.internal.FormatResults.checkRecord;
+import static dev.weir.api.internal.FormatResults.wrapCheckedException;
 
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
@@ -150,8 +151,9 @@ final class RecordGroup<T> {
       } catch (SchemaPendingException pending) {
         awaitedLookup = pending;
         return index;
-      } catch (RuntimeException | Error failure) {
-        decoderFailure = failure;
+      } catch (Exception | Error failure) {
+        decoderFailure =
+            failure instanceof Exception exception ? wrapCheckedException(exception) : failure;
         return index;
       }
     }

@@ -20,6 +20,7 @@ import dev.weir.api.source.ProtobufSchema;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.Source;
+import dev.weir.connectors.CheckedExceptions;
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
 import dev.weir.connectors.registry.MockRegistry;
 import dev.weir.servers.KafkaCluster;
@@ -358,6 +359,29 @@ final class KafkaInputOptionsTest {
       assertThatThrownBy(() -> driver.readToOffset(0, 3)).hasMessageContaining("from mapper");
       assertThat(driver.getCollector(0).records).hasSize(2);
       assertThat(driver.getCollector(0).failedOffset).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void failsAtTheOffsetOfACheckedExceptionFromTheMapper() throws Exception {
+    topic.createTopic(1).appendValues(0, List.of("a", "b", "error"));
+    for (Exception exception : CheckedExceptions.createExceptions()) {
+      InputFormat<String> format =
+          new TextFormat()
+              .mapMessages(
+                  message -> {
+                    if (message.getValue().equals("error"))
+                      CheckedExceptions.throwUndeclared(exception);
+                    return message.getValue();
+                  });
+      try (ReaderDriver driver = new ReaderDriver(createStream("", format, "direct"))) {
+        assertThatThrownBy(() -> driver.readToOffset(0, 3))
+            .isInstanceOf(RuntimeException.class)
+            .cause()
+            .isSameAs(exception);
+        assertThat(driver.getCollector(0).records).hasSize(2);
+        assertThat(driver.getCollector(0).failedOffset).isEqualTo(2);
+      }
     }
   }
 
