@@ -12,3 +12,7 @@ A publication still halts at once, because it reads only the output of saved che
 **Cost.** A missing block is still retried for about a minute before the recovery, whose cause still contains the advice to restore the object. No format has changed.
 
 **Test.** `SpilledBlockLossTest`, with shuffle blocks.
+
+**Spilled output.** Under `weir run`, four bytes of a `spilled-output` object were overwritten before its checkpoint was saved. The publication halted the job, and named the object.
+That object is in the snapshot store, not on the worker's disk, and nothing reads it until the checkpoint is saved, so this is the halt for a damaged saved checkpoint.
+Reading it back before the acknowledgement was not built: it would read all spilled output twice, and damage after that read would still halt the job.
