@@ -1,5 +1,6 @@
 package dev.weir.api;
 
+import dev.weir.api.internal.ParameterFingerprint;
 import dev.weir.api.internal.ParameterLimit;
 import java.io.IOException;
 import java.io.InputStream;
@@ -86,6 +87,8 @@ public final class JobArguments {
         name,
         value instanceof Duration duration ? Durations.formatDuration(duration) : value.toString());
     parameterTexts.put(name, flags.getOrDefault(name, defaultText));
+    parameterTexts.put(
+        ParameterFingerprint.KEY_PREFIX + name, ParameterFingerprint.computeFingerprint(value));
     return value;
   }
 
@@ -217,8 +220,8 @@ public final class JobArguments {
   }
 
   /**
-   * Returns the texts from which {@link #getParameters} were parsed, and those of {@link
-   * #saveInputOptions}.
+   * Returns the texts from which {@link #getParameters} were parsed, a fingerprint of each parsed
+   * value, and the texts of {@link #saveInputOptions}.
    */
   public SortedMap<String, String> getParameterTexts() {
     return Collections.unmodifiableSortedMap(parameterTexts);

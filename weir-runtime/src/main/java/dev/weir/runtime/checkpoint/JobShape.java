@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a job's code must agree with to continue from a checkpoint.
  *
- * @param parameterTexts what {@code parameters} were parsed from, and each input's saved options;
- *     null before manifest version 5
+ * @param parameterTexts what {@code parameters} were parsed from, their fingerprints, and each
+ *     input's saved options; null before manifest version 5
  * @param graph one line for each node, sorted; null before manifest version 5
  * @param streamKeys by output stream, if it has or had a key; null before manifest version 5
  * @param sinkType the class of the sink, which determines the format of staged chunks

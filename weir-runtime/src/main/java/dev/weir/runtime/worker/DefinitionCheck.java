@@ -1,9 +1,11 @@
 package dev.weir.runtime.worker;
 
+import static dev.weir.api.internal.ParameterFingerprint.IDENTITY_PATTERN;
 import static java.util.Collections.frequency;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobArguments;
+import dev.weir.api.internal.ParameterFingerprint;
 import dev.weir.runtime.checkpoint.JobShape;
 import java.util.Arrays;
 import java.util.List;
@@ -11,17 +13,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the parameters and the graph that this process has built with the saved ones. */
 final class DefinitionCheck {
   private static final String ABSENT = "(none)";
-
-  /** What {@link Object#toString} appends to the class name, also that of a lambda. */
-  private static final Pattern IDENTITY_PATTERN =
-      Pattern.compile("(/0x\\p{XDigit}+)?@\\p{XDigit}{1,8}\\b");
 
   private DefinitionCheck() {}
 
@@ -44,7 +41,9 @@ final class DefinitionCheck {
           IDENTITY_PATTERN.matcher(value).results().anyMatch(hash -> !text.contains(hash.group()));
       boolean isUnchanged =
           isSameText
-              ? Arrays.equals(normalizeValue(savedValue), normalizeValue(value))
+              ? savedValue.equals(value)
+                  || (Arrays.equals(normalizeValue(savedValue), normalizeValue(value))
+                      && hasSameFingerprint(name, savedTexts, job))
               : !hasIdentity && savedValue.equals(value);
       if (isUnchanged) continue;
       return Optional.of(
@@ -54,6 +53,14 @@ final class DefinitionCheck {
     return savedTexts == null
         ? Optional.empty()
         : findChangedInputOptions(savedTexts, job.parameterTexts());
+  }
+
+  /** Returns true also if an earlier revision has saved no fingerprint of {@code name}. */
+  private static boolean hasSameFingerprint(
+      String name, @Nullable Map<String, String> savedTexts, JobCatalog.LoadedJob job) {
+    String key = ParameterFingerprint.KEY_PREFIX + name;
+    String savedFingerprint = savedTexts == null ? null : savedTexts.get(key);
+    return savedFingerprint == null || savedFingerprint.equals(job.parameterTexts().get(key));
   }
 
   /** Two inputs may share a parameter's name. An added or removed input has nothing to compare. */

@@ -48,6 +48,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -59,6 +60,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that all workers run one version of a job, and which version may follow another. */
@@ -211,6 +213,35 @@ final class JobVersionTest {
         });
   }
 
+  record Limits(long low, long high) {}
+
+  static List<List<Object>> listAnagramPairs() {
+    return List.of(
+        List.of(12L, 21L),
+        List.of("sales, tax", "tax, sales"),
+        List.of(List.of("sales", "tax"), List.of("tax", "sales")),
+        List.of(Map.of("sales", 1, "tax", 2), Map.of("sales", 2, "tax", 1)),
+        List.of(
+            Map.of("a", Set.of(1, 2), "b", Set.of(3)), Map.of("a", Set.of(1, 3), "b", Set.of(2))),
+        List.of(new Limits(1, 2), new Limits(2, 1)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAnagramPairs")
+  void haltsIfAWorkerParsesAnAnagramOfAParameter(List<Object> values) {
+    int version =
+        addVersion(
+            (pipeline, arguments) -> {
+              arguments.getParameter("rate", "RATE", _ -> values.get(buildCount % 2));
+              addSum(pipeline, "total", Codecs.LONG, 1).writeAppends("totals", Row.class);
+            });
+    runScript(
+        () -> {
+          submitJob(version);
+          assertHalted("builds another job", "--rate=");
+        });
+  }
+
   @Test
   void comparesParametersWhoseToStringDiffersBetweenProcesses() {
     Object constant = new Object();
@@ -221,6 +252,14 @@ final class JobVersionTest {
                   "set",
                   "a,b,c",
                   text -> new LinkedHashSet<>(rotateByBuild(List.of(text.split(",")))));
+              arguments.getParameter(
+                  "nested",
+                  "a,b c,d)",
+                  text ->
+                      List.of(
+                          Map.of(
+                              "key",
+                              new LinkedHashSet<>(rotateByBuild(List.of(text.split(",")))))));
               arguments.getParameter("array", "a@b,c", text -> text.split(","));
               arguments.getParameter("opaque", "1", _ -> constant);
               arguments.getParameter("list", "1,2", text -> List.of(text.split(",")));
