@@ -1,21 +1,38 @@
-# A CSV line that may be a record or an appended header is misjudged (open)
+# A CSV line that may be a record or an appended header was misjudged (partly open)
 
 Found while fixing the finds of the independent test of the fixes to formats.
 
-**How it shows.** An export has no final line end, and the next export's header shares its last line. With one whole field name, that line can have the form of a record:
+**How it showed.** An export had no final line end, so the next export's header shared its last line. After `(0 rows)role,user` and `1,2,"Doamount,id,comment`,
+rows were read in the old column order, with exit code 0. `2,20,keynote,"form "B" too, ID, photo"`, which holds no header, halted the job.
 
-| Header | Line with a header | Record of the same form | Result for both |
-|---|---|---|---|
-| `user,role` | `(0 rows)role,user` | `(admin)role,user` | A valid record, for a job of strings |
-| `id,cents,note` | `1,2,"Doamount,id,comment` | `1,2,"form,id,photo` | An invalid record |
-| `id,cents,note` | `1,"2"x,"Doecents,id,comment` | `1,2,"a "fee" in cents, ID, photo"` | A halt |
+**Cause.** Three patches each searched for one form of such a line, with its own way to count names. Two of them split within quotes, and then trusted the cell count.
 
-After the first two headers, the rows are read in the old column order, with exit code 0. For the third record, the halt is needless.
+**Fix.** The end of a line, from a field's name, is judged as if it were a line of its own. A malformed line is also parsed backwards, because an appended header
+is well-formed whatever precedes it. One name then halts the job where it would in a well-formed line with too many cells.
 
-**Cause.** The file does not mark where an export ends, so the line cannot tell which reading is right.
+## Bytes with two valid readings
 
-**Attempts.** Halting at the first form [stopped valid files](bug-valid-row-taken-for-appended-header.md), and at the second [a job with one invalid record](bug-one-name-in-malformed-line-halts-job.md). Continuing at the third would publish wrong rows.
+No rule can both read every single export and notice every appended header:
 
-**Workaround.** Save each export as a file of its own, with RFC 4180 quoting.
+| Header | Line | As one export | As two | Result |
+|---|---|---|---|---|
+| `user,role` | `carole,user` | Carole is a user | `ca`, then `role,user` | A record |
+| `user,role` | `"a""role",user` | The user `a"role` | `"a"`, then `"role",user` | A record |
+| `user,role` | `12" role,user` | The user `12" role` | A multiline cell ends, then ` role,user` | A record |
+| `user,role,note` | `carole,user,comment` | A record with a note | `ca`, then a header that renames `note` | A record |
+| `user,role` | `(0 rows)role,user` | The user `(0 rows)role` | A footer, then `role,user` | A halt |
+| `id,cents,note` | `1,2,"form, ID, photo` | A truncated record | `1,2,"`, then `form, ID, photo` | A halt |
 
-**Tests.** `header-after-footer-swaps-columns`, `header-after-unclosed-quote-swaps-columns` and `two-names-in-malformed-line-halt-job` in `system-tests/known-issues/files`, which are expected to fail.
+A header is also missed within a truncated quoted cell that a quote of a later row happens to close, since valid cells may hold such lines.
+
+**Open.** In the first four forms, a real header is missed, and later rows have swapped columns. A line above 1 MiB is not checked at all.
+
+**Attempts.** Halting at every possible header [stopped valid files](bug-valid-row-taken-for-appended-header.md). A digit before the name was rejected as a sign of a header, because
+random tokens end so. The first version of the fix missed headers of one field after a quote, which the property test found.
+
+**Cost.** The last two forms now halt also when they are records. The code is 65 lines longer than the patches were.
+A record of six cells took 895 ns of CPU time instead of 951 for a job of four fields, and 678 instead of 685 for one field. Those are medians of five alternating runs on a busy machine, and their ranges overlap.
+
+**Tests.** `CsvAppendedHeaderTest` truncates generated exports at every byte, appends another, and compares the rows with the generated ones. It omits the joins of the first four forms.
+It also reads malformed lines without a possible header. Of 3,000 seeds, the old code failed 659 and 559, and the new code none. `FileMisreadTest` has the lines that were found.
+The open part is the expected failure `files/header-in-valid-record-swaps-columns`.

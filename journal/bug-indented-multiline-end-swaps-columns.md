@@ -1,15 +1,13 @@
-# A header after an indented end of a multiline cell is missed
+# A header after an indented end of a multiline cell was missed
 
-**Found by** the independent test of the fix named below.
+Found by the independent test of the fixes for appended headers. 6e56040 has it too.
 
-**Promise.** C1, and docs/files.md: the job halts if the text before the names "ends with a stray quote". Wrong rows, exit code 0.
+**How it showed.** The line ` Doe"role,user,note` was published as a record, and the rows below it had swapped columns.
 
-**Trigger.** An export ends with a multiline cell whose last line starts with white space, and has no final line end: ` Doe"role,user,note`. That line is published as a record, and the rows below it are swapped.
+**Cause.** The check took the first cell for a quoted one, because the line did not start with its stripped text.
 
-**Cause.** `CsvFile.endsMultilineCell` (CsvFile.java:297, 75cf3aaf) tests for an unquoted cell with `getLineText().startsWith(firstCell)`. CsvSplitter has removed the leading spaces from `firstCell`, so the test fails.
+**Fix.** In [the rule for the end of a line](bug-ambiguous-csv-line-is-misjudged.md), a cell is quoted only if it starts with a quote.
 
-**6e56040** has it too. By its code, the parent of 75cf3aaf halts.
+**Cost.** See that rule. With two columns, a space between the quote and the name still hides the header.
 
-**Open. Untried:** Skip the line's leading spaces (`CsvSplitter.isSpace`) before `startsWith`.
-
-**Test.** The expected failure `files/indented-multiline-end-swaps-columns`.
+**Test.** `FileMisreadTest.haltsAtHeaderThatIsAppendedToOneCell`.

@@ -1,15 +1,13 @@
-# One field name in any cell after a malformed cell halts the job
+# One field's name after a malformed cell halted the job
 
-**Found by** the independent test of the fix named below.
+Found by the independent test of the fixes for appended headers. 6e56040 does not have it.
 
-**Promise.** F4: a malformed line is one invalid record. The halt is permanent.
+**How it showed.** `2,20,"Smith, Bob" Jr,Boise,ID` halted a job of the fields `id` and `cents` permanently.
 
-**Trigger.** A job of two fields, `id` and `cents`, reads `2,20,"Smith, Bob" Jr,Boise,ID` below `id,cents,customer,city,state`.
+**Cause.** The comma within the quotes counted as a sixth cell, so one name sufficed.
 
-**Cause.** `CsvFile.hasNameAfterClosingQuote` (CsvFile.java:241, 75cf3aaf) searches all cells after the last quote. The comma within the quotes gives `splitWithoutQuotes` a sixth cell, so `mayRecur` accepts one name. The journal names this form as a cost; no known issue has it.
+**Fix.** By [the rule for the end of a line](bug-ambiguous-csv-line-is-misjudged.md), one name needs enough well-formed cells for a header. This line ends with three of five.
 
-**6e56040** publishes two rows and one invalid record.
+**Cost.** See that rule.
 
-**Open. Untried:** Count the separators outside quotes. If the line then has the header's cell count, one name is data, as in a well-formed line. `1,2,"Doe"amount,id,comment` has 5 cells instead of 3, and still halts.
-
-**Test.** The expected failure `files/name-in-later-cell-halts-job`.
+**Test.** `FileMisreadTest.rejectsMalformedRecordThatMentionsFields`.

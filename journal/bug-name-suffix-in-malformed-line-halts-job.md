@@ -10,6 +10,6 @@ Found by the independent test of the fixes to formats. [The rule for one name](b
 
 **Rejected.** Accepting a suffix only in the cell where an appended header would start: that cell is unknown if the header has another column count.
 
-**Cost.** A cell that ends with another column's name [still halts the job](bug-ambiguous-csv-line-is-misjudged.md).
+**Cost.** A cell that ended with another column's name still halted the job. The fix has been replaced by [the rule for the end of a line](bug-ambiguous-csv-line-is-misjudged.md).
 
 **Test.** `FileMisreadTest.rejectsMalformedRecordThatMentionsFields`.

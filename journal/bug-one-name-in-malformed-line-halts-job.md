@@ -8,6 +8,6 @@ Found by the independent test of the fixes to formats. [The check of malformed l
 
 **Fix.** A second cell must end with a column's name, or the name must end the line in a file of at most two columns. Otherwise the record is invalid.
 
-**Cost.** A malformed header that keeps only one of its names is taken for an invalid record.
+**Cost.** A malformed header that keeps only one of its names is taken for an invalid record. The fix has been replaced by [the rule for the end of a line](bug-ambiguous-csv-line-is-misjudged.md).
 
 **Test.** `FileMisreadTest.rejectsMalformedRecordThatMentionsFields`.

@@ -8,6 +8,6 @@ Found by the independent test of the fixes to formats. 6e56040 has it too, and [
 
 **Fix.** One name suffices for the halt if it is in text that is appended to a complete quoted cell.
 
-**Cost.** A malformed record of that form halts the job too. A header after an unclosed quote is [still missed](bug-ambiguous-csv-line-is-misjudged.md).
+**Cost.** A malformed record of that form halted the job too, and a header after an unclosed quote was still missed. The fix has been replaced by [the rule for the end of a line](bug-ambiguous-csv-line-is-misjudged.md).
 
 **Test.** `FileMisreadTest.haltsAtHeaderInLineWithMalformedQuoting`.

@@ -6,8 +6,8 @@ Found by the independent test of the fixes to formats. 6e56040 does not have it.
 
 **Cause.** With two columns, one name is a header only if it has changed its column. The restore compared it with the first header instead of the previous one.
 
-**Fix.** The restore also tries the other column order, under which the line must be no valid record, as at the first read. A valid record that 6e56040 took for a header is still refused, [unless its other cell is empty](bug-old-misread-row-restored-as-header.md).
+**Fix.** The restore applies the headers up to the saved one. The first fix tried the other column order instead, and [accepted a misread record](bug-old-misread-row-restored-as-header.md).
 
-**Cost.** None known.
+**Cost.** Such a restore reads the file up to that header.
 
 **Test.** `CsvHeaderRestoreTest`.

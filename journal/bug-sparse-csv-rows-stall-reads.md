@@ -6,8 +6,8 @@ Found by the independent test of the fixes to formats. [The check of lines with 
 
 **Cause.** Each empty cell matched the empty last name after a search of all names, and the row was then compared once for each name.
 
-**Fix.** The check first searches the row for each name, and ends at the first that is missing. A job of one field also searched all names for each cell; it now does so only in a row that names the field.
+**Fix.** A row is compared with all column names only if it has a field's name, and then through sorted sets. The first fix was still quadratic for a job of one field in rows that name it.
 
-**Cost.** One more pass over the cells of each record with text, which was not measured.
+**Cost.** [None was measurable](bug-ambiguous-csv-line-is-misjudged.md).
 
-**Test.** `system-tests/known-issues/files/sparse-csv-rows-stall-reads/verify`.
+**Test.** `CsvAppendedHeaderTest.readsBoundedNameCountPerCell` allows four reads of a column name for each cell. It replaces a timed script.

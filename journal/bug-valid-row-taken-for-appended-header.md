@@ -10,6 +10,6 @@ Found by the independent test of the fixes to formats. [The check of lines with 
 
 **Rejected.** Requiring a character other than a letter before the name: `admin role,user` is valid too.
 
-**Cost.** It reopens [a header after a footer](bug-ambiguous-csv-line-is-misjudged.md), if the line is also a valid record. That case of `haltsAtHeaderThatIsAppendedToOneCell` is now a known issue.
+**Cost.** It reopened a header after a footer, if the line was also a valid record. It has been replaced by [the rule for the end of a line](bug-ambiguous-csv-line-is-misjudged.md).
 
 **Tests.** `FileMisreadTest.readsValidRecordWhoseFirstCellEndsWithAnotherName` and `haltsAtReorderedHeaderAfterFooterThatIsNoValidRecord`.

@@ -112,4 +112,4 @@ The independent tests of these fixes reviewed their tests too.
 | `slow-kafka-link-keeps-tasks` allowed no failed write | Wrong: its control failed. It now allows one within the finder's 70 s. That edit had no review |
 | `KafkaInputOptionsTest` expects a halt at an unlisted Avro id | As strict |
 | `NullRecordTest` covers the engine's table formats instead of a job's mapper | Less strict; no job reaches those checks. The lost case is [a known issue](bug-null-from-row-format-deletes-row.md) |
-| `FileMisreadTest` lacks a header after a footer of text | Less strict. The case is [a known issue](bug-ambiguous-csv-line-is-misjudged.md) |
+| `FileMisreadTest` lacked a header after a footer of text | Less strict. The case is back, unchanged |

@@ -8,9 +8,9 @@ import dev.weir.api.source.InvalidRecordException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class CsvFile<T> extends TextFile<T> {
   /** Files with these separators are often written without quoting. */
   private static final String UNQUOTED_SEPARATORS = "\t|";
+
+  /** These end a footer or a quoted cell, or start an export, and join no words within a value. */
+  private static final String EXPORT_BOUNDARIES = ")]\"\ufeff";
 
   /** A name's string and array, at an object alignment of 64 bytes, and the column's indexes. */
   private static final int COLUMN_HEAP_BYTES = 160;
@@ -74,7 +77,7 @@ final class CsvFile<T> extends TextFile<T> {
   /** Whether the last record that was read spans several lines. */
   private boolean hasLineBreak;
 
-  private CsvFile(
+  CsvFile(
       String fileName,
       InputFormat<T> format,
       CsvHeader header,
@@ -151,7 +154,8 @@ final class CsvFile<T> extends TextFile<T> {
     if (savedPosition == 0) return;
     LineReader lines = new LineReader(source, savedPosition);
     try {
-      if (lines.readLine() && applySavedHeader(readCells(lines), lines)) return;
+      if (lines.readLine() && applyHeader(readCells(lines), lines, /* isSaved= */ true)) return;
+      if (columnNames.size() == 2 && replayHeaders(lines, savedPosition)) return;
     } catch (InvalidRecordException _) {
       // The line is no header.
     }
@@ -201,7 +205,8 @@ final class CsvFile<T> extends TextFile<T> {
       lines.joinQuotedLines(scanner);
       hasLineBreak = scanner.hasLineBreak() && scanner.isWellFormed();
       if (!hasLineBreak) {
-        checkMalformedLine(lines);
+        if (!lines.isLineOversized() && hasHeaderInMalformedLine(lines.getLineText()))
+          throw createEmbeddedHeaderException(lines);
         throw exception;
       }
       if (mayLackQuoting() && scanner.isReadableWithoutQuoting())
@@ -210,98 +215,92 @@ final class CsvFile<T> extends TextFile<T> {
     }
   }
 
-  /** A header that is appended to a quoted cell makes the line's quoting malformed. */
-  private void checkMalformedLine(LineReader lines) {
-    if (lines.isLineOversized()) return;
-    String line = lines.getLineText();
-    List<String> cells = header.splitWithoutQuotes(line);
-    if ((header.mayRecur(cells, fieldNames)
-            && (!hasIsolatedName(cells) || hasNameAfterClosingQuote(line)))
-        || endsWithAppendedHeader(cells, lines)) throw createEmbeddedHeaderException(lines);
+  /**
+   * Returns the cells from {@code startIndex}, with the first cut to its suffix {@code fieldName},
+   * or null if it has no such suffix or they are no possible header.
+   */
+  private @Nullable List<String> findHeaderSuffix(
+      List<String> cells, int startIndex, String fieldName) {
+    if (startIndex < 0 || !endsWithName(cells.get(startIndex), fieldName)) return null;
+    List<String> names = new ArrayList<>(cells.subList(startIndex, cells.size()));
+    names.set(0, fieldName);
+    return isPossibleHeader(names) ? names : null;
   }
 
-  /** One name alone is data, unless it may end a header of two columns. */
-  private boolean hasIsolatedName(List<String> cells) {
-    if (columnNames.size() <= 2 && isColumnName(cells.getLast())) return false;
-    return cells.stream().flatMap(cell -> findNameSuffix(cell.strip()).stream()).distinct().count()
-        <= 1;
-  }
-
-  private Optional<String> findNameSuffix(String cell) {
-    return columnNames.stream()
-        .filter(name -> !name.isEmpty() && endsWithName(cell, name))
-        .max(Comparator.comparingInt(String::length));
+  private boolean isPossibleHeader(List<String> cells) {
+    int fieldCount = CsvHeader.countFields(cells, fieldNames);
+    return 2 * fieldCount >= fieldNames.size() && (fieldCount > 1 || isHeaderOfOnlyField(cells));
   }
 
   private static boolean endsWithName(String cell, String name) {
-    return cell.regionMatches(true, cell.length() - name.length(), name, 0, name.length());
+    int endIndex = cell.endsWith("\"") ? cell.length() - 1 : cell.length();
+    while (endIndex > 0 && Character.isWhitespace(cell.charAt(endIndex - 1))) endIndex--;
+    return cell.regionMatches(true, endIndex - name.length(), name, 0, name.length());
   }
 
-  /** Returns whether text that names a field is appended to a complete quoted cell. */
-  private boolean hasNameAfterClosingQuote(String line) {
-    int quoteIndex = line.indexOf("\"\ufeff");
-    if (quoteIndex < 0) quoteIndex = line.lastIndexOf('"');
-    List<String> cells = header.splitWithoutQuotes(line.substring(quoteIndex + 1));
-    return line.chars().filter(character -> character == '"').count() % 2 == 0
-        && !cells.getFirst().isBlank()
-        && CsvHeader.containsFieldName(cells, fieldNames);
+  /** The cell count of {@code line} is unknown, so a header may start in any cell. */
+  private boolean hasHeaderInMalformedLine(String line) {
+    List<String> cells = header.splitWithoutQuotes(line);
+    CsvLineSuffix suffix = CsvLineSuffix.parseSuffix(line, header.separator());
+    int suffixIndex = suffix.cells().size() - columnNames.size();
+    for (String name : fieldNames) {
+      int index = 0;
+      while (index < cells.size() - 1 && !endsWithName(cells.get(index), name)) index++;
+      if (findHeaderSuffix(cells, index, name) != null
+          || findHeaderSuffix(suffix.cells(), suffixIndex, name) != null) return true;
+    }
+    // As in a well-formed line, one name suffices if there are too many cells.
+    return isPossibleHeader(cells)
+        || isPossibleHeader(suffix.cells())
+        || (suffixIndex >= (suffix.startsInFirstCell() ? 1 : 0)
+            && 2 * CsvHeader.countFields(suffix.cells(), fieldNames) >= fieldNames.size());
   }
 
-  /** Such a header's first name ends the last cell of the record, which may be the line's first. */
   private boolean endsWithAppendedHeader(List<String> cells, LineReader lines) {
     int startIndex = cells.size() - columnNames.size();
-    if (startIndex < 0 || columnNames.size() == 1) return false;
-    String joinedCell = cells.get(startIndex).replace("\"", "").strip();
-    // The first missing name ends these searches. Those below are quadratic in the column count.
-    if (lacksAnyName(joinedCell, cells, fieldNames) || lacksAnyName(joinedCell, cells, columnNames))
-      return false;
-    for (int index = startIndex + 1; index < cells.size(); index++) {
-      if (!isColumnName(cells.get(index))) return false;
-    }
-    List<String> names = new ArrayList<>(cells.subList(startIndex, cells.size()));
-    for (String name : columnNames) {
-      names.set(0, joinedCell.substring(Math.max(0, joinedCell.length() - name.length())));
-      if (!name.isEmpty() && hasAllColumnNames(names))
-        return startIndex > 0 || !isRecordWithNameSuffix(cells, names, lines);
-    }
-    return false;
-  }
-
-  private static boolean lacksAnyName(String joinedCell, List<String> cells, List<String> names) {
-    for (String name : names) {
-      if (!endsWithName(joinedCell, name) && !CsvHeader.containsFieldName(cells, List.of(name)))
+    // The fast path: isRecordWithNameSuffix would accept such a line.
+    if (startIndex == 0
+        && !containsExportBoundary(cells.getFirst(), 0)
+        && CsvHeader.findField(cells.getLast(), columnNames) < 0) return false;
+    for (String name : fieldNames) {
+      List<String> names = findHeaderSuffix(cells, startIndex, name);
+      if (names != null
+          && (startIndex > 0 || !isRecordWithNameSuffix(cells.getFirst(), names, lines)))
         return true;
     }
     return false;
   }
 
   /**
-   * A line such as {@code monkey,value} is data if {@code names} keep the column order, or if it is
-   * a valid record, unless a quote and a second name show the end of a multiline cell.
+   * Decides a line with the right cell count that ends with the possible header {@code names}:
+   * {@code carole,user} is a record, and {@code (0 rows)role,user} is not. Both readings may be
+   * valid (journal/bug-ambiguous-csv-line-is-misjudged.md).
    */
-  private boolean isRecordWithNameSuffix(List<String> cells, List<String> names, LineReader lines) {
-    boolean hasSecondName = !cells.stream().skip(1).allMatch(String::isBlank);
-    if (hasSecondName && endsMultilineCell(cells.getFirst(), names.getFirst(), lines)) return false;
-    return names.stream()
-            .map(name -> CsvHeader.findField(name, fieldNames))
-            .toList()
-            .equals(header.fieldIndexes())
-        || isValidRecord(lines);
+  private boolean isRecordWithNameSuffix(String firstCell, List<String> names, LineReader lines) {
+    int nameLength = names.getFirst().length() + (firstCell.endsWith("\"") ? 2 : 0);
+    String prefix = firstCell.substring(0, Math.max(0, firstCell.length() - nameLength));
+    if (lines.getLineText().matches("(?s)\ufeff? *+\".*+")) {
+      // Within a quoted cell, a header can only start at what is also an escaped quote.
+      if (!prefix.endsWith("\"")) return true;
+      prefix = "";
+    }
+    if (header.hasSameColumns(names, fieldNames))
+      return !prefix.replace("\ufeff", "").endsWith("\"");
+    if (containsExportBoundary(prefix, prefix.length() - 1)) return false;
+    return !hasAllColumnNames(names) || (countColumnNames(names) <= 2 && isValidRecord(lines));
   }
 
-  /**
-   * Returns whether {@code firstCell} is unquoted, and has a quote directly before {@code name}.
-   */
-  private static boolean endsMultilineCell(String firstCell, String name, LineReader lines) {
-    String text = firstCell.replace("\ufeff", "").strip();
-    return lines.getLineText().startsWith(firstCell)
-        && (text.endsWith("\"" + name) || text.endsWith("\"\"" + name + "\""));
+  private static boolean containsExportBoundary(String text, int startIndex) {
+    for (int index = 0; index < EXPORT_BOUNDARIES.length(); index++) {
+      if (text.indexOf(EXPORT_BOUNDARIES.charAt(index), startIndex) >= 0) return true;
+    }
+    return false;
   }
 
   private ConfigurationException createEmbeddedHeaderException(LineReader lines) {
     return new ConfigurationException(
         ("%s: the line %s at byte %d contains a second CSV header, after a record without a line end or with malformed quoting, so the columns below it are unknown."
-                + " Save each export as a file of its own with RFC 4180 quoting, and start a new job.")
+                + " Save each export as a file of its own, or quote the line's cells by RFC 4180 if it is a record, and start a new job.")
             .formatted(
                 fileName, TextFields.quoteText(lines.getLineText()), lines.getLinePosition()));
   }
@@ -340,12 +339,20 @@ final class CsvFile<T> extends TextFile<T> {
     return true;
   }
 
-  /** With two columns, the result depends on the previous header, which may have either order. */
-  private boolean applySavedHeader(List<String> cells, LineReader lines) {
-    if (applyHeader(cells, lines, /* isSaved= */ true)) return true;
-    if (columnNames.size() != 2) return false;
-    setHeader(new CsvHeader(header.separator(), header.fieldIndexes().reversed()));
-    return !isValidRecord(lines) && applyHeader(cells, lines, /* isSaved= */ true);
+  /**
+   * Applies all headers up to {@code savedPosition}, and returns whether one starts there. With two
+   * columns, that depends on the previous header.
+   */
+  private boolean replayHeaders(LineReader lines, long savedPosition) throws IOException {
+    lines.seekTo(getDataPosition());
+    while (skipBlankLines(lines, header.separator()) && lines.getLinePosition() <= savedPosition) {
+      try {
+        applyHeader(readCells(lines), lines, /* isSaved= */ false);
+      } catch (InvalidRecordException _) {
+        // The line is no header.
+      }
+    }
+    return headerPosition == savedPosition;
   }
 
   private void setHeader(CsvHeader nextHeader) {
@@ -355,28 +362,43 @@ final class CsvFile<T> extends TextFile<T> {
 
   /** One name alone is data, also if it is the job's only field. */
   private boolean isRecordWithOneName(List<String> cells) {
-    if (fieldNames.size() > 1 || cells.size() != columnNames.size()) return false;
-    if (cells.size() > 1 && hasAllColumnNames(cells)) return false;
+    return fieldNames.size() == 1
+        && cells.size() == columnNames.size()
+        && !isHeaderOfOnlyField(cells);
+  }
+
+  /**
+   * Returns whether the job has one field, and {@code cells}, which name it, are more than data.
+   */
+  private boolean isHeaderOfOnlyField(List<String> cells) {
+    if (fieldNames.size() > 1 || cells.size() == 1) return false;
     // A header of two columns has this form if it swaps them and renames the unknown one.
     if (cells.size() == 2
+        && columnNames.size() == 2
         && CsvHeader.findField(cells.get(header.fieldIndexes().indexOf(0)), fieldNames) < 0)
-      return false;
-    return cells.stream()
-            .filter(cell -> !cell.isBlank() && isColumnName(cell))
-            .map(cell -> CsvHeader.findField(cell, columnNames))
-            .distinct()
-            .count()
-        <= 1;
+      return true;
+    return countColumnNames(cells) > 1 || hasAllColumnNames(cells);
   }
 
   private boolean hasAllColumnNames(List<String> cells) {
-    List<String> names = cells.stream().map(String::strip).toList();
-    return cells.stream().allMatch(this::isColumnName)
-        && columnNames.stream().allMatch(name -> CsvHeader.findField(name, names) >= 0);
+    Set<String> names = collectNames(cells);
+    return cells.size() == columnNames.size()
+        && names.containsAll(columnNames)
+        && names.size() == collectNames(columnNames).size();
   }
 
-  private boolean isColumnName(String cell) {
-    return CsvHeader.findField(cell, columnNames) >= 0;
+  /** Counts the distinct names of the first header in {@code cells}, except the empty one. */
+  private int countColumnNames(List<String> cells) {
+    Set<String> names = collectNames(cells);
+    names.remove("");
+    names.retainAll(collectNames(columnNames));
+    return names.size();
+  }
+
+  private static Set<String> collectNames(List<String> cells) {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (String cell : cells) names.add(cell.strip());
+    return names;
   }
 
   /**

@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.weir.api.ConfigurationException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -71,12 +72,12 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
    */
   @Nullable CsvHeader findRecurrence(String fileName, List<String> cells, List<String> fieldNames) {
     CsvHeader candidate = matchCells(cells, separator, fieldNames);
-    int nameCount = fieldNames.size() - candidate.findMissingNames(fieldNames).size();
+    int nameCount = countFields(cells, fieldNames);
     boolean hasSameCount = cells.size() == fieldIndexes.size();
     if (nameCount == fieldNames.size() && hasSameCount) {
       return candidate.checkUniqueColumns(fileName, fieldNames);
     }
-    if (!mayRecur(cells, fieldNames)) return null;
+    if (2 * nameCount < fieldNames.size() || nameCount <= (hasSameCount ? 1 : 0)) return null;
     throw new ConfigurationException(
         ("%s: the line %s is a second CSV header with other columns: it has %d cells and names %d"
                 + " fields; expected %d cells and the fields %s. Save each export as a file of its"
@@ -90,13 +91,19 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
                 String.join(", ", fieldNames)));
   }
 
-  /** Returns whether {@code cells} name too many fields to be taken for a record. */
-  boolean mayRecur(List<String> cells, List<String> fieldNames) {
-    int nameCount =
-        fieldNames.size()
-            - matchCells(cells, separator, fieldNames).findMissingNames(fieldNames).size();
-    return 2 * nameCount >= fieldNames.size()
-        && nameCount > (cells.size() == fieldIndexes.size() ? 1 : 0);
+  /** Counts the distinct fields that {@code cells} name. */
+  static int countFields(List<String> cells, List<String> fieldNames) {
+    BitSet namedFields = new BitSet();
+    for (String cell : cells) {
+      int index = findField(cell, fieldNames);
+      if (index >= 0) namedFields.set(index);
+    }
+    return namedFields.cardinality();
+  }
+
+  /** Returns whether {@code cells} name each field in the column that it has in this header. */
+  boolean hasSameColumns(List<String> cells, List<String> fieldNames) {
+    return equals(matchCells(cells, separator, fieldNames));
   }
 
   /** Removes quotes and byte order marks from {@code line}, and splits it at each separator. */

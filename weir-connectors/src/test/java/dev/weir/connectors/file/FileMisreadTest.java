@@ -127,6 +127,10 @@ class FileMisreadTest {
         "1,2,\"Doe\"paid,id,comment,extra",
         "1,2,\"Doe\"\ufeff\"price\",\"id\",\"comment\"",
         "1,\"2\"x,Doeamount,id,note",
+        "1,2,\"Doprice,id,comment",
+        "1,2,\"Doe, Jo\"price,id,\"name, first\"",
+        "1,2,\"Doe\"id,comment,price",
+        "amount,id,\"no\"te",
         "amount,id,\"note"
       })
   void haltsAtHeaderInLineWithMalformedQuoting(String line) throws IOException {
@@ -152,6 +156,9 @@ class FileMisreadTest {
         "1,2,\"form \"B\" paid, ID, photo\"",
         "1,2,\"bring \"form, ID, photo\" too\"",
         "1,\"form \"B\", too\",ID",
+        "1,keynote,\"form \"B\" too, ID, photo\"",
+        "1,\"Smith, Bob\" Jr,ID",
+        "\"Smith, Bob\" Jr,2,ID",
         "1,2,\"the \"id\", and the \"amount\" differ\""
       })
   void rejectsMalformedRecordThatMentionsFields(String line) throws IOException {
@@ -164,6 +171,13 @@ class FileMisreadTest {
       strings = {
         "key,value,note\n1,2,\"a\nb\"value,key,note\n4,3,x\n",
         "key,value,note\n1,2,\"a\nb\"\ufeff\"value\",\"key\",\"note\"\n4,3,x\n",
+        "key,value,note\n(0 rows)key,note,value\n3,x,4\n",
+        "key,value,note\nEnd of reportkey,note,value\n3,x,4\n",
+        "key,value\n(0 rows)value,key\n4,3\n",
+        "key,value\nEnd of report\ufeffvalue,key\n4,3\n",
+        "key,value,note\n1,2,\"a\n b\"value,key,note\n4,3,x\n",
+        "key,value,note\n1,2,\"a\nb\" value,key,note\n4,3,x\n",
+        "key,value\n1,\"a\n b\"value,key\n4,3\n",
         "key,value\n1,\"a\nb\"value,key\n4,3\n",
         "key,value\n1,\"a\nb\"key,value\n3,4\n"
       })
@@ -183,6 +197,14 @@ class FileMisreadTest {
   @ValueSource(strings = {"devalue", "net value", "12\" value", "a \"value\"", "\"a\"\"value\""})
   void readsValidRecordWhoseFirstCellEndsWithAnotherName(String cell) throws IOException {
     assertThat(readRecords(Entry.class, "a.csv", "key,value\n" + cell + ",key\n")).hasSize(1);
+  }
+
+  /** The halt advises to quote such a record. */
+  @ParameterizedTest
+  @ValueSource(strings = {"(0 rows)value", "devalue"})
+  void readsQuotedFirstCellThatEndsWithAnotherName(String cell) throws IOException {
+    assertThat(readRecords(Entry.class, "a.csv", "key,value,note\n\"" + cell + "\",key,note\n"))
+        .containsExactly(new Entry(cell, "key"));
   }
 
   @Test
