@@ -6,10 +6,12 @@
 
 **Cause.** The drift limit compared watermarks, which include each source's allowed delay. `abc5fbf0` extended that comparison beyond the first shuffle.
 
-**Fix.** The pace is a clock. A replay's limit derives a partition's restored lead from watermarks, so it adds the difference of the allowed delays.
+**Fix.** A partition is paused only if its clock also leads by more than the limit.
+
+**An attempt that failed.** Comparing only clocks [paused a source at one early record](bug-early-record-pauses-source.md) and [slowed some replays](bug-raised-delay-serializes-replay.md).
 
 **Rejected.** Adding that difference to the maximum drift would also loosen the limit within one source.
 
-**Cost.** A source whose clocks lead by more than the maximum drift now waits for a backlog even if its longer allowed delay hides the lead.
+**Cost.** A progress message carries both values.
 
-**Test.** `PartitionCursorTest.driftExcludesTheAllowedDelay`. The addition to a replay's limit has no test of its own.
+**Test.** `PartitionCursorTest.driftExcludesTheAllowedDelay`.

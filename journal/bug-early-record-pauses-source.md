@@ -1,17 +1,13 @@
-# One early record within the allowed delay stops a live source
+# One early record within the allowed delay stopped a live source
 
-**Found by** the independent test of the fix named below.
+**Found by** the independent test of [the fix that compared clocks](bug-allowed-delay-pauses-other-source.md), which caused it.
 
-**Promise.** B5. S9 is met literally, and the journal of `9b3c34d3` names this cost.
+**How it showed.** Orders had an allowed delay of 60 minutes, and one was 20 minutes ahead. They were joined with live payments, which always had a small backlog. No later order was read: the lag was 30.1 s after 30 s.
 
-**Trigger.** Orders have an allowed delay of 60 minutes, which tolerates clock skew, and one order is 20 minutes ahead. They are written and then joined with live payments (no delay), of which some partition always has unread records.
+**Cause.** The drift limit compared only clocks.
 
-**Effect.** No later order is read: lag 30.1 s at the end of the run, with a payment lag of 1.9 s. By the code, it grows to the lead less the drift, 10 minutes.
+**Fix.** The pace holds the lowest watermark and the lowest clock (`Pace`). A partition is paused only if it leads both by more than the limit.
 
-**Cause.** `PartitionCursor.java:231-232` compares clocks only. This mirrors `allowed-delay-pauses-other-source`.
+**Cost.** A progress message has 8 more bytes, so the protocol version changes. Between two sources, either lead may exceed the limit by the difference of their allowed delays.
 
-**6e56040** passes (1.0 s), as does `--control` (1.2 s).
-
-**Open. Untried:** Send the lowest clock and the lowest watermark, and pause a partition only if it leads both by more than the limit.
-
-**Test.** The expected failure `kafka/early-record-pauses-source`.
+**Test.** `PartitionCursorTest.earlyRecordWithinTheAllowedDelayCausesNoPause`.

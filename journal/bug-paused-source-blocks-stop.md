@@ -1,17 +1,13 @@
-# weir stop still hangs in a Kafka outage, if the drift limit had paused a live source
+# A stop waited for Kafka if the drift limit had paused a live source
 
-**Found by** the independent test of the fix named below.
+**Found by** the independent test of [the fix for stops during an outage](bug-stop-waits-for-unreachable-input.md).
 
-**Promise.** O1, and docs/architecture.md:188: records that a reader's end offsets covered within 7 s of a check need no other check. C7 allows a wait, so this is minor.
+**How it showed.** Three orders arrived while their source was paused, and the broker was killed 2 s later. After they were processed, `weir stop` had not returned within 25 s.
 
-**Trigger.** Live orders are paused for a backlog of payments. Three orders arrive, and the broker is killed 2 s later. All fetched records are processed, and then `weir stop` runs.
+**Cause.** `WatermarkAdvanceTracker` sampled end offsets only when a watermark advanced. So it dated the orders after the outage had begun, and their checkpoint needed a new check for partitions.
 
-**Effect.** No checkpoint is saved after the orders are read, and the stop has not returned after 25 s.
+**Fix.** A source task samples in its step, which also runs while it is paused, back-pressured or waiting for tables.
 
-**Cause.** `WatermarkAdvanceTracker.recordAdvance` (line 33) samples end offsets only at an advance. The paused task first sees the changed end long after its reader did.
+**Cost.** An idle source task also lists its end offsets twice a second.
 
-**6e56040** passes, as does `--control`.
-
-**Open. Untried:** Sample also in `findAdvanceNanos`, which runs at each barrier, or in `SourceTask.runStep`.
-
-**Test.** The expected failure `kafka/paused-source-blocks-stop`.
+**Test.** `AddedPartitionTest.publishesRecordsThatArrivedWhileNothingWasRead`.

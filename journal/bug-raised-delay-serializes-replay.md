@@ -1,17 +1,13 @@
-# After the allowed delay is raised, a backlog is replayed at a quarter of the rate
+# After the allowed delay was raised, a backlog was replayed at a quarter of the rate
 
-**Found by** the independent test of the fix named below.
+**Found by** the independent test of [the fix that compared clocks](bug-allowed-delay-pauses-other-source.md), which caused it.
 
-**Promise.** B9 and B5: a replay catches up. Rows stay right.
+**How it showed.** After an upgrade from an allowed delay of 1 minute to 1 day, 16 partitions replayed 2,555 records/s instead of 11,575.
 
-**Trigger.** A job that had caught up is upgraded from an allowed delay of 1 minute to 1 day, and then has a backlog (16 partitions, one record a second each, 1 ms a record).
+**Cause.** A replay's limit grows with the watermark, which the raised delay holds. So the limit on the clocks stayed at 1 s, and the partitions were read in turns.
 
-**Effect.** 2,555 records/s instead of 11,575. By the code, it lasts until the partitions catch up or event time has advanced by the increase.
+**Fix.** A partition [must also lead in its watermark](bug-early-record-pauses-source.md) to be paused. The limit of another source grows with the pace's clock.
 
-**Cause.** `9b3c34d3`, `PartitionCursor.java:225`: the pace's advance is `pace clock - new delay - restored watermark`, but that watermark has the old delay. The advance stays 0, so `DriftLimit.computeReplayLimit` stays at 1 s, and partitions read in turns. A job that already had a backlog keeps its saved leads, and did not show it.
+**Cost.** As in 6e56040, a partition is not paused while a raised delay holds its watermark at the pace.
 
-**6e56040** passes (13,152 records/s), as does `--control` (12,846).
-
-**Open. Untried:** Give `DriftLimit` the lowest restored clock, and compute lead and advance from clocks. That also replaces `extraLeadMillis`.
-
-**Test.** The expected failure `stores/raised-delay-serializes-replay`.
+**Test.** `PartitionCursorTest.replayLimitGrowsAfterAnAllowedDelayWasRaised`.

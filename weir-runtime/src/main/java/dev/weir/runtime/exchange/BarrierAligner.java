@@ -24,7 +24,7 @@ final class BarrierAligner {
 
   private final Output output;
   private final long[] watermarks;
-  private final long[] paceWatermarks;
+  private final Pace[] paces;
   private final BitSet inputsAtBarrier = new BitSet();
   private final List<Deque<ExchangeMessage>> heldMessages = new ArrayList<>();
   private long checkpoint;
@@ -35,8 +35,8 @@ final class BarrierAligner {
     checkpoint = firstCheckpoint;
     watermarks = new long[inputCount];
     Arrays.fill(watermarks, Long.MIN_VALUE);
-    paceWatermarks = new long[inputCount];
-    Arrays.fill(paceWatermarks, Long.MAX_VALUE);
+    paces = new Pace[inputCount];
+    Arrays.fill(paces, Pace.NO_BACKLOG);
     for (int input = 0; input < inputCount; input++) heldMessages.add(new ArrayDeque<>(2));
   }
 
@@ -73,7 +73,7 @@ final class BarrierAligner {
 
   private void acceptProgress(int input, Progress progress) {
     watermarks[input] = progress.watermark();
-    paceWatermarks[input] = progress.paceWatermark();
+    paces[input] = progress.pace();
     if (progress.isBarrier()) {
       if (progress.barrier() != checkpoint) {
         throw new IllegalStateException(
@@ -89,7 +89,7 @@ final class BarrierAligner {
         new Progress(
             progress.barrier(),
             findMinimum(watermarks),
-            findMinimum(paceWatermarks),
+            computeMinimumPace(),
             progress.lastWorkerIndex()));
     if (progress.isBarrier()) releaseInputs();
   }
@@ -104,6 +104,12 @@ final class BarrierAligner {
         acceptMessage(input, message);
       }
     }
+  }
+
+  private Pace computeMinimumPace() {
+    Pace minimum = Pace.NO_BACKLOG;
+    for (Pace pace : paces) minimum = minimum.computeMinimum(pace);
+    return minimum;
   }
 
   private static long findMinimum(long[] values) {

@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The shuffles of one attempt on one worker. Thread-safe; no method blocks. At scale the cost is
@@ -93,21 +93,20 @@ public final class Exchange {
   }
 
   /**
-   * Returns a supplier of the lowest pace watermark of the sources that feed a function together
-   * with {@code sourceStage}. A source's pace reaches every worker through its first shuffles. The
-   * supplier needs no lock.
+   * Returns a supplier of the lowest pace of the sources that feed a function together with {@code
+   * sourceStage}. A source's pace reaches every worker through its first shuffles. The supplier
+   * needs no lock.
    */
-  public LongSupplier createPaceSupplier(int sourceStage) {
+  public Supplier<Pace> createPaceSupplier(int sourceStage) {
     List<Shuffle> shuffles =
         layout.findConvergingStages(sourceStage).stream()
             .filter(stage -> shufflesByStage.containsKey(stage))
             .mapToObj(this::getShuffle)
             .toList();
     return () -> {
-      long paceWatermark = Long.MAX_VALUE;
-      for (Shuffle shuffle : shuffles)
-        paceWatermark = Math.min(paceWatermark, shuffle.getPaceWatermark());
-      return paceWatermark;
+      Pace pace = Pace.NO_BACKLOG;
+      for (Shuffle shuffle : shuffles) pace = pace.computeMinimum(shuffle.getPace());
+      return pace;
     };
   }
 

@@ -10,11 +10,9 @@ public sealed interface ExchangeMessage {
    * The merged progress of some senders. It follows all batches that it covers.
    *
    * @param barrier the checkpoint whose barrier this is, or {@link #NO_BARRIER}
-   * @param paceWatermark the lowest clock of a partition that has a backlog, or {@link
-   *     Long#MAX_VALUE}
    * @param lastWorkerIndex the sending worker whose barrier arrived last
    */
-  record Progress(long barrier, long watermark, long paceWatermark, int lastWorkerIndex)
+  record Progress(long barrier, long watermark, Pace pace, int lastWorkerIndex)
       implements ExchangeMessage {
     public static final long NO_BARRIER = 0;
 

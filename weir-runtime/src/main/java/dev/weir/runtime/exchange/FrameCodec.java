@@ -63,7 +63,8 @@ public final class FrameCodec {
           headers.writeByte(PROGRESS);
           headers.writeVarLong(progress.barrier());
           headers.writeLong(progress.watermark());
-          headers.writeLong(progress.paceWatermark());
+          headers.writeLong(progress.pace().watermark());
+          headers.writeLong(progress.pace().clock());
           headers.writeVarLong(progress.lastWorkerIndex());
         }
       }
@@ -159,7 +160,11 @@ public final class FrameCodec {
       case CREDIT_REQUEST -> new CreditRequest();
       case CREDIT -> new Credit(input.readVarLong(), readIndex(input));
       case PROGRESS ->
-          new Progress(input.readVarLong(), input.readLong(), input.readLong(), readIndex(input));
+          new Progress(
+              input.readVarLong(),
+              input.readLong(),
+              new Pace(input.readLong(), input.readLong()),
+              readIndex(input));
       default -> throw new IllegalArgumentException("Unknown exchange message type " + type);
     };
   }

@@ -30,7 +30,7 @@ final class Junction {
   private final BarrierAligner aligner;
   private final BatchMerger merger;
   private final CreditLedger ledger;
-  private Progress progress = new Progress(Progress.NO_BARRIER, Long.MIN_VALUE, Long.MAX_VALUE, 0);
+  private Progress progress = new Progress(Progress.NO_BARRIER, Long.MIN_VALUE, Pace.NO_BACKLOG, 0);
   private Progress sentProgress = progress;
   private boolean isFlushDue;
   private boolean isRequestDue;
@@ -94,9 +94,9 @@ final class Junction {
     isRequestDue = false;
     if (!progress.isBarrier()
         && progress.watermark() == sentProgress.watermark()
-        && progress.paceWatermark() == sentProgress.paceWatermark()) return;
+        && progress.pace().equals(sentProgress.pace())) return;
     sentProgress = progress;
-    progress = new Progress(Progress.NO_BARRIER, progress.watermark(), progress.paceWatermark(), 0);
+    progress = new Progress(Progress.NO_BARRIER, progress.watermark(), progress.pace(), 0);
     for (int output = 0; output < outputCount; output++) ports.sendMessage(output, sentProgress);
   }
 

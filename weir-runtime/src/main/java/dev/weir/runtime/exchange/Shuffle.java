@@ -38,7 +38,7 @@ final class Shuffle {
   private final long flushPeriodNanos;
   private long nextFlushNanos;
   private boolean hasNewCredit;
-  private volatile long paceWatermark = Long.MAX_VALUE;
+  private volatile Pace pace = Pace.NO_BACKLOG;
 
   Shuffle(
       ExchangeLayout layout,
@@ -118,8 +118,8 @@ final class Shuffle {
   }
 
   /** Needs no lock. */
-  long getPaceWatermark() {
-    return paceWatermark;
+  Pace getPace() {
+    return pace;
   }
 
   /** Returns the input of a local sending task. Needs no lock. */
@@ -209,9 +209,9 @@ final class Shuffle {
   private void deliverMessage(int task, ExchangeMessage message) {
     listener.deliverMessage(stage, task, message);
     if (!(message instanceof Progress progress)) return;
-    long previous = paceWatermark;
-    paceWatermark = progress.paceWatermark();
-    if (progress.paceWatermark() > previous) listener.handlePaceChange();
+    Pace previous = pace;
+    pace = progress.pace();
+    if (progress.pace().exceedsPace(previous)) listener.handlePaceChange();
   }
 
   private final class JunctionPorts implements Junction.Ports {

@@ -106,10 +106,9 @@ public abstract class ShuffleWriter<T> {
    * Sends all buffered records, with or without credit, and then the watermarks and an optional
    * barrier. They follow the backlog, if there is one.
    */
-  public void sendProgress(long barrier, long watermark, long paceWatermark) {
+  public void sendProgress(long barrier, long watermark, Pace pace) {
     List<Batch> batches = finishBatches();
-    Progress progress =
-        new Progress(barrier, watermark, paceWatermark, exchange.getLayout().workerIndex());
+    Progress progress = new Progress(barrier, watermark, pace, exchange.getLayout().workerIndex());
     ShuffleBacklog current = findBacklog(batches);
     if (current == null) {
       sendProgress(batches, progress);

@@ -36,6 +36,9 @@ public final class MessageCodec<T> {
   /** The limit before compression. Only a message that exceeds a frame is compressed. */
   static final int MAX_MESSAGE_BYTES = 2 * Transport.MAX_FRAME_BYTES;
 
+  /** The version of the binary frames between workers, whose layout no record type describes. */
+  private static final int EXCHANGE_FRAME_VERSION = 2;
+
   private static final String COMPRESSED_HEADER = VERSION_PREFIX + "deflate";
 
   /**
@@ -57,6 +60,7 @@ public final class MessageCodec<T> {
     SortedSet<String> schema = new TreeSet<>();
     describeType(Command.class, schema);
     describeType(Report.class, schema);
+    schema.add("exchange frame " + EXCHANGE_FRAME_VERSION);
     return HexFormat.of().toHexDigits(schema.toString().hashCode());
   }
 

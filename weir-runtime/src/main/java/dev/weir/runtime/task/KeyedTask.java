@@ -7,6 +7,7 @@ import dev.weir.runtime.exchange.BatchReader;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.ExchangeMessage.Batch;
 import dev.weir.runtime.exchange.ExchangeMessage.Progress;
+import dev.weir.runtime.exchange.Pace;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.CheckpointTimings;
 import dev.weir.runtime.task.table.TaskTables;
@@ -192,7 +193,7 @@ public final class KeyedTask<K, T, R> extends Task {
       return true;
     }
     long watermark = operator.getJobWatermark();
-    chain.sendProgress(checkpoint, watermark, Long.MAX_VALUE);
+    chain.sendProgress(checkpoint, watermark, Pace.NO_BACKLOG);
     operator.beginSnapshot(checkpoint);
     environment.platform().observer().observeStep(ProtocolStep.SNAPSHOT_FROZEN);
     String channel =
@@ -235,7 +236,7 @@ public final class KeyedTask<K, T, R> extends Task {
 
   @Override
   protected void flushProgress() {
-    chain.sendProgress(Progress.NO_BARRIER, operator.getJobWatermark(), Long.MAX_VALUE);
+    chain.sendProgress(Progress.NO_BARRIER, operator.getJobWatermark(), Pace.NO_BACKLOG);
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.weir.api.graph.SourceNode;
 import dev.weir.api.graph.SummationNode;
 import dev.weir.runtime.exchange.Channel;
 import dev.weir.runtime.exchange.ExchangeMessage;
+import dev.weir.runtime.exchange.Pace;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.exchange.ShuffleWriter;
 import dev.weir.runtime.operator.CombinerOperator;
@@ -135,10 +136,10 @@ public final class OperatorChain {
   }
 
   /** Sends all that is buffered, and then the watermarks and an optional barrier. */
-  public void sendProgress(long barrier, long watermark, long paceWatermark) {
+  public void sendProgress(long barrier, long watermark, Pace pace) {
     latch.checkNoFailure();
     groupingsByNode.values().forEach(GroupingOperator::flushGroups);
-    for (ShuffleWriter<?> writer : writers) writer.sendProgress(barrier, watermark, paceWatermark);
+    for (ShuffleWriter<?> writer : writers) writer.sendProgress(barrier, watermark, pace);
     if (barrier != ExchangeMessage.Progress.NO_BARRIER) stagers.forEach(OutputStager::closeRows);
   }
 

@@ -136,7 +136,12 @@ class FrameCodecTest {
       case 0 -> new Batch(task, bytes, random.nextInt(30), random.nextInt(30));
       case 1 -> new Credit(createCount(random), task);
       case 2 -> new ExchangeMessage.CreditRequest();
-      default -> new Progress(createCount(random), random.nextLong(), random.nextLong(), task);
+      default ->
+          new Progress(
+              createCount(random),
+              random.nextLong(),
+              new Pace(random.nextLong(), random.nextLong()),
+              task);
     };
   }
 

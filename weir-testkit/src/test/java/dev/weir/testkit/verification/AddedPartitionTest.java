@@ -3,11 +3,14 @@ package dev.weir.testkit.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.api.source.EndOffset;
+import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -119,6 +122,41 @@ final class AddedPartitionTest {
   @ParameterizedTest
   @ValueSource(longs = {500, 1000})
   void publishesRecordsThatPredateAnOutageOfDiscovery(long endOffset) {
+    interceptReader("listEndOffsets", (_, _) -> List.of(new EndOffset(0, endOffset, 0)));
+    interceptDiscovery(true);
+    runJob(
+        () -> {
+          workersWithoutDiscovery = WORKERS;
+          run.sleepFor(Duration.ofSeconds(100));
+
+          assertThat(countRows()).isBetween(endOffset - 2 * RECORDS_PER_SECOND, endOffset);
+        });
+  }
+
+  @Test
+  void publishesRecordsThatArrivedWhileNothingWasRead() {
+    AtomicLong endOffset = new AtomicLong();
+    AtomicBoolean isPaused = new AtomicBoolean();
+    interceptReader("listEndOffsets", (_, _) -> List.of(new EndOffset(0, endOffset.get(), 0)));
+    interceptReader(
+        "readRecords", (_, original) -> isPaused.get() ? ReadStatus.FETCHING : original.call());
+    interceptDiscovery(true);
+    runJob(
+        () -> {
+          isPaused.set(true);
+          run.sleepFor(Duration.ofSeconds(1));
+          endOffset.set(1000);
+          run.sleepFor(Duration.ofSeconds(2));
+          workersWithoutDiscovery = WORKERS;
+          run.sleepFor(Duration.ofSeconds(20));
+          isPaused.set(false);
+          run.sleepFor(Duration.ofSeconds(80));
+
+          assertThat(countRows()).isEqualTo(1000);
+        });
+  }
+
+  private void interceptReader(String methodName, CopyingCluster.Interceptor interceptor) {
     run.source =
         CopyingCluster.interceptMethod(
             Source.class,
@@ -128,16 +166,8 @@ final class AddedPartitionTest {
                 CopyingCluster.interceptMethod(
                     SourceReader.class,
                     (SourceReader<?>) original.call(),
-                    "listEndOffsets",
-                    (_, _) -> List.of(new EndOffset(0, endOffset, 0))));
-    interceptDiscovery(true);
-    runJob(
-        () -> {
-          workersWithoutDiscovery = WORKERS;
-          run.sleepFor(Duration.ofSeconds(100));
-
-          assertThat(countRows()).isBetween(endOffset - 2 * RECORDS_PER_SECOND, endOffset);
-        });
+                    methodName,
+                    interceptor));
   }
 
   private void interceptDiscovery(boolean hangs) {

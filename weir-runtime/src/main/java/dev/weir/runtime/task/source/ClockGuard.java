@@ -93,7 +93,7 @@ final class ClockGuard<T> {
   }
 
   /** Returns whether {@code later - earlier}, which saturates, is above {@code limitMillis}. */
-  private static boolean exceedsLimit(long later, long earlier, long limitMillis) {
+  static boolean exceedsLimit(long later, long earlier, long limitMillis) {
     return later > earlier
         && limitMillis != Long.MAX_VALUE
         && Long.compareUnsigned(later - earlier, limitMillis) > 0;

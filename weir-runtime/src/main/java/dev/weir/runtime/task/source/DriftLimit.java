@@ -1,8 +1,8 @@
 package dev.weir.runtime.task.source;
 
 /**
- * Decides how far in event time a partition may run ahead of the pace, which is the lowest clock of
- * a partition that has a backlog.
+ * Decides how far in event time a partition may run ahead of the {@link
+ * dev.weir.runtime.exchange.Pace}.
  *
  * <p>Saturated sources get equal shares of the job's capacity, so a partition with six times the
  * traffic would replay at a sixth of the speed, and output lag is that of the slowest partition.

@@ -10,6 +10,7 @@ import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.SourceReader;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.control.ClockJumpDecisions;
+import dev.weir.runtime.exchange.Pace;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.operator.Operator;
 import dev.weir.runtime.task.OperatorOutputs;
@@ -27,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * before a record that halts the job.
  */
 final class PartitionCursor<T> implements RecordConsumer<T> {
-  /** The pace watermark of a partition that has a backlog and no trusted clock yet. */
-  static final long UNKNOWN_PACE = Long.MIN_VALUE;
-
   private static final long UNKNOWN_TARGET = Long.MAX_VALUE;
   private static final String AHEAD_EVENT = "ahead_record";
 
@@ -48,6 +46,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   private long targetRecordCount = UNKNOWN_TARGET;
   private ReadStatus status;
   private boolean hasCaughtUp;
+  private Pace pace;
   private @Nullable String haltMessage;
 
   PartitionCursor(
@@ -74,6 +73,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     firstWatermark = clock.getWatermark();
     status = restoredPosition.isFinished() ? ReadStatus.FINISHED : ReadStatus.FETCHING;
     hasCaughtUp = isFinished();
+    pace = computePace();
   }
 
   /** Reads once, and returns the number of records consumed. */
@@ -89,6 +89,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     position.partition = RecordPosition.NONE;
     if (firstWatermark == Long.MIN_VALUE) firstWatermark = clock.getWatermark();
     hasCaughtUp |= !hasBacklog();
+    pace = computePace();
     return (int) (recordCount - previousCount);
   }
 
@@ -190,16 +191,17 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     return isFinished() ? Long.MAX_VALUE : clock.getWatermark();
   }
 
-  /**
-   * Returns the clock that other partitions may have to wait for. Unlike a watermark, it is
-   * comparable between sources with different allowed delays. They never wait for a partition with
-   * nothing to read.
-   */
-  long getPaceWatermark() {
-    if (!hasBacklog()) return Long.MAX_VALUE;
-    if (isFirstRecordCheckPending()) return UNKNOWN_PACE;
-    if (clock.getWatermark() != Long.MIN_VALUE) return clock.getClock();
-    return recordCount == 0 ? UNKNOWN_PACE : Long.MAX_VALUE;
+  /** Returns what other partitions may have to wait for. */
+  Pace getPace() {
+    return pace;
+  }
+
+  private Pace computePace() {
+    if (!hasBacklog()) return Pace.NO_BACKLOG;
+    if (isFirstRecordCheckPending()) return Pace.UNKNOWN;
+    if (clock.getWatermark() != Long.MIN_VALUE)
+      return new Pace(clock.getWatermark(), clock.getClock());
+    return recordCount == 0 ? Pace.UNKNOWN : Pace.NO_BACKLOG;
   }
 
   /** Returns whether the backlog may show that the record which started the clock is stray. */
@@ -217,19 +219,28 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     return guard.exceedsMaxJump(watermark);
   }
 
-  /** While the pace is unknown, the drift counts from where this partition started. */
-  boolean isTooFarAhead(long paceWatermark, DriftLimit limit) {
+  /**
+   * Returns whether both the watermark and the clock lead {@code pace} by more than the limit. A
+   * lead of only one is explained by an allowed delay. While the pace is unknown, the drift counts
+   * from where this partition started.
+   */
+  boolean isTooFarAhead(Pace pace, DriftLimit limit) {
     if (guard.getFirstOffset() != null) return false;
-    boolean isPaceUnknown = paceWatermark == UNKNOWN_PACE;
-    long referenceWatermark =
-        isPaceUnknown ? firstWatermark : clock.subtractAllowedDelay(paceWatermark);
+    if (pace.isUnknown())
+      return ClockGuard.exceedsLimit(
+          clock.getWatermark(), firstWatermark, computeDriftLimit(limit, firstWatermark));
+    // After its allowed delay was raised, only a source's clock shows that a replay advances.
     long limitMillis =
-        hasCaughtUp
-            ? limit.maxDriftMillis()
-            : limit.computeReplayLimit(firstWatermark, referenceWatermark);
-    long reference = isPaceUnknown ? firstWatermark : paceWatermark;
-    long time = isPaceUnknown ? clock.getWatermark() : clock.getClock();
-    return time > reference && time - reference > limitMillis;
+        computeDriftLimit(
+            limit, Math.max(pace.watermark(), clock.subtractAllowedDelay(pace.clock())));
+    return ClockGuard.exceedsLimit(clock.getWatermark(), pace.watermark(), limitMillis)
+        && ClockGuard.exceedsLimit(clock.getClock(), pace.clock(), limitMillis);
+  }
+
+  private long computeDriftLimit(DriftLimit limit, long paceWatermark) {
+    return hasCaughtUp
+        ? limit.maxDriftMillis()
+        : limit.computeReplayLimit(firstWatermark, paceWatermark);
   }
 
   /** Returns whether the partition has been read to its end at some time in this attempt. */

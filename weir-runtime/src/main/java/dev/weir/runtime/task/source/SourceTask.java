@@ -9,6 +9,7 @@ import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.exchange.ExchangeMessage;
+import dev.weir.runtime.exchange.Pace;
 import dev.weir.runtime.operator.Operator;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.CheckpointTimings;
@@ -18,14 +19,13 @@ import dev.weir.runtime.task.Task;
 import dev.weir.runtime.task.TaskEnvironment;
 import dev.weir.runtime.task.TaskSnapshot;
 import dev.weir.runtime.task.table.TableAdvice;
-import dev.weir.state.snapshot.StateDescriptor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +47,9 @@ public final class SourceTask<T> extends Task {
   private final boolean isTable;
   private final OperatorOutputs<T> outputs;
   private final DriftLimit driftLimit;
-  private final long allowedDelayMillis;
   private final WatermarkAdvanceTracker advanceTracker =
       new WatermarkAdvanceTracker(this::listEndOffsets, this::getNanos);
-  private final LongSupplier paceSupplier;
+  private final Supplier<Pace> paceSupplier;
   private final List<PartitionCursor<T>> cursors = new ArrayList<>();
   private final CatchUpTracker catchUp;
   private volatile @Nullable SourceReader<T> reader;
@@ -65,7 +64,7 @@ public final class SourceTask<T> extends Task {
   private double backlogFraction;
   private int nextCursorIndex;
   private int readRecordCount = 16;
-  private long sentPaceWatermark = Long.MAX_VALUE;
+  private Pace sentPace = Pace.NO_BACKLOG;
 
   public SourceTask(
       TaskEnvironment environment,
@@ -77,19 +76,11 @@ public final class SourceTask<T> extends Task {
     source = node.source();
     isTable = node.isTable();
     isTableStartDue = isTable && task == 0;
-    allowedDelayMillis = node.eventTime().allowedDelay().toMillis();
-    long minAllowedDelayMillis =
-        environment.plan().listSources().stream()
-            .filter(other -> !other.isTable())
-            .mapToLong(other -> other.eventTime().allowedDelay().toMillis())
-            .reduce(allowedDelayMillis, Math::min);
-    // The restored watermarks understate the lead of this source's clocks by up to this time.
-    long extraLeadMillis = Math.min(allowedDelayMillis - minAllowedDelayMillis, Long.MAX_VALUE / 2);
     driftLimit =
         new DriftLimit(
             node.eventTime().maxDrift().toMillis(),
             assignment.restoredWatermark(),
-            REPLAY_TOLERANCE.toMillis() + extraLeadMillis);
+            REPLAY_TOLERANCE.toMillis());
     paceSupplier = environment.exchange().createPaceSupplier(stage);
     int nodeIndex = environment.plan().getNodeIndex(stage);
     Operator<Object> consumer = chain.connectConsumers(new Port(nodeIndex, null));
@@ -205,6 +196,7 @@ public final class SourceTask<T> extends Task {
       isOutageDue = false;
       outage = openReader.findOutage().orElse(null);
     }
+    advanceTracker.sampleEndOffsets();
     if (isWaitingForTables()) return false;
     if (environment.gate().isAfterLastCheckpoint(checkpoint)) return false;
     boolean hasProgress = !isBackPressured(false) && readNextPartition(openReader, isDeferred);
@@ -239,7 +231,7 @@ public final class SourceTask<T> extends Task {
 
   private boolean readNextPartition(SourceReader<T> openReader, boolean isBarrierDeferred)
       throws IOException {
-    long paceWatermark = Math.min(paceSupplier.getAsLong(), computePaceWatermark());
+    Pace pace = paceSupplier.get().computeMinimum(computePace());
     boolean hasProgress = false;
     for (int visitCount = 0; visitCount < cursors.size() && !hasProgress; visitCount++) {
       int index = nextCursorIndex;
@@ -247,7 +239,7 @@ public final class SourceTask<T> extends Task {
       nextCursorIndex = (nextCursorIndex + 1) % cursors.size();
       if ((isBarrierDeferred ? cursor.defersBarrier() : cursor.isReadable())
           && computeReadCount(cursor) > 0
-          && !cursor.isTooFarAhead(paceWatermark, driftLimit))
+          && !cursor.isTooFarAhead(pace, driftLimit))
         hasProgress = readPartition(openReader, index);
     }
     publishPace();
@@ -282,7 +274,7 @@ public final class SourceTask<T> extends Task {
   /** Returns whether anything changed, so that another step is worthwhile. */
   private boolean readPartition(SourceReader<T> openReader, int index) throws IOException {
     PartitionCursor<T> cursor = cursors.get(index);
-    long previousPace = cursor.getPaceWatermark();
+    Pace previousPace = cursor.getPace();
     long previousWatermark = cursor.getWatermark();
     long startNanos = getNanos();
     long startByteCount = chain.countShuffledBytes();
@@ -306,7 +298,7 @@ public final class SourceTask<T> extends Task {
       isTableLoaded = true;
       environment.listener().handleIntakeChange();
     }
-    return count > 0 || cursor.isAvailable() || cursor.getPaceWatermark() > previousPace;
+    return count > 0 || cursor.isAvailable() || cursor.getPace().exceedsPace(previousPace);
   }
 
   /** Credit and triggers are checked only between reads, so one read must be small and short. */
@@ -323,19 +315,22 @@ public final class SourceTask<T> extends Task {
    * periodic flush.
    */
   private void publishPace() {
-    long paceWatermark = computePaceWatermark();
-    if ((paceWatermark == PartitionCursor.UNKNOWN_PACE)
-        != (sentPaceWatermark == PartitionCursor.UNKNOWN_PACE)) {
+    Pace pace = computePace();
+    if (pace.isUnknown() != sentPace.isUnknown()) {
       sendProgress(ExchangeMessage.Progress.NO_BARRIER);
-    } else if (sentPaceWatermark == Long.MAX_VALUE) {
-      sentPaceWatermark = paceWatermark;
-    } else if (paceWatermark != Long.MAX_VALUE
-        && paceWatermark - sentPaceWatermark
-            > driftLimit.computeReportStep(
-                StateDescriptor.computeExpiredTime(sentPaceWatermark, allowedDelayMillis),
-                !isCaughtUp)) {
+    } else if (sentPace.equals(Pace.NO_BACKLOG)) {
+      sentPace = pace;
+    } else if (!pace.equals(Pace.NO_BACKLOG) && isPaceReportDue(pace)) {
       sendProgress(ExchangeMessage.Progress.NO_BARRIER);
     }
+  }
+
+  /** The clock advances alone while a raised allowed delay holds the watermark. */
+  private boolean isPaceReportDue(Pace pace) {
+    long sentWatermark = sentPace.watermark();
+    return pace.watermark() - sentWatermark
+            > driftLimit.computeReportStep(sentWatermark, !isCaughtUp)
+        || pace.clock() - sentPace.clock() > driftLimit.computeReportStep(sentWatermark, false);
   }
 
   private void updateIntake() {
@@ -396,16 +391,15 @@ public final class SourceTask<T> extends Task {
     for (PartitionCursor<T> cursor : cursors)
       watermark = Math.min(watermark, cursor.getWatermark());
     if (isWaitingForTables()) watermark = Long.MIN_VALUE;
-    sentPaceWatermark = computePaceWatermark();
-    chain.sendProgress(barrier, isTable ? Long.MAX_VALUE : watermark, sentPaceWatermark);
+    sentPace = computePace();
+    chain.sendProgress(barrier, isTable ? Long.MAX_VALUE : watermark, sentPace);
   }
 
-  private long computePaceWatermark() {
-    if (isTable) return Long.MAX_VALUE;
-    long paceWatermark = Long.MAX_VALUE;
-    for (PartitionCursor<T> cursor : cursors)
-      paceWatermark = Math.min(paceWatermark, cursor.getPaceWatermark());
-    return paceWatermark;
+  private Pace computePace() {
+    if (isTable) return Pace.NO_BACKLOG;
+    Pace pace = Pace.NO_BACKLOG;
+    for (PartitionCursor<T> cursor : cursors) pace = pace.computeMinimum(cursor.getPace());
+    return pace;
   }
 
   @Override

@@ -22,7 +22,7 @@ final class WatermarkAdvanceTracker {
   private final LongSupplier clock;
   private Map<Integer, Long> endOffsetsByPartition = Map.of();
   private long endChangeNanos;
-  private long sampleNanos;
+  private @Nullable Long sampleNanos;
   private @Nullable Long advanceNanos;
 
   WatermarkAdvanceTracker(Supplier<List<EndOffset>> endOffsetSupplier, LongSupplier clock) {
@@ -31,10 +31,12 @@ final class WatermarkAdvanceTracker {
   }
 
   void recordAdvance() {
-    long nowNanos = clock.getAsLong();
-    boolean isSampleDue = advanceNanos == null || nowNanos - sampleNanos >= SAMPLE_PERIOD_NANOS;
-    advanceNanos = nowNanos;
-    if (!isSampleDue) return;
+    advanceNanos = clock.getAsLong();
+  }
+
+  /** Must also be called while the task reads nothing, because its reader continues to fetch. */
+  void sampleEndOffsets() {
+    if (sampleNanos != null && clock.getAsLong() - sampleNanos < SAMPLE_PERIOD_NANOS) return;
     Map<Integer, Long> offsets = new HashMap<>();
     for (EndOffset end : endOffsetSupplier.get()) offsets.put(end.partition(), end.offset());
     // The clock is read after the offsets, because the process may pause between the two.

@@ -10,6 +10,7 @@ import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.SourceReader;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.control.ClockJumpDecisions;
+import dev.weir.runtime.exchange.Pace;
 import dev.weir.runtime.exchange.RecordPosition;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,12 +24,17 @@ class PartitionCursorTest {
 
   private PartitionCursor<Long> cursor = createCursor(Duration.ZERO);
 
-  @SuppressWarnings("NullAway") // No record is invalid, so the side outputs are unused.
   private static PartitionCursor<Long> createCursor(Duration allowedDelay) {
+    return restoreCursor(allowedDelay, EventTime.NO_CLOCK, Long.MIN_VALUE);
+  }
+
+  @SuppressWarnings("NullAway") // No record is invalid, so the side outputs are unused.
+  private static PartitionCursor<Long> restoreCursor(
+      Duration allowedDelay, long clock, long watermark) {
     return new PartitionCursor<>(
-        new PartitionState(START, EventTime.NO_CLOCK, Long.MIN_VALUE, null, null),
+        new PartitionState(START, clock, watermark, null, null),
         "0",
-        EventTime.<Long>fromClock(clock -> clock, allowedDelay),
+        EventTime.<Long>fromClock(time -> time, allowedDelay),
         new ClockJumpDecisions(Map.of()),
         () -> 0,
         new RecordPosition(),
@@ -40,9 +46,9 @@ class PartitionCursorTest {
   void driftExcludesTheAllowedDelay() throws IOException {
     cursor = createCursor(Duration.ofMillis(600));
     readClocks(ReadStatus.AVAILABLE, 1000);
-    long delayedPace = cursor.getPaceWatermark();
-    assertThat(cursor.isTooFarAhead(900, DRIFT_LIMIT)).isFalse();
-    assertThat(cursor.isTooFarAhead(899, DRIFT_LIMIT)).isTrue();
+    Pace delayedPace = cursor.getPace();
+    assertThat(cursor.isTooFarAhead(new Pace(300, 900), DRIFT_LIMIT)).isFalse();
+    assertThat(cursor.isTooFarAhead(new Pace(299, 899), DRIFT_LIMIT)).isTrue();
 
     cursor = createCursor(Duration.ZERO);
     readClocks(ReadStatus.AVAILABLE, 1100);
@@ -52,31 +58,59 @@ class PartitionCursorTest {
   }
 
   @Test
+  void earlyRecordWithinTheAllowedDelayCausesNoPause() throws IOException {
+    readClocks(ReadStatus.AVAILABLE, 1000);
+    var pace = cursor.getPace();
+
+    cursor = createCursor(Duration.ofMillis(600));
+    readClocks(ReadStatus.AVAILABLE, 1000, 1700);
+    assertThat(cursor.isTooFarAhead(pace, DRIFT_LIMIT)).isFalse();
+    readClocks(ReadStatus.AVAILABLE, 1701);
+    assertThat(cursor.isTooFarAhead(pace, DRIFT_LIMIT)).isTrue();
+  }
+
+  @Test
+  void replayLimitGrowsAfterAnAllowedDelayWasRaised() throws IOException {
+    DriftLimit limit = new DriftLimit(100, 1000, 10);
+    cursor = restoreCursor(Duration.ofDays(1), 1000, 1000);
+    readClocks(ReadStatus.AVAILABLE, 2000);
+    var pace = cursor.getPace();
+
+    for (Duration allowedDelay : List.of(Duration.ofDays(1), Duration.ZERO)) {
+      cursor = restoreCursor(allowedDelay, 1000, 1000);
+      readClocks(ReadStatus.AVAILABLE, 2100);
+      assertThat(cursor.isTooFarAhead(pace, limit)).isFalse();
+    }
+    readClocks(ReadStatus.AVAILABLE, 2101);
+    assertThat(cursor.isTooFarAhead(pace, limit)).isTrue();
+  }
+
+  @Test
   void holdsOthersBackOnlyWhileItHasABacklog() throws IOException {
     readClocks(ReadStatus.FETCHING);
-    assertThat(cursor.getPaceWatermark()).isEqualTo(PartitionCursor.UNKNOWN_PACE);
+    assertThat(cursor.getPace()).isEqualTo(Pace.UNKNOWN);
     readClocks(ReadStatus.CAUGHT_UP);
-    assertThat(cursor.getPaceWatermark()).isEqualTo(Long.MAX_VALUE);
+    assertThat(cursor.getPace()).isEqualTo(Pace.NO_BACKLOG);
     readClocks(ReadStatus.AVAILABLE, 1000);
-    assertThat(cursor.getPaceWatermark()).isEqualTo(1000);
+    assertThat(cursor.getPace()).isEqualTo(new Pace(1000, 1000));
   }
 
   @Test
   void partitionWithNoEventTimeNeitherWaitsNorHoldsOthersBack() throws IOException {
     readClocks(ReadStatus.AVAILABLE, EventTime.NO_CLOCK);
-    assertThat(cursor.getPaceWatermark()).isEqualTo(Long.MAX_VALUE);
-    assertThat(cursor.isTooFarAhead(PartitionCursor.UNKNOWN_PACE, DRIFT_LIMIT)).isFalse();
+    assertThat(cursor.getPace()).isEqualTo(Pace.NO_BACKLOG);
+    assertThat(cursor.isTooFarAhead(Pace.UNKNOWN, DRIFT_LIMIT)).isFalse();
   }
 
   @Test
   void driftCountsFromItsFirstWatermarkWhileThePaceIsUnknown() throws IOException {
     readClocks(ReadStatus.AVAILABLE, 1000);
     readClocks(ReadStatus.AVAILABLE, 1100);
-    assertThat(cursor.isTooFarAhead(PartitionCursor.UNKNOWN_PACE, DRIFT_LIMIT)).isFalse();
+    assertThat(cursor.isTooFarAhead(Pace.UNKNOWN, DRIFT_LIMIT)).isFalse();
     readClocks(ReadStatus.AVAILABLE, 1101);
-    assertThat(cursor.isTooFarAhead(PartitionCursor.UNKNOWN_PACE, DRIFT_LIMIT)).isTrue();
-    assertThat(cursor.isTooFarAhead(1001, DRIFT_LIMIT)).isFalse();
-    assertThat(cursor.isTooFarAhead(Long.MAX_VALUE, DRIFT_LIMIT)).isFalse();
+    assertThat(cursor.isTooFarAhead(Pace.UNKNOWN, DRIFT_LIMIT)).isTrue();
+    assertThat(cursor.isTooFarAhead(new Pace(1001, 1001), DRIFT_LIMIT)).isFalse();
+    assertThat(cursor.isTooFarAhead(Pace.NO_BACKLOG, DRIFT_LIMIT)).isFalse();
   }
 
   @Test
@@ -84,10 +118,10 @@ class PartitionCursorTest {
     DriftLimit limit = new DriftLimit(100, 1000, 10);
     readClocks(ReadStatus.AVAILABLE, 1000);
     readClocks(ReadStatus.AVAILABLE, 1050);
-    assertThat(cursor.isTooFarAhead(1000, limit)).isTrue();
-    assertThat(cursor.isTooFarAhead(1040, limit)).isFalse();
+    assertThat(cursor.isTooFarAhead(new Pace(1000, 1000), limit)).isTrue();
+    assertThat(cursor.isTooFarAhead(new Pace(1040, 1040), limit)).isFalse();
     readClocks(ReadStatus.CAUGHT_UP);
-    assertThat(cursor.isTooFarAhead(1000, limit)).isFalse();
+    assertThat(cursor.isTooFarAhead(new Pace(1000, 1000), limit)).isFalse();
   }
 
   @Test
