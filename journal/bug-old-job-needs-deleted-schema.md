@@ -6,7 +6,7 @@
 
 **Cause.** `FirstRecordSearch` took every `IOException` for an outage.
 
-**Fix.** It gives the search up if the source is reachable, and the saved clocks are trusted.
+**Fix.** It gives the search up if the source is reachable, and treats the remaining partitions like those whose records are deleted.
 
 **Cost.** An outage that ends between the read and that check has the same effect.
 

@@ -1,13 +1,15 @@
-# A running job of 6e56040 opens one reader after another before it recovers
+# A job of 6e56040 opened one reader after another before it recovered
 
-**Found by** the independent test of the fix named below.
+**Found by** the independent test of [the search for first records in a recovery](bug-restarted-old-job-trusts-stray-record.md).
 
-**Promise.** B5, B9; a job that works in 6e56040. 86226a1b puts the search of 588c768b into the first recovery.
+**How it showed.** With 500 short partitions and `--kafka-reader consumer`, the first start after the upgrade had not published after 80 s.
 
-**Trigger.** A meter job has many partitions of 2 to 10,000 offsets, and the cluster is restarted with this revision. With 500 partitions and the real 6e56040, `--kafka-reader consumer` still said "is checking the job's state" after 80 s, when the measurement ended; the direct reader published after 15 s. It happens once for each job.
+**Cause.** `FirstRecordSearch` opened a reader for each partition, and waited for its fetch.
 
-**Cause.** FirstRecordSearch.java:73 opens, reads and closes one reader for each partition in turn. With the consumer reader, each probably waits for its pending fetch at the close.
+**Fix.** One reader serves up to 256 partitions, which are read in turns.
 
-**Open. Untried:** Open one reader for all candidate partitions. A partition whose clock is within a jump of a trusted one needs no search.
+**An attempt that failed.** Finishing one partition after another with a shared reader still took over 50 s for 250. A reader that lacks memory fetches a partition only when that is read.
 
-**Test.** The expected failure `kafka/old-job-searches-partitions-serially`.
+**Cost.** With 250 partitions, the consumer reader and a load average near 100, a recovery took 30 s with the search and 23 s without it.
+
+**Test.** `JobPreparerTest.readsAllOldPartitionsWithOneReader`.

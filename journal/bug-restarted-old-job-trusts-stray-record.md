@@ -6,8 +6,8 @@
 
 **Cause.** Only a preparation finds old first records, and a recovery has none.
 
-**Fix.** The first input check requests a preparation if an unbounded source may hide such a record. A bounded one is left out, because a preparation refuses an added file that a recovery ignores.
+**Fix.** The first input check requests a preparation if a source may hide such a record.
 
-**Cost.** Such a job restarts once, and its history gives a new partition as the cause.
+**Cost.** Such a job restarts once, and its history gives a new partition as the cause. The search may read all files of a file input once more, to find their start positions.
 
 **Test.** `SavedClocksTest.findsOldFirstRecordInARecovery`.

@@ -21,5 +21,7 @@ The expected failure `kafka/stray-first-record-closes-windows` shows the later w
 
 A barrier that waits for the fetch is the failed attempt above, and does not help with a later write. Until the second record exists, the input equals a correct one whose partition is ahead,
 and for that the contract requires the windows to close. So the watermark cannot be held either.
+Nor can the rejection take it back: a feeder may have meters in both partitions, so its minutes were evaluated and published without those readings, and an alarm cannot be retracted.
+A fix therefore needs another contract, such as one in which a clock starts only with its second record.
 
 **Test.** `SavedClocksTest.publishesNoBacklogBeforeStrayFirstRecordIsCompared` and `stopsWhileRecordAfterPlausibleFirstRecordIsUnavailable`.

@@ -1,7 +1,10 @@
 package dev.weir.api.source;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 
@@ -23,6 +26,21 @@ public interface Source<T> {
    */
   List<PartitionPosition> discoverPartitions(List<PartitionPosition> savedPositions)
       throws IOException;
+
+  /**
+   * Returns the position at the {@link PartitionPosition#startOffset} of each of {@code
+   * savedPositions} that can still be read from there. The engine calls it to find the first
+   * records of a job with clock limits whose checkpoint predates manifest version 5. May block.
+   */
+  default List<PartitionPosition> findStartPositions(List<PartitionPosition> savedPositions)
+      throws IOException {
+    Map<Integer, Long> offsetsByPartition = new HashMap<>();
+    savedPositions.forEach(saved -> offsetsByPartition.put(saved.partition(), saved.startOffset()));
+    return discoverPartitions(List.of()).stream()
+        .filter(start -> Objects.equals(offsetsByPartition.get(start.partition()), start.offset()))
+        .map(PartitionPosition::markAsStart)
+        .toList();
+  }
 
   /**
    * Throws unless this process reaches the servers of all {@code savedPositions}. During an outage

@@ -11,10 +11,14 @@ import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.platform.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FirstRecordSearch<T> implements RecordConsumer<T> {
   private static final long MAX_OFFSET_COUNT = 10_000;
+  private static final int MAX_PARTITIONS_PER_READER = 256;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
   private static final Logger LOG = LoggerFactory.getLogger(FirstRecordSearch.class);
 
@@ -56,11 +61,15 @@ final class FirstRecordSearch<T> implements RecordConsumer<T> {
         && offsetCount <= MAX_OFFSET_COUNT;
   }
 
-  /** Returns the offset of that record for each such partition of {@code source}. */
+  /**
+   * Returns the offset of that record for each such partition of {@code source}. A partition that
+   * cannot be read again gets its start offset unless its clock is within a jump of the lowest, so
+   * that its next record is compared with that clock.
+   */
   static <T> Map<Integer, Long> findFirstOffsets(
       SourceNode<T> node, SourceSnapshot source, Scheduler scheduler) throws IOException {
     Map<Integer, Long> offsetsByPartition = new HashMap<>();
-    Map<Integer, PartitionState> candidates = new HashMap<>();
+    Map<Integer, PartitionState> candidates = new TreeMap<>();
     for (PartitionState partition : source.partitions()) {
       PartitionPosition position = partition.position();
       if (!isCandidate(partition)) continue;
@@ -69,14 +78,21 @@ final class FirstRecordSearch<T> implements RecordConsumer<T> {
       else candidates.put(position.partition(), partition);
     }
     if (candidates.isEmpty() || !hasJumpLimit(node)) return offsetsByPartition;
+    long lowestClock =
+        new SourceSnapshot(
+                source.name(),
+                source.partitions().stream()
+                    .filter(partition -> partition.clock() != EventTime.NO_CLOCK)
+                    .toList())
+            .computeLowestClock();
+    long maxJumpMillis = node.eventTime().maxClockJump().toMillis();
+    for (PartitionState partition : candidates.values()) {
+      if (!SavedClocks.isClockTrusted(partition.clock(), lowestClock, maxJumpMillis))
+        offsetsByPartition.put(
+            partition.position().partition(), partition.position().startOffset());
+    }
     try {
-      for (PartitionPosition start : node.source().discoverPartitions(List.of())) {
-        PartitionState partition = candidates.get(start.partition());
-        if (partition == null || partition.position().startOffset() != start.offset()) continue;
-        new FirstRecordSearch<>(node, partition)
-            .readPartition(start.markAsStart(), scheduler)
-            .ifPresent(offset -> offsetsByPartition.put(start.partition(), offset));
-      }
+      readCandidates(node, candidates, scheduler, offsetsByPartition);
     } catch (IOException | RuntimeException exception) {
       if (exception instanceof IOException) node.source().checkReachable(source.listPositions());
       // An upgraded job need not be able to read the records before its saved positions.
@@ -85,24 +101,69 @@ final class FirstRecordSearch<T> implements RecordConsumer<T> {
     return offsetsByPartition;
   }
 
-  private Optional<Long> readPartition(PartitionPosition start, Scheduler scheduler)
+  /**
+   * Replaces or removes the entry in {@code offsetsByPartition} of each partition that it reads.
+   */
+  private static <T> void readCandidates(
+      SourceNode<T> node,
+      Map<Integer, PartitionState> candidates,
+      Scheduler scheduler,
+      Map<Integer, Long> offsetsByPartition)
       throws IOException {
-    try (SourceReader<T> reader = node.source().openReader(List.of(start), () -> {})) {
-      while (true) {
-        ReadStatus status = reader.readRecords(start.partition(), 1, this);
-        if (!acceptOffset(reader.getPosition(start.partition()).offset()))
-          return Optional.ofNullable(firstOffset);
-        Optional<String> outage = reader.findOutage();
-        if (outage.isPresent()) throw new IOException(outage.get());
-        switch (status) {
-          case AVAILABLE -> {}
-          case FETCHING -> scheduler.sleepFor(POLL_INTERVAL);
-          case CAUGHT_UP, FINISHED -> {
-            return Optional.empty();
-          }
-        }
+    List<PartitionPosition> starts =
+        node.source()
+            .findStartPositions(
+                candidates.values().stream().map(PartitionState::position).toList());
+    for (List<PartitionPosition> batch :
+        starts.stream().gather(Gatherers.windowFixed(MAX_PARTITIONS_PER_READER)).toList()) {
+      List<FirstRecordSearch<T>> searches =
+          batch.stream()
+              .map(start -> Objects.requireNonNull(candidates.get(start.partition())))
+              .map(partition -> new FirstRecordSearch<>(node, partition))
+              .toList();
+      try (SourceReader<T> reader = node.source().openReader(batch, () -> {})) {
+        runSearches(searches, reader, scheduler, offsetsByPartition);
       }
     }
+  }
+
+  /** Reads in turns, because a reader that lacks memory fetches only the requested partitions. */
+  private static <T> void runSearches(
+      List<FirstRecordSearch<T>> searches,
+      SourceReader<T> reader,
+      Scheduler scheduler,
+      Map<Integer, Long> offsetsByPartition)
+      throws IOException {
+    List<FirstRecordSearch<T>> pending = new ArrayList<>(searches);
+    while (true) {
+      boolean isAvailable = false;
+      for (FirstRecordSearch<T> search : pending) {
+        isAvailable |= search.readRecord(reader) == ReadStatus.AVAILABLE;
+        if (search.isComplete) search.storeResult(offsetsByPartition);
+      }
+      pending.removeIf(search -> search.isComplete);
+      if (pending.isEmpty()) return;
+      Optional<String> outage = reader.findOutage();
+      if (outage.isPresent()) throw new IOException(outage.get());
+      if (!isAvailable) scheduler.sleepFor(POLL_INTERVAL);
+    }
+  }
+
+  private ReadStatus readRecord(SourceReader<T> reader) throws IOException {
+    int partition = saved.position().partition();
+    ReadStatus status = reader.readRecords(partition, 1, this);
+    if (acceptOffset(reader.getPosition(partition).offset())
+        && (status == ReadStatus.CAUGHT_UP || status == ReadStatus.FINISHED)) {
+      isComplete = true;
+      firstOffset = null;
+    }
+    return status;
+  }
+
+  private void storeResult(Map<Integer, Long> offsetsByPartition) {
+    int partition = saved.position().partition();
+    if (firstOffset == null) offsetsByPartition.remove(partition);
+    else offsetsByPartition.put(partition, firstOffset);
   }
 
   private boolean acceptOffset(long offset) {

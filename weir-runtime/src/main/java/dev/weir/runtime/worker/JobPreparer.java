@@ -252,7 +252,10 @@ final class JobPreparer {
       new OldOutputCheck(catalog, savedObjects, Objects.requireNonNull(saved)).checkOutput();
     }
 
-    Map<String, Integer> shardCounts = callServer(() -> prepareStreams(sink, savedKeys));
+    Map<String, Integer> shardCounts =
+        command.isSubmission()
+            ? callServer(() -> prepareStreams(sink, savedKeys))
+            : Objects.requireNonNull(restorePoint).shape().shardCounts();
     long checkpoint = savedRef == null ? 0 : savedRef.checkpoint();
     if (origin != null) operators = copyState(operators, origin);
     CheckpointManifest manifest =
@@ -464,18 +467,9 @@ final class JobPreparer {
         clocks.findSource(node).filter(_ -> node.isTable() || !isInputReplaced()).orElse(null);
     List<PartitionState> partitions =
         new ArrayList<>(savedSource == null ? List.of() : savedSource.partitions());
-    List<PartitionPosition> positions;
-    if (node.isTable()) {
-      positions =
-          TableUpgrade.discoverPartitions(
-              node, partitions.stream().map(PartitionState::position).toList());
-    } else {
-      boolean isFirst = node.name().equals(job.plan().listSources().getFirst().name());
-      StartPositions.Discovery discovery =
-          startPositions.discoverPartitions(node, savedSource, isFirst);
-      positions = discovery.positions();
-      if (!discovery.continuesSaved()) partitions.clear();
-    }
+    StartPositions.Discovery discovery = discoverPositions(node, savedSource);
+    List<PartitionPosition> positions = discovery.positions();
+    if (!discovery.continuesSaved()) partitions.clear();
     if (positions.isEmpty())
       throw new ConfigurationException(
           "The input " + node.source().describeLocation() + " has no partitions");
@@ -494,6 +488,20 @@ final class JobPreparer {
       partitions.add(added);
     }
     return new SourceSnapshot(node.name(), partitions, node.isTable());
+  }
+
+  /** A running job keeps the partitions of a bounded source, as it does in a recovery. */
+  private StartPositions.Discovery discoverPositions(
+      SourceNode<?> node, @Nullable SourceSnapshot savedSource) throws IOException {
+    if (!command.isSubmission() && node.source().isBounded())
+      return startPositions.continuePrevious(node, savedSource);
+    if (node.isTable())
+      return new StartPositions.Discovery(
+          TableUpgrade.discoverPartitions(
+              node, savedSource == null ? List.of() : savedSource.listPositions()),
+          true);
+    boolean isFirst = node.name().equals(job.plan().listSources().getFirst().name());
+    return startPositions.discoverPartitions(node, savedSource, isFirst);
   }
 
   private Optional<String> findPreviousLocation(String sourceName) throws IOException {

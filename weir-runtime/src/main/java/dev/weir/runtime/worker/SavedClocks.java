@@ -118,10 +118,7 @@ final class SavedClocks {
         partitions.add(partition);
         continue;
       }
-      boolean isTrusted =
-          lowestClock != EventTime.NO_CLOCK
-              && (partition.clock() <= lowestClock
-                  || Long.compareUnsigned(partition.clock() - lowestClock, maxJumpMillis) <= 0);
+      boolean isTrusted = isClockTrusted(partition.clock(), lowestClock, maxJumpMillis);
       String name =
           PartitionState.formatName(sourceIndex, source.name(), partition.position().partition());
       boolean wasRejected =
@@ -132,6 +129,11 @@ final class SavedClocks {
               : partition);
     }
     return new SourceSnapshot(source.name(), partitions);
+  }
+
+  static boolean isClockTrusted(long clock, long lowestClock, long maxJumpMillis) {
+    return lowestClock != EventTime.NO_CLOCK
+        && (clock <= lowestClock || Long.compareUnsigned(clock - lowestClock, maxJumpMillis) <= 0);
   }
 
   /** A rejection that is newer than the checkpoint has lowered the partition's watermark. */

@@ -123,8 +123,7 @@ final class StartPositions {
       try {
         List<PartitionPosition> positions =
             TableUpgrade.discoverPartitions(node, offer.positions());
-        candidates.remove(offer);
-        decisionsBySource.put(node.name(), offer.clockJumpDecisions());
+        selectCandidate(offer);
         return new Discovery(positions, startsWith(offer.positions(), savedPositions));
       } catch (JobHaltedException | ConfigurationException refusal) {
         if (!isUnread) throw refusal;
@@ -136,6 +135,26 @@ final class StartPositions {
     }
     if (bindingRefusal != null) throw bindingRefusal;
     return new Discovery(TableUpgrade.discoverPartitions(node, List.of()), false);
+  }
+
+  /** Continues the positions of the previous configuration, and does not call the source. */
+  Discovery continuePrevious(SourceNode<?> node, @Nullable SourceSnapshot saved) {
+    List<PartitionPosition> positions =
+        previousSources.stream()
+            .filter(source -> source.name().equals(node.name()))
+            .findFirst()
+            .orElseThrow()
+            .listPositions();
+    candidates.stream()
+        .filter(candidate -> !node.isTable() && candidate.name().equals(node.name()))
+        .findFirst()
+        .ifPresent(this::selectCandidate);
+    return new Discovery(positions, saved == null || startsWith(positions, saved.listPositions()));
+  }
+
+  private void selectCandidate(ReplacedSource candidate) {
+    candidates.remove(candidate);
+    decisionsBySource.put(candidate.name(), candidate.clockJumpDecisions());
   }
 
   /** Returns the lists of positions that no call of {@link #discoverPartitions} has continued. */

@@ -357,7 +357,6 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
       SourceSnapshot source = check.sources().get(index);
       // Only a preparation finds the first records of an old manifest.
       if (SavedClocks.predatesFirstOffsets(deployment.shape())
-          && !node.source().isBounded()
           && FirstRecordSearch.hasCandidate(node, source))
         sendReport(new Report.InputGrew(getId()));
       else checkSource(node, source.listPositions(), check.requestNanos());

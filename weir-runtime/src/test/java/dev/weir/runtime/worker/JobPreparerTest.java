@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.api.JobArguments;
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.KeyedFunction;
 import dev.weir.api.Pipeline;
 import dev.weir.api.codec.Codecs;
@@ -43,6 +44,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,6 +75,11 @@ final class JobPreparerTest {
 
   private Duration maxClockJump = Duration.ofHours(1);
   private boolean allowsNewParameters;
+  private boolean isSubmission = true;
+  private boolean isBounded;
+  private boolean hasForeignOutput;
+  private int readerCount;
+  private final List<Integer> readPartitions = new ArrayList<>();
   private long nowNanos;
   private long outageEndNanos;
 
@@ -271,6 +278,60 @@ final class JobPreparerTest {
     assertThat(listPreparedPartitions().getFirst().firstOffset()).isEqualTo(expectedOffset);
   }
 
+  @Test
+  void readsAllOldPartitionsWithOneReader() throws IOException {
+    logEntries = List.of("invalid", "9");
+    savePartitionsWithTwoOffsets(9);
+
+    assertThat(listPreparedPartitions())
+        .extracting(PartitionState::firstOffset)
+        .containsExactly(1L, 1L, 1L);
+    assertThat(readerCount).isOne();
+    assertThat(readPartitions).containsExactly(0, 1, 2, 0, 1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "expired, 3600010, 0",
+    "expired, 3600009,",
+    "9 3600010, 3600010,",
+    "invalid 3600010, 3600010, 1"
+  })
+  void marksUnreadableOldPartitionWhoseClockLeadsByAJump(
+      String log, long clock, Long expectedOffset) throws IOException {
+    logEntries = List.of(log.split(" "));
+    savePartitionsWithTwoOffsets(clock);
+
+    assertThat(listPreparedPartitions())
+        .extracting(PartitionState::firstOffset)
+        .containsExactly(null, expectedOffset, expectedOffset);
+  }
+
+  private void savePartitionsWithTwoOffsets(long otherClock) throws IOException {
+    saveOldPartitions(2, 9, 9, otherClock, 3);
+    manifestJson
+        .findValues("position")
+        .forEach(position -> ((ObjectNode) position).put("offset", 2));
+    saveCheckpoint("data/two-offsets", decodeManifest());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "1, true"})
+  void runningJobIgnoresEntriesAddedToBoundedInputOrOutput(int fileCount, boolean isOutputChanged)
+      throws IOException {
+    isSubmission = false;
+    isBounded = true;
+    partitionCount = fileCount;
+    hasForeignOutput = isOutputChanged;
+
+    CheckpointManifest prepared =
+        CheckpointManifest.FORMAT.readDocument(
+            jobObjects, prepareJob(Map.of(), null).manifestObject());
+    assertThat(prepared.sources()).isEqualTo(decodeManifest().sources());
+    assertThat(prepared.replacedSources()).isEmpty();
+    assertThat(prepared.shape().shardCounts()).isEqualTo(Map.of("keys", 2));
+  }
+
   @ParameterizedTest
   @CsvSource({"10, true", "1, true", "10, false"})
   void trustsOldClockOfAddedPartition(int originalOffset, boolean isRejected) throws IOException {
@@ -385,7 +446,7 @@ final class JobPreparerTest {
             UUID.randomUUID().toString(),
             record,
             storeConfiguration(flags),
-            true,
+            isSubmission,
             allowsNewParameters || trialManifest != null,
             null,
             trialManifest);
@@ -444,7 +505,7 @@ final class JobPreparerTest {
         Source.class,
         (proxy, method, arguments) -> {
           if (method.isDefault()) return InvocationHandler.invokeDefault(proxy, method, arguments);
-          if (method.getName().equals("isBounded")) return false;
+          if (method.getName().equals("isBounded")) return isBounded;
           if (method.getName().equals("describeLocation")) return "input";
           if (nowNanos < outageEndNanos) throw new IOException("The broker is down");
           if (method.getName().equals("openReader")) return new LogReader();
@@ -455,11 +516,17 @@ final class JobPreparerTest {
   }
 
   private final class LogReader implements SourceReader<Long> {
-    private int offset;
+    private final int[] offsets = new int[partitionCount];
+
+    LogReader() {
+      readerCount++;
+    }
 
     @Override
     public ReadStatus readRecords(int partition, int maxRecordCount, RecordConsumer<Long> consumer)
         throws IOException {
+      readPartitions.add(partition);
+      int offset = offsets[partition];
       if (offset == logEntries.size()) return ReadStatus.CAUGHT_UP;
       boolean isConsumed =
           switch (logEntries.get(offset)) {
@@ -468,20 +535,20 @@ final class JobPreparerTest {
             case "invalid" -> consumer.acceptInvalidRecord(offset, "invalid");
             case String value -> consumer.acceptRecord(offset, Long.valueOf(value));
           };
-      if (isConsumed) offset++;
+      if (isConsumed) offsets[partition]++;
       return ReadStatus.FETCHING;
     }
 
     @Override
     public PartitionPosition getPosition(int partition) {
-      return new PartitionPosition(partition, offset, false, "");
+      return new PartitionPosition(partition, offsets[partition], false, "");
     }
 
     @Override
     public void close() {}
   }
 
-  private static Sink createSink() {
+  private Sink createSink() {
     return createStub(
         Sink.class,
         (proxy, method, arguments) ->
@@ -489,7 +556,11 @@ final class JobPreparerTest {
               case "describeLocation" -> "output";
               case "isOrderedPerShard" -> true;
               case "readLastCommit" -> Optional.<CommitRecord>empty();
-              case "prepareStreams" -> Map.of("keys", 2);
+              case "prepareStreams" -> {
+                if (hasForeignOutput)
+                  throw new JobHaltedException("The output has a foreign entry");
+                yield Map.of("keys", 2);
+              }
               default -> InvocationHandler.invokeDefault(proxy, method, arguments);
             });
   }

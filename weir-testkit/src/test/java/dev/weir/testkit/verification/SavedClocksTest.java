@@ -271,8 +271,18 @@ final class SavedClocksTest {
         });
   }
 
-  @Test
-  void findsOldFirstRecordInARecovery() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsOldFirstRecordInARecovery(boolean isBounded) {
+    graph =
+        pipeline ->
+            addFunction(
+                "a",
+                read(
+                    pipeline,
+                    "first",
+                    CopyingCluster.<Source<Long>>interceptMethod(
+                        Source.class, first, "isBounded", (_, _) -> isBounded)));
     runScript(
         () -> {
           first.addPartition(

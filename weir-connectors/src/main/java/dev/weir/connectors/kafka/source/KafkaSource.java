@@ -123,6 +123,27 @@ public final class KafkaSource<T> implements Source<T> {
   }
 
   @Override
+  public List<PartitionPosition> findStartPositions(List<PartitionPosition> savedPositions)
+      throws IOException {
+    try (BrokerClient client = new BrokerClient(location, config)) {
+      TopicInspector inspector = new TopicInspector(client, location);
+      Map<Integer, Long> firstOffsets =
+          inspector.listOffsets(
+              inspector.describeConfirmedTopic(decodePositions(savedPositions)),
+              savedPositions.stream().map(PartitionPosition::partition).toList(),
+              ListOffsetsRequest.EARLIEST_TIMESTAMP);
+      List<PartitionPosition> positions = new ArrayList<>();
+      for (PartitionPosition saved : savedPositions) {
+        if (saved.startOffset() < getOffset(firstOffsets, saved.partition())) continue;
+        KafkaPosition position =
+            KafkaPosition.decodePosition(saved).withOffset(saved.startOffset(), BatchId.UNKNOWN);
+        positions.add(position.encodePosition(false).markAsStart());
+      }
+      return positions;
+    }
+  }
+
+  @Override
   public Optional<OffsetListener> findOffsetListener() {
     return groupCommitter;
   }
