@@ -1,6 +1,6 @@
 # A row format's null deleted a table's row
 
-**Found by** the independent test of the fix named below.
+**Found by** the independent test of the fixes to formats.
 
 **How it showed.** A row format returned null for a negative price, and the mapper of the manual put that into a `TableChange`. The row was deleted, with exit code 0. 6e56040 has it too.
 

@@ -1,6 +1,6 @@
 # A restore that kept the newest marker left a gap
 
-**Found by** the independent test of the fix named below.
+**Found by** the independent test of the check for a restored output.
 
 **How it showed.** Under a running job, the checkpoint directories were removed, and a backup was copied into the output. The job continued, and 2,048 rows were missing.
 

@@ -1,6 +1,6 @@
 # A halt in a timer overtook the publication
 
-**Found by** the independent test of the fix named below.
+**Found by** the independent test of the publication before a halt.
 
 **How it showed.** With a sink that needs 2 s for a commit, a timer halted the job with two unpublished checkpoints, at every resume. The stop that a corrected parameter needs was refused.
 
