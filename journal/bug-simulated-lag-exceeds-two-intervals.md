@@ -4,6 +4,7 @@
 
 **How it showed.** In seed 52368, input was not visible after two intervals of 673 ms. The job has 1,029 bytes for staged output. One checkpoint took 0.73 s, and one publication 1.2 s.
 
-**Open.** The cause was not traced, and it is not known whether 6e56040 has it.
+**Cause.** That budget holds no row, so each row is spilled as an object of its own, and its publication takes about 4 ms. Checkpoints had about 70 rows, and then 294, which took 1.2 s.
 
-**Test.** None. A seed's schedule changes with each change of a message.
+**Not a fault of a real worker.** Its budget is an eighth of its heap, 16 MiB in the smallest supported one. The run is overloaded, which the bound excludes.
+The simulator's check waives the bound only for small state memory. It was not loosened, so this seed still fails.
