@@ -35,9 +35,13 @@ final class AbortedTransactions {
   boolean isVisible(RecordBatch batch) {
     if (!batch.isControlBatch())
       return !batch.isTransactional() || !isAborted(batch.producerId(), batch.nextOffset());
-    for (Record marker : batch) {
-      if (ControlRecordType.parse(marker.key()) == ControlRecordType.ABORT)
-        recordAbortMarker(batch.producerId(), batch.nextOffset());
+    if (isAbortMarker(batch)) recordAbortMarker(batch.producerId(), batch.nextOffset());
+    return false;
+  }
+
+  static boolean isAbortMarker(RecordBatch controlBatch) {
+    for (Record marker : controlBatch) {
+      if (ControlRecordType.parse(marker.key()) == ControlRecordType.ABORT) return true;
     }
     return false;
   }

@@ -45,6 +45,7 @@ public final class KafkaSource<T> implements Source<T> {
   private final KafkaClientConfig config;
   private final boolean isTable;
   private final boolean isBounded;
+  private final boolean readsAddedPartitions;
   private final StartPosition start;
   private final RecordDecoding<T> decoding;
   private final Optional<OffsetListener> groupCommitter;
@@ -72,6 +73,7 @@ public final class KafkaSource<T> implements Source<T> {
     this.config = config;
     this.isTable = isTable;
     isBounded = !isTable && arguments.getBoolean("bounded");
+    readsAddedPartitions = !arguments.getBoolean("bounded");
     start =
         options
             .findOption("start", StartPosition::parsePosition)
@@ -108,11 +110,11 @@ public final class KafkaSource<T> implements Source<T> {
       TopicInspector inspector = new TopicInspector(client, location);
       if (savedPositions.isEmpty()) return waitForStartPositions(inspector);
       client.setKnownBrokers(knownBrokers);
-      TopicMetadata metadata = inspector.refreshTopic(decodedPositions, !isBounded);
+      TopicMetadata metadata = inspector.refreshTopic(decodedPositions, readsAddedPartitions);
       knownBrokers = metadata.brokers();
       if (!isTable) inspector.checkCleanupPolicy();
       List<PartitionPosition> positions = new ArrayList<>(savedPositions);
-      while (!isBounded && positions.size() < metadata.partitionCount()) {
+      while (readsAddedPartitions && positions.size() < metadata.partitionCount()) {
         // Offset 0 rather than the first offset, so that deleted records halt the job.
         positions.add(
             KafkaPosition.createUnbounded(metadata.identity(), positions.size(), 0, NO_EPOCH)

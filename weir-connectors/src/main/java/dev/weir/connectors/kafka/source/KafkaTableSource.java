@@ -63,7 +63,6 @@ public final class KafkaTableSource<T> implements Source<T> {
   public List<PartitionPosition> discoverPartitions(List<PartitionPosition> savedPositions)
       throws IOException {
     List<PartitionPosition> found = topic.discoverPartitions(unwrapPositions(savedPositions));
-    if (isBounded && !savedPositions.isEmpty()) return savedPositions;
     List<PartitionPosition> positions = new ArrayList<>(savedPositions);
     for (PartitionPosition added : found.subList(savedPositions.size(), found.size()))
       positions.add(
@@ -125,7 +124,8 @@ public final class KafkaTableSource<T> implements Source<T> {
         List<Integer> partitions = savedPositions.stream().map(KafkaPosition::partition).toList();
         Map<Integer, Long> firstOffsets =
             inspector.listOffsets(metadata, partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
-        Map<Integer, Long> endOffsets = inspector.listHighWatermarks(metadata, partitions);
+        Map<Integer, Long> endOffsets =
+            new CommittedEndSearch(inspector, metadata).findEndOffsets(partitions);
         Map<Integer, Observation> observations = new HashMap<>();
         for (int partition : partitions) {
           long firstOffset = KafkaSource.getOffset(firstOffsets, partition);

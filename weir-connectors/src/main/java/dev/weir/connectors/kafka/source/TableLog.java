@@ -10,7 +10,7 @@ import java.util.Map;
 interface TableLog<T> {
   /**
    * What a confirmed leader has reported. {@code start} is the partition's first offset. {@code
-   * endOffset} is its high watermark, because committed rows may follow an open transaction.
+   * endOffset} follows all committed rows, including those behind an open transaction.
    */
   record Observation(int leaderEpoch, PartitionPosition start, long endOffset) {}
 

@@ -298,10 +298,20 @@ final class TopicInspector {
    */
   FetchResponseData.PartitionData fetchBatches(
       TopicMetadata metadata, KafkaPosition position, int maxBytes) throws IOException {
-    FetchResponseData.PartitionData result = fetchResult(metadata, position, maxBytes);
+    FetchResponseData.PartitionData result =
+        fetchResult(metadata, position, maxBytes, IsolationLevel.READ_COMMITTED);
     if (result.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) throw diagnoseOutOfRange(position);
     checkErrorCode(result.errorCode());
     return result;
+  }
+
+  /** Returns batches from {@code position} on, including those of open transactions. */
+  Iterable<? extends RecordBatch> fetchUncommittedBatches(
+      TopicMetadata metadata, KafkaPosition position, int maxBytes) throws IOException {
+    FetchResponseData.PartitionData result =
+        fetchResult(metadata, position, maxBytes, IsolationLevel.READ_UNCOMMITTED);
+    checkErrorCode(result.errorCode());
+    return FetchResponse.recordsOrFail(result).batches();
   }
 
   /** Returns the batch with the offset before {@code offset}, unless Kafka has cleaned it up. */
@@ -311,7 +321,8 @@ final class TopicInspector {
     KafkaPosition position =
         KafkaPosition.createUnbounded(
             metadata.identity(), partition, offset - 1, KafkaPosition.NO_EPOCH);
-    FetchResponseData.PartitionData result = fetchResult(metadata, position, 1);
+    FetchResponseData.PartitionData result =
+        fetchResult(metadata, position, 1, IsolationLevel.READ_COMMITTED);
     if (result.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
       long firstOffset =
           listOffsets(metadata, List.of(partition), ListOffsetsRequest.EARLIEST_TIMESTAMP)
@@ -339,11 +350,12 @@ final class TopicInspector {
   }
 
   private FetchResponseData.PartitionData fetchResult(
-      TopicMetadata metadata, KafkaPosition position, int maxBytes) throws IOException {
+      TopicMetadata metadata, KafkaPosition position, int maxBytes, IsolationLevel isolationLevel)
+      throws IOException {
     Leader leader = getLeader(metadata, position.partition());
     FetchResponse response;
     do {
-      response = executeFetch(leader, position, maxBytes);
+      response = executeFetch(leader, position, maxBytes, isolationLevel);
     } while (response.data().responses().isEmpty() && response.throttleTimeMs() > 0);
     if (response.data().responses().isEmpty()) {
       throw new IOException("the leader's response lacks the partition");
@@ -351,7 +363,8 @@ final class TopicInspector {
     return response.data().responses().getFirst().partitions().getFirst();
   }
 
-  private FetchResponse executeFetch(Leader leader, KafkaPosition position, int maxBytes)
+  private FetchResponse executeFetch(
+      Leader leader, KafkaPosition position, int maxBytes, IsolationLevel isolationLevel)
       throws IOException {
     FetchRequest.PartitionData query =
         new FetchRequest.PartitionData(
@@ -366,7 +379,7 @@ final class TopicInspector {
                 /* maxWait= */ (int) REQUEST_TIMEOUT.toMillis() / 2,
                 /* minBytes= */ 0,
                 Map.of(new TopicPartition(topicName, position.partition()), query))
-            .isolationLevel(IsolationLevel.READ_COMMITTED);
+            .isolationLevel(isolationLevel);
     FetchResponse response =
         client.executeRequest(leader.broker(), request, FetchResponse.class, REQUEST_TIMEOUT);
     checkErrorCode(response.error().code());

@@ -154,6 +154,8 @@ final class FencedBrokerInputTest {
     List<PartitionPosition> positions = discoverPartitions(getLocation(topic) + "?start=0:10");
     String location = "kafka://" + cluster.getAddress(1) + "/" + topic.name;
     Source<String> source = TestTopic.createSource(location, "direct");
+    Source<String> boundedTable = TestTopic.createTable(location, "direct", "bounded", "true");
+    List<PartitionPosition> tablePositions = boundedTable.discoverPartitions(List.of());
     cluster.getCluster().getBroker(0).pause();
     try (ReaderDriver direct = new ReaderDriver(source, positions);
         ReaderDriver consumer =
@@ -164,6 +166,8 @@ final class FencedBrokerInputTest {
       assertThatThrownBy(() -> extendedSource.discoverPartitions(positionsBeforeExtension))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("Cannot confirm that the metadata");
+      // A bounded table ignores added partitions.
+      assertThat(boundedTable.discoverPartitions(tablePositions)).isEqualTo(tablePositions);
       assertThatThrownBy(() -> source.checkReachable(positions)).isInstanceOf(IOException.class);
       for (ReaderDriver driver : List.of(direct, consumer)) {
         ReaderDriver.waitUntil(

@@ -164,6 +164,48 @@ final class KafkaSourceTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"direct,false", "consumer,true"})
+  void tableLoadAwaitsOpenTransactionOnlyBeforeCommittedRow(String readerName, String isBounded)
+      throws Exception {
+    topic.createTopic(1);
+    var table = TestTopic.createTable(topic.getLocation(), readerName, "bounded", isBounded);
+    try (var openProducer = createTransactionalProducer("open");
+        var producer = createTransactionalProducer("other")) {
+      producer.beginTransaction();
+      topic.appendValues(producer, 0, List.of("before"));
+      openProducer.beginTransaction();
+      // These batches need several fetches.
+      for (int index = 0; index < 3; index++)
+        topic.appendValues(openProducer, 0, List.of("x".repeat(600_000)));
+      producer.commitTransaction();
+      producer.beginTransaction();
+      topic.appendValues(producer, 0, List.of("aborted"));
+      producer.abortTransaction();
+      producer.beginTransaction();
+      topic.appendValues(producer, 0, List.of("later"));
+      try (ReaderDriver driver = new ReaderDriver(table)) {
+        assertThat(driver.readToOffset(0, 1)).containsExactly("0=before");
+      }
+
+      producer.commitTransaction();
+      // This append completes only after the commit marker is written.
+      producer.beginTransaction();
+      topic.appendValues(producer, 0, List.of("open"));
+      try (ReaderDriver driver = new ReaderDriver(table)) {
+        driver.readRecords(0, 1);
+        ReaderDriver.waitUntil(
+            "the reader has observed the transaction",
+            () -> driver.reader.listEndOffsets().stream().allMatch(EndOffset::awaitsTransaction));
+        assertThat(driver.reader.readRecords(0, 1_000, driver.getCollector(0)))
+            .isEqualTo(ReadStatus.FETCHING);
+        openProducer.abortTransaction();
+        assertThat(driver.readToOffset(0, 9)).containsExactly("0=before", "7=later");
+      }
+      producer.abortTransaction();
+    }
+  }
+
   /** The consumer's own fetch uses the principal's quota up before a marker is fetched again. */
   @Test
   void passesTransactionMarkerUnderQuota() throws Exception {
