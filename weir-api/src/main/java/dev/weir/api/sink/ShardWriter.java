@@ -2,6 +2,7 @@ package dev.weir.api.sink;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** Writes chunks within one transaction. */
 public interface ShardWriter extends AutoCloseable {
@@ -21,6 +22,15 @@ public interface ShardWriter extends AutoCloseable {
   /** Returns the total size up to which shards are passed to one call of {@link #writeShards}. */
   default int getMaxGroupBytes() {
     return 0;
+  }
+
+  /**
+   * Returns about how many bytes this writer has delivered to its servers, if it knows. A worker
+   * whose count grows very slowly during a write is probed like one with an outage. Any thread may
+   * call it, and it must not block.
+   */
+  default OptionalLong countDeliveredBytes() {
+    return OptionalLong.empty();
   }
 
   /** Returns how many threads may write at once, to different shards. */

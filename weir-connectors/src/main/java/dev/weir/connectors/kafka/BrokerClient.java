@@ -21,6 +21,7 @@ import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.memory.MemoryPool;
+import org.apache.kafka.common.metrics.KafkaMetric;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.NetworkReceive;
@@ -37,8 +38,8 @@ import org.slf4j.helpers.NOPLogger;
 
 /**
  * Sends requests to Kafka brokers through the library's own network layer, which negotiates
- * versions and handles TLS, SASL and re-authentication. One thread uses it; only {@link #wakeUp}
- * and {@link #abortRequests} may be called from others.
+ * versions and handles TLS, SASL and re-authentication. One thread uses it; others may call only
+ * the methods that are marked as thread-safe.
  *
  * <p>Invariants: there is one connection for each broker address, and requests to it are sent in
  * call order. When one of them fails or times out, all later ones for that address fail too.
@@ -97,6 +98,7 @@ public final class BrokerClient implements AutoCloseable {
   private @Nullable Node preferredBroker;
   private long lastPollMillis;
   private long completionCount;
+  private volatile long queuedByteCount;
   private volatile boolean isAborted;
 
   /** Creates a client. It connects when it sends a request. */
@@ -292,6 +294,13 @@ public final class BrokerClient implements AutoCloseable {
     return channelBuilder.countChannels(getConnection(broker).node.idString());
   }
 
+  /** Returns the bytes written to sockets, less their sampled send queues. Thread-safe. */
+  public long countDeliveredBytes() {
+    KafkaMetric writtenBytes =
+        metrics.metric(metrics.metricName("outgoing-byte-total", "weir-metrics"));
+    return ((Number) writtenBytes.metricValue()).longValue() - queuedByteCount;
+  }
+
   /** Returns the buffers of all responses received so far to the pool. */
   public void releaseReceiveBuffers() {
     receiveBuffers.forEach(receivePool::release);
@@ -382,7 +391,12 @@ public final class BrokerClient implements AutoCloseable {
       selector.completedReceives().forEach(receive -> receiveBuffers.add(receive.payload()));
     }
     selector.clearCompletedReceives();
-    connectionsByAddress.values().forEach(this::recordPartialTransfer);
+    long byteCount = 0;
+    for (Connection connection : connectionsByAddress.values()) {
+      recordPartialTransfer(connection);
+      byteCount += connection.sendQueue.getQueuedBytes();
+    }
+    queuedByteCount = byteCount;
   }
 
   private void recordPartialTransfer(Connection connection) {

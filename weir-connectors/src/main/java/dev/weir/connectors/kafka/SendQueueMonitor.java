@@ -49,6 +49,11 @@ final class SendQueueMonitor {
     return hasChanged;
   }
 
+  /** Returns the unacknowledged bytes at the last sample, or 0 if there is none. */
+  long getQueuedBytes() {
+    return lastQueuedBytes.orElse(0);
+  }
+
   /** Returns the bytes that were written to {@code socket} and are unacknowledged, if known. */
   private static OptionalLong readQueuedBytes(Socket socket) {
     String localEndpoint = formatEndpoint(socket.getLocalAddress(), socket.getLocalPort());

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +53,10 @@ public final class SinkPublisher implements SessionContext {
   private final OffsetReporter offsetReporter;
   private final EventLoop loop;
   private volatile boolean isClosed;
+
+  /** Null unless shards are being written. */
+  private final AtomicReference<@Nullable DeliveryTimer> deliveryTimer = new AtomicReference<>();
+
   private boolean isEpochRefused;
   private @Nullable SinkSession session;
   private Optional<CommitRecord> lastCommit = Optional.empty();
@@ -159,10 +164,13 @@ public final class SinkPublisher implements SessionContext {
               sharedHandle == null
                   ? getTransaction(command.tryNumber()).transaction()
                   : acquireWriter(sharedHandle);
+          DeliveryTimer timer = new DeliveryTimer(writer, platform.scheduler().getNanos());
+          deliveryTimer.set(timer);
           new ShardCopier(
                   writer, stagedOutput, command.parts(), platform.scheduler().getBlockingExecutor())
               .copyShards(
                   failure -> {
+                    deliveryTimer.compareAndSet(timer, null);
                     if (sharedHandle != null)
                       loop.execute(() -> releaseWriter(writer, failure == null));
                     if (failure == null) {
@@ -191,6 +199,20 @@ public final class SinkPublisher implements SessionContext {
           reporter.accept(new Report.Published(deployment.attempt(), command.tryNumber()));
           current.transaction().close();
         });
+  }
+
+  /** Returns {@link DeliveryTimer#measureWindowNanos} of the current write, or 0 without one. */
+  public long measureDeliveryNanos() {
+    DeliveryTimer timer = deliveryTimer.get();
+    try {
+      return timer == null ? 0 : timer.measureWindowNanos(platform.scheduler().getNanos());
+    } catch (Throwable failure) { // A sink's failure must not end the worker's heartbeats.
+      LOG.debug(
+          "Cannot count the delivered bytes of job {}",
+          deployment.jobName(),
+          Failure.ensurePrintable(failure));
+      return 0;
+    }
   }
 
   /** Returns a failure that affects neither the job nor its output. */

@@ -79,7 +79,8 @@ final class TaskTable {
       @Nullable String outage,
       @Nullable String warning,
       boolean awaitsCheckpoint,
-      long storedObjectCount) {
+      long storedObjectCount,
+      long deliveryNanos) {
     List<JobStatus.StageStatus> stages = new ArrayList<>();
     String blockedChannel = "";
     for (int stage = 0; stage < plan.getStageCount() && isComplete(); stage++) {
@@ -126,6 +127,7 @@ final class TaskTable {
         blockedChannel,
         awaitsCheckpoint,
         checkpointProgress,
+        deliveryNanos,
         sampleInput(nowNanos));
   }
 

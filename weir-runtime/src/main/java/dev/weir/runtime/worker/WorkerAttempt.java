@@ -425,7 +425,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             .or(() -> inputCheckOutagesBySource.values().stream().findFirst())
             .or(context.platform().objects()::findOutage);
     if (current == null)
-      return new AttemptMetrics(getId(), List.of(), outage.orElse(null), null, "", false, 0, null);
+      return new AttemptMetrics(
+          getId(), List.of(), outage.orElse(null), null, "", false, 0, 0, null);
     outage =
         outage.or(
             () ->
@@ -443,7 +444,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             phase == Phase.RESTORING
                 ? restoreMeter.getProgress()
                 : objects.getStoredObjectCount()
-                    + context.stateBackend().getVerifiedTableCount(getId().jobId()));
+                    + context.stateBackend().getVerifiedTableCount(getId().jobId()),
+            current.publisher().measureDeliveryNanos());
   }
 
   void cancel() {

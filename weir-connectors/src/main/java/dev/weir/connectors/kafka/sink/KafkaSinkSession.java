@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -282,6 +283,11 @@ final class KafkaSinkSession implements SinkSession {
           .writeChunks(missingChunks)
           .forEach((shard, offset) -> firstOffsets.put(getPartition(shard), offset));
       incompleteCallCount.decrementAndGet();
+    }
+
+    @Override
+    public OptionalLong countDeliveredBytes() {
+      return writer.countDeliveredBytes();
     }
 
     @Override

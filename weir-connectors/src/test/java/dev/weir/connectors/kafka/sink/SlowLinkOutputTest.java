@@ -58,7 +58,9 @@ class SlowLinkOutputTest extends TransactionLogFixture {
     TestOutput output = createProxiedOutput(createOutput("transmitted", "direct"));
     Row row = new Row(0, TestOutput.generateText(new Random(1), 256 << 10));
     try (SinkSession session = output.openSession(1)) {
-      output.writeRows(session, 1, List.of(row)).commitTransaction();
+      var transaction = output.writeRows(session, 1, List.of(row));
+      assertThat(transaction.countDeliveredBytes()).isPresent();
+      transaction.commitTransaction();
     }
     assertThat(output.readTopic("rows"))
         .containsExactly(TestOutput.createExpectedRecord(0, row, 1));

@@ -399,9 +399,9 @@ public final class AttemptController {
     return savedManifest == null ? List.of() : savedManifest.sources();
   }
 
-  /** Returns the workers that have been writing their shards for more than {@code threshold}. */
+  /** Returns the workers whose write takes more than {@code threshold} for 256 KiB. */
   public List<WorkerSession> listSlowWriters(Duration threshold) {
-    return publication.listSlowWriters(threshold);
+    return workers.stream().filter(worker -> worker.hasSlowWrite(id, threshold)).toList();
   }
 
   /** Returns which store, input or sink the attempt waits for. */

@@ -97,12 +97,6 @@ final class PublicationController {
     this.trace = trace;
   }
 
-  List<WorkerSession> listSlowWriters(Duration threshold) {
-    return phase == Phase.WRITING && job.leader().getMillisSince(writeNanos) > threshold.toMillis()
-        ? busyWriters.stream().mapToObj(workers::get).toList()
-        : List.of();
-  }
-
   Optional<String> findOutage() {
     return Optional.ofNullable(outage);
   }

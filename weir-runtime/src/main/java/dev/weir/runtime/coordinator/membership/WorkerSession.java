@@ -173,6 +173,14 @@ public final class WorkerSession {
         .anyMatch(metrics -> metrics.attempt().equals(attempt) && metrics.outage() != null);
   }
 
+  /** Returns whether the {@code deliveryNanos} of {@code attempt} exceed {@code threshold}. */
+  public boolean hasSlowWrite(AttemptId attempt, Duration threshold) {
+    return heartbeat.attempts().stream()
+        .anyMatch(
+            metrics ->
+                metrics.attempt().equals(attempt) && metrics.deliveryNanos() > threshold.toNanos());
+  }
+
   /** Returns when a preparation last failed on this worker, or the least value. */
   public long getFailedPreparationNanos() {
     return failedPreparationNanos;

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Writes shards as whole batches. Thread-safe: each concurrent call has its own client, because a
@@ -26,6 +27,7 @@ public final class BatchSender implements AutoCloseable {
   private final BatchSizeLimit sizeLimit;
   private final ArrayDeque<RetryingClient> idleClients = new ArrayDeque<>();
   private final Set<RetryingClient> activeClients = new HashSet<>();
+  private final Set<RetryingClient> createdClients = ConcurrentHashMap.newKeySet();
   private boolean isClosed;
 
   public BatchSender(SinkSettings settings, BatchSizeLimit sizeLimit) {
@@ -42,6 +44,13 @@ public final class BatchSender implements AutoCloseable {
     return sizeLimit.isHeldAtMinimum(transaction.producer())
         ? sizeLimit.getLimitBytes()
         : MAX_GROUP_BYTES;
+  }
+
+  /** Takes no lock, because {@link #acquireClient} holds it during a login. */
+  long countDeliveredBytes() {
+    return createdClients.stream()
+        .mapToLong(client -> client.getBrokerClient().countDeliveredBytes())
+        .sum();
   }
 
   /** Implements {@link TransactionalWriter#writeChunks} for {@code transaction}. */
@@ -76,6 +85,7 @@ public final class BatchSender implements AutoCloseable {
             ? RetryingClient.createForWrites(settings.location(), settings.clientConfig())
             : idleClients.pop();
     activeClients.add(client);
+    createdClients.add(client);
     return client;
   }
 

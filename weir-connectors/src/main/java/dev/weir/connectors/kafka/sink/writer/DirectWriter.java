@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Sends whole batches without the stock producer. Other workers can write to its transactions. */
 public final class DirectWriter implements TransactionalWriter {
@@ -37,6 +38,11 @@ public final class DirectWriter implements TransactionalWriter {
   @Override
   public Map<Shard, Long> writeChunks(Map<Shard, ChunkIterator> chunksByShard) throws IOException {
     return sender.writeChunks(getHandle(), chunksByShard);
+  }
+
+  @Override
+  public OptionalLong countDeliveredBytes() {
+    return OptionalLong.of(sender.countDeliveredBytes());
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.ShardWriter;
 import java.io.IOException;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** Writes a worker's shards to the transactions that the primary worker begins. */
 public final class SharedTransactionWriter implements ShardWriter {
@@ -30,6 +31,11 @@ public final class SharedTransactionWriter implements ShardWriter {
   @Override
   public void writeShards(Map<Shard, ChunkIterator> chunksByShard) throws IOException {
     sender.writeChunks(transaction, chunksByShard);
+  }
+
+  @Override
+  public OptionalLong countDeliveredBytes() {
+    return OptionalLong.of(sender.countDeliveredBytes());
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Sends the transactions of one session, one at a time. Creating it has fenced all earlier writers.
@@ -27,6 +28,11 @@ public interface TransactionalWriter extends AutoCloseable {
 
   /** Implements {@link ShardWriter#getMaxGroupBytes}. */
   int getMaxGroupBytes();
+
+  /** Implements {@link ShardWriter#countDeliveredBytes}. */
+  default OptionalLong countDeliveredBytes() {
+    return OptionalLong.empty();
+  }
 
   int getMaxConcurrency();
 
