@@ -1,15 +1,17 @@
-# With record-selection=fields, a :RECORD that overrides nothing halts a new version
+# With `record-selection=fields`, a `:RECORD` that overrode nothing halted a new version
 
-**Found by** the independent test of the fix named below.
+**Found by** the independent test of recent fixes.
 
-**Promise.** docs/kafka-input.md: an unlisted version halts "if a listed one overrides" name or fields. Minor: the halt says how to resume.
+**How it showed.** With `schema-ids=1:Refund&record-selection=fields`, the job halted at a new version of the Avro record `Refund`, although its fields selected `Refund` too.
 
-**Trigger.** `schema-ids=1:Refund&record-selection=fields`, and id 2 is a new version of the Avro record `Refund`. Name, fields and listed version all select Refund. Without `fields`, the job runs.
+**Cause.** Under `fields`, every `:RECORD` counted as an override.
 
-**Cause.** `defaultName` is empty under FIELDS (AvroFormatSelector.java:37-38, fa82480a), so each `:RECORD` counts as an override.
+**Fix.** `FieldSelection` derives from the writer's schema whether all of its values select one record. A listed version with that record is no override. If a nullable field decides between two records, the job still halts.
 
-**6e56040** has no `schema-ids`.
+**Rejected.** Comparing `:RECORD` with the Avro name: under `fields`, one name may serve several records.
 
-**Open. Untried:** The halt is safe, since the fields of another value may differ. State in the docs that under `fields` any `:RECORD` is an override.
+**Also checked.** `1:Charge` decodes an Avro record named `Refund` as a `Charge`, as the option asks, and so a union's branch with the same schema. Another version of it halts the job, and `:Charge` on another record's id does not affect it.
 
-**Test.** The expected failure `kafka/agreeing-avro-selection-halts-version`.
+**Cost.** None.
+
+**Test.** `FramingTest.fieldsSelectRecordOfUnlistedSchemaOnlyIfListedVersionsAgree`.

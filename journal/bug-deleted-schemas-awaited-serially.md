@@ -1,15 +1,13 @@
-# Each deleted listed schema adds 15 s to the wait
+# Each deleted listed schema added 15 s to a wait
 
-**Found by** the independent test of the fix named below.
+**Found by** the independent test of recent fixes.
 
-**Promise.** B5, and the journal's cost of 15 s. Minor: the rows are right.
+**How it showed.** Two ids of `schema-ids` were deleted and in `invalid-schema-ids`. A value with an unlisted version blocked its partition for 31 s.
 
-**Trigger.** Several ids of `schema-ids` are deleted and in `invalid-schema-ids`, and a value has an unlisted version or a union. Two ids block the partition for 31 s; with three, the run takes 49 s. Meanwhile the status advises `invalid-schema-ids`, which has these ids already.
+**Cause.** The search for listed versions stopped at the first pending id, so the next look-up started only when that id counted as absent.
 
-**Cause.** `AvroFormatSelector.listVersionIds` (AvroFormatSelector.java:90-92, fa82480a) throws at the first pending id, so the next lookup starts only when that id counts as absent.
+**Fix.** `AvroTypeCheck.listKnownVersionIds` starts all look-ups before it awaits one. The wait was then 15.6 s.
 
-**6e56040** has no `schema-ids`.
+**Cost.** None.
 
-**Open. Untried:** Start the lookups of all listed ids before awaiting one.
-
-**Test.** The expected failure `kafka/deleted-schemas-awaited-serially`.
+**Test.** `FramingTest.looksUpAllDeletedListedIdsBeforeAwaitingOne`.

@@ -188,8 +188,7 @@ final class AvroReader {
   }
 
   /** Returns the format's index of each of the writer's fields. */
-  private static int[] resolveFields(
-      Schema record, List<String> names, Predicate<String> isIncluded) {
+  static int[] resolveFields(Schema record, List<String> names, Predicate<String> isIncluded) {
     int[] indexes = new int[record.getFields().size()];
     Arrays.fill(indexes, NOT_READ);
     List<BiPredicate<String, Schema.Field>> matchers =

@@ -3,6 +3,7 @@ package dev.weir.connectors.registry;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.connectors.avro.AvroSelection;
+import dev.weir.connectors.avro.FieldSelection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,7 +36,9 @@ record AvroFormatSelector<T>(
       return format;
     List<Integer> versionIds = listVersionIds(schemaId, schema, branch);
     String defaultName =
-        isNameOptional && selection.rule() != AvroSelection.Rule.FIELDS ? branch.getName() : "";
+        selection.rule() == AvroSelection.Rule.FIELDS
+            ? FieldSelection.findConstantRecord(format, branch).orElse("")
+            : isNameOptional ? branch.getName() : "";
     // Another version of an Avro record may hold another permitted record.
     List<Integer> selectingIds =
         versionIds.stream()
@@ -87,9 +90,6 @@ record AvroFormatSelector<T>(
   /** Returns the data's own id if that identifies {@code branch}, or else its listed versions. */
   private List<Integer> listVersionIds(int schemaId, Schema schema, Schema branch) {
     if (recordNamesById.containsKey(schemaId) && !isUnion(schema)) return List.of(schemaId);
-    return check.listResolvableKnownIds().stream()
-        .sorted()
-        .filter(id -> check.isVersionOfAny(branch, Set.of(id)))
-        .toList();
+    return check.listKnownVersionIds(branch);
   }
 }

@@ -1,8 +1,10 @@
 package dev.weir.connectors.registry;
 
 import dev.weir.api.source.InvalidRecordException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.avro.Schema;
@@ -68,6 +70,21 @@ record AvroTypeCheck(
     return knownIds.stream()
         .filter(id -> !invalidIds.contains(id) || !registry.isNotFound(id))
         .collect(Collectors.toSet());
+  }
+
+  /** Starts the look-ups of all {@code knownIds} before it awaits one. */
+  List<Integer> listKnownVersionIds(Schema record) {
+    List<Integer> versionIds = new ArrayList<>();
+    SchemaPendingException pending = null;
+    for (int schemaId : new TreeSet<>(listResolvableKnownIds())) {
+      try {
+        if (isVersionOfAny(record, Set.of(schemaId))) versionIds.add(schemaId);
+      } catch (SchemaPendingException exception) {
+        pending = exception;
+      }
+    }
+    if (pending != null) throw pending;
+    return versionIds;
   }
 
   private boolean hasTypeName(Schema record) {

@@ -196,10 +196,75 @@ final class FramingTest {
   })
   void selectsRecordOfUnlistedSchema(
       String avroName, String listedIds, int schemaId, String expectedText) throws Exception {
+    assertThat(decodePayment(avroName, listedIds, schemaId, AvroSelection.DEFAULT))
+        .contains(expectedText);
+  }
+
+  /** Id 6 has a nullable {@code charge_id}, so its fields may select either record. */
+  @ParameterizedTest
+  @CsvSource({
+    "Refund, 2:Refund, 3, Refund[",
+    "Event, 1: 2:Refund, 3, Refund[",
+    "Refund, 2: 3:Refund, 5, Refund[",
+    "Refund, 2:Charge, 3, 3:Charge or 3:Refund",
+    "Event, 1:Charge 2:Refund, 3, 3:Charge or 3:Refund",
+    "Refund, 2:Refund, 1, 1:Charge or 1:Refund",
+    "Charge, 2:Charge, 1, Charge[",
+    "Refund, 2:Refund, 6, 6:Charge or 6:Refund",
+    "Charge, 1:Charge, 6, 6:Charge or 6:Refund",
+  })
+  void fieldsSelectRecordOfUnlistedSchemaOnlyIfListedVersionsAgree(
+      String avroName, String listedIds, int schemaId, String expectedText) throws Exception {
+    AvroSelection selection = new AvroSelection(AvroSelection.Rule.FIELDS, "record-selection");
+    assertThat(decodePayment(avroName, listedIds, schemaId, selection)).contains(expectedText);
+  }
+
+  @Test
+  void looksUpAllDeletedListedIdsBeforeAwaitingOne() throws Exception {
+    try (MockRegistry server = new MockRegistry("a:b")) {
+      SchemaRegistry registry =
+          new SchemaRegistry(
+              server.getUrl(), () -> Map.of("basic.auth.user.info", "a:b"), Duration.ZERO);
+      for (int schemaId : List.of(1, 4)) {
+        server.addDocument(
+            "/schemas/ids/" + schemaId,
+            Map.of("schema", "{\"type\":\"record\",\"name\":\"Refund\",\"fields\":[]}"));
+        assertThatThrownBy(() -> registry.getAvroSchema(schemaId))
+            .isInstanceOfSatisfying(
+                SchemaPendingException.class, pending -> pending.getLookup().join());
+      }
+      awaitLookup(
+          Framing.createAvroDecoder(
+              InputFormat.forSealedInterface(Payment.class),
+              registry,
+              Map.of(1, "Refund", 2, "Charge", 3, "Charge"),
+              Set.of(2, 3),
+              "schema-ids",
+              AvroSelection.DEFAULT),
+          "0000000004");
+
+      assertThat(
+              Polling.waitUntil(
+                  () -> registry.isNotFound(2) && registry.isNotFound(3),
+                  areAbsent -> areAbsent,
+                  Duration.ofSeconds(30)))
+          .isTrue();
+    }
+  }
+
+  private static String decodePayment(
+      String avroName, String listedIds, int schemaId, AvroSelection selection) throws Exception {
     String template = "{'type':'record','name':'%s','fields':[{'name':'cents','type':'long'}%s]}";
     String refund = template.formatted(avroName, ",{'name':'charge_id','type':'long'}");
     String union = "[%s,%s]".formatted(refund, template.formatted("Other", ""));
-    List<String> schemas = List.of(template.formatted(avroName, ""), refund, refund, refund, union);
+    List<String> schemas =
+        List.of(
+            template.formatted(avroName, ""),
+            refund,
+            refund,
+            refund,
+            union,
+            template.formatted(avroName, ",{'name':'charge_id','type':['null','long']}"));
     try (MockRegistry server = new MockRegistry("a:b")) {
       for (int index = 0; index < schemas.size(); index++)
         server.addDocument(
@@ -214,10 +279,9 @@ final class FramingTest {
                   .collect(Collectors.toMap(parts -> Integer.valueOf(parts[0]), parts -> parts[1])),
               Set.of(9),
               "schema-ids",
-              AvroSelection.DEFAULT);
-      assertThat(
-              describeResult(decoder, "000000000" + schemaId + (schemaId == 5 ? "000202" : "0202")))
-          .contains(expectedText);
+              selection);
+      String dataHex = Map.of(1, "02", 5, "000202", 6, "0200").getOrDefault(schemaId, "0202");
+      return describeResult(decoder, "000000000" + schemaId + dataHex);
     }
   }
 
