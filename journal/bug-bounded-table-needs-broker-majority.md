@@ -1,13 +1,13 @@
-# A bounded job with a Kafka table needs a majority of the brokers to resume
+# A bounded job with a Kafka table needed a majority of the brokers to resume
 
-**Found by** the independent test of the fix named below.
+**Found by** the independent test of [the majority for added partitions](bug-fenced-broker-hides-added-partition.md), of which it was a regression.
 
-**Promise.** O2. Regression of ec3538a8, whose journal and CHANGELOG.md entry limit the rule to unbounded sources.
+**How it showed.** One of two brokers had none of the job's partitions and was unreachable. A finished `weir run --bounded` was repeated, and exited with 5.
 
-**Trigger.** Of two brokers, one has none of the job's partitions and is unreachable. `weir run --bounded` finishes. The same command again waits 70 s and exits with 5. 6e56040 exits with 0 (`NEW_CHECKOUT=CHECKOUT`).
+**Cause.** A table's inner source is always unbounded, so it looked for added partitions, which the bounded table then discarded.
 
-**Cause.** In KafkaSource's constructor, `isBounded` is false for each table, so `refreshTopic(..., !isBounded)` asks for the majority. KafkaTableSource.discoverPartitions then discards the result.
+**Fix.** `KafkaSource` looks for added partitions only without `--bounded`, also for a table.
 
-**Open. Untried:** Pass `!arguments.getBoolean("bounded")` as `needsAllPartitions`.
+**Cost.** None.
 
-**Test.** The expected failure `kafka/bounded-table-needs-broker-majority`.
+**Test.** `FencedBrokerInputTest.storesNoOffsetAndReportsOutageWhileOnlyFencedBrokerAnswers`.

@@ -1,13 +1,16 @@
-# An open transaction in a table's topic blocks each recovery
+# An open transaction in a table's topic blocked each recovery
 
-**Found by** the independent test of the fix named below.
+**Found by** the independent test of [the load up to the high watermark](bug-table-load-stops-at-open-transaction.md), of which it was a regression.
 
-**Promise.** B5, C8. Regression of 7b863f16. Its journal and docs/reference-tables.md state the wait, but it also occurs where the reason for it does not apply.
+**How it showed.** A worker was killed while a transaction was open at the end of a table's topic. Nothing was published for over 40 s, although no committed row followed that transaction.
 
-**Trigger.** A transaction is open at the end of a table's topic, and no committed row follows it. The job publishes normally meanwhile. Then one worker is killed. No row is published until the transaction ends (measured: over 40 s, twice). 6e56040 recovers in 0.3 s (`NEW_CHECKOUT=CHECKOUT`). Weir's own Kafka sink has a transaction timeout of 15 minutes, so a dead upstream job can cost that long. A resume waits too.
+**Cause.** Every load ended at the high watermark.
 
-**Cause.** KafkaTableSource.java:121 gives the high watermark as the end of every load (KafkaTableReader.hasReachedLoadEnd).
+**Fix.** `CommittedEndSearch` scans the batches between the last stable offset and the high watermark. Unless one of them is committed, the load ends at the last stable offset. The job then published 0.6 s after the kill.
 
-**Open. Untried:** End at the last stable offset if every batch up to the high watermark belongs to a transaction that is still open (a read_uncommitted fetch shows that). Or use the high watermark only in a table's first load and after a reread, if T1 permits that: a running job does not see rows behind an open transaction either.
+**Rejected.** The high watermark only for the first load: a resumed job would miss rows that were committed while it was stopped.
 
-**Test.** The expected failure `kafka/open-table-transaction-blocks-recovery`.
+**Cost.** The batches before the first committed one are fetched at each load, and again each second while the load waits. A committed row behind an open transaction still makes the load wait.
+A transaction counts as committed once its marker is in the partition, as it does for any consumer.
+
+**Test.** `KafkaSourceTest.tableLoadAwaitsOpenTransactionOnlyBeforeCommittedRow`.

@@ -1,20 +1,15 @@
-# Probes of a slow PostgreSQL write compete for one connection, and the healthy writer is excluded
+# Probes of a slow PostgreSQL write competed for one connection
 
-**Found by** the independent test of the fix named below.
+**Found by** the independent test of [the probes of slow writes](bug-slow-kafka-link-keeps-tasks.md), of which it was a regression.
 
-**Promise.** C12, and the PostgreSQL page: if a statement is slow, "the job waits for as long as pg_stat_activity, on a second connection, shows that the server works on it". Regression of b8e70d00.
+**How it showed.** With two workers and a role with `CONNECTION LIMIT 2`, a write of 60 s was rolled back twice without any fault.
 
-**Trigger.** Two workers, a role with `CONNECTION LIMIT 2`, and a write of over 22 s. No fault.
+**Cause.** The writer became a suspect after 10 s. Its probe and the control's raced for the one free connection, and three lost races excluded it.
 
-**Effect.** With equal round trips of 80 ms, a write of 60 s was rolled back twice ("cannot reach a store, input or output"), and finished after 136 s in epoch 3, with 18 refused connections.
-6e56040: 63 s, epoch 1, none refused. It also occurred at 2 ms; one run without a proxy had 10 refusals but no exclusion.
-The script gives the idle worker half of the round trip, so that it wins each race.
+**Fix.** [Only a writer that reports a low rate](bug-saturated-link-excludes-healthy-writer.md) is a suspect. The PostgreSQL sink reports none, because a slow statement says nothing about the link. No connection was then refused.
 
-**Cause.** `WorkerSupervisor.java:163` makes the writer a suspect after 10 s. `PeerComparison.startRound` probes suspect and control at the same instant, and each `PostgresSink.checkReachable` opens a connection.
-The writer already holds one, so one probe gets SQLSTATE 53300. Three lost races exclude the writer. The probes can also take the connection that `Database.findStall` needs (not observed).
+**Rejected.** Counting SQLSTATE 53300 as a pass: the probes could still take the connection that checks a slow statement.
 
-**Open. Untried:** Count SQLSTATE 53300 as a pass of the probe, since the server has answered, or retry it with jitter within the round.
+**Cost.** A worker whose link to PostgreSQL is very slow, but delivers, keeps its tasks.
 
-The script needs Debian's PostgreSQL and root; `system-tests/known-issues/run` does not install `postgresql` yet.
-
-**Test.** The expected failure `stores/probes-exceed-postgres-connection-limit`.
+**Test.** `system-tests/known-issues/stores/probes-exceed-postgres-connection-limit/verify`, and `SaturatedLinkTest` without a rate.

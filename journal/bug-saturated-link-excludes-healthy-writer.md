@@ -1,19 +1,18 @@
-# A healthy worker that saturates its uplink is excluded, and its write starts again
+# A healthy worker that saturated its uplink was excluded
 
-**Found by** the independent test of the fix named below.
+**Found by** the independent test of [the probes of slow writes](bug-slow-kafka-link-keeps-tasks.md), of which it was a regression.
 
-**Promise.** C12: without faults there is no recovery, and overload moves no task. Regression of b8e70d00.
+**How it showed.** Two workers had equal uplinks of 1 Mbit/s, with a router queue of 100 packets. A write of 5 MB, which takes 43 s, was restarted twice.
 
-**Trigger.** Two workers have equal uplinks of 1 Mbit/s, with a router queue of 100 packets and CUBIC. One writes a checkpoint of 5 MB, which takes 43 s.
-The queue must be on a router: TCP Small Queues limit one on `lo`, which is probably why the journal's runs excluded nobody.
+**Cause.** Any write of over 10 s made its worker a suspect. That worker's probes queued behind its own write, and the idle control passed.
 
-**Effect.** worker-2 is excluded after 22 s and worker-1 after another 32 s, both as "cannot reach a store, input or output".
-The rows appear after 99 s, and the epoch is 4. 6e56040 publishes after 69 s in epoch 1. The doubling works; by the code it resets once the job keeps up, so each large window close would pay again.
-Not seen at 4 Mbit/s with 256 packets, or at 8 Mbit/s with 256 or 1,000.
+**Fix.** The rate of a write decides, not its duration. `ShardWriter.countDeliveredBytes` reports the bytes that have left the sockets, and a worker is a suspect only if 256 KiB take over 10 s (`DeliveryTimer`).
+Only Kafka's `direct` writer reports a count, so no other sink is probed for a slow write, as in 6e56040. The stock producer still times out on a very slow link, which moves its tasks.
 
-**Cause.** `WorkerSupervisor.java:163` (`listCutOffSuspects`) makes the writer a suspect. Its probe needs several round trips behind its own write, and exceeds 4 s.
-The control is idle. `PeerComparison.recordPass` discards a suspect's late pass.
+Nobody was excluded at 400 kbit/s, or at 1 Mbit/s with 1 or 16 partitions. If only one worker's link fell to 16 or 128 kbit/s, the rows were published after 25 to 26 s.
 
-**Open. Untried:** Probe while the write is paused (the writer stops sending for one round), or have it report its byte rate and exclude it only if that rate could not carry the probe in 4 s.
+**Rejected.** A threshold that grows with the size of the write: a link that fails under a large checkpoint would keep its tasks for hours.
 
-**Test.** The expected failure `kafka/saturated-link-excludes-healthy-writer`.
+**Cost.** One more default method in `ShardWriter`, and one more number in each heartbeat. [Slower uplinks](bug-very-slow-uplinks-restart-write.md) can still lose attempts.
+
+**Test.** `SaturatedLinkTest` and `system-tests/known-issues/kafka/saturated-link-excludes-healthy-writer/verify`.

@@ -1,13 +1,15 @@
-# A slow `discoverPartitions` delays output (open)
+# A custom source with a slow `discoverPartitions` publishes once for each call
 
-**Found by** the independent test of recent fixes.
+**Found by** the independent test of [the check for added partitions](bug-recovery-misses-added-partition.md), of which it is a cost.
 
-**How it showed.** With calls of 8 s, a custom source had 4 publications in 35 s, with gaps of 8.5 s. `6e56040` had 69.
+**How it showed.** A healthy source took 8 s for each call. At an interval of 500 ms, the job published 4 times in 35 s, and 69 times with 6e56040.
 
-**Cause.** Since `3bcf3d74`, a save needs a check that was requested at most 7 s before the watermark's last advance. Checks start every 5 s.
+**Cause.** A saved watermark needs a passed check that began at most 7 s before it advanced, and a worker runs one check of a source at a time.
 
-**Not fixed.** Two designs were rejected without an implementation. Extending a check's validity by the duration of the call would also extend it when a fault slows the call,
-so on-time records of an added partition would be late again. Overlapping calls would multiply the load on a slow server, and require `discoverPartitions` to be thread-safe.
-A source could declare that its partitions are fixed, which needs an addition to the API.
+**Open.** A call may have listed the partitions at any time since it began. With calls of 8 s that do not overlap, output must therefore wait, or an added partition joins later than the promised 7 s. None of these was implemented:
 
-**Test.** `system-tests/known-issues/stores/slow-partition-discovery-delays-output`, which is expected to fail.
+- Adding the call's duration to the 7 s makes more of an added partition's records late. A pause or outage during the call would bring the earlier bug back.
+- Overlapping calls multiply the load on a server that is already slow, and delay output further if the source serializes them.
+- Undoing the check drops on-time records after a fault, which is worse than the delay.
+
+**Test.** `stores/slow-partition-discovery-delays-output` in `system-tests/known-issues`.

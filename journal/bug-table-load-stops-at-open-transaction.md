@@ -8,6 +8,6 @@
 
 **Fix.** The load ends at the high watermark that it observes at its start, or after a reread. It still reads only committed records.
 
-**Cost.** At each start the streams wait until the transactions that are open in a table's topic have ended. For a producer that has died, that takes up to its `transaction.timeout.ms`.
+**Cost.** At each start the streams wait for the open transactions [that precede a committed row](bug-open-table-transaction-blocks-recovery.md). For a producer that has died, that takes up to its `transaction.timeout.ms`.
 
 **Test.** `KafkaSourceTest.loadsTableRowBehindOpenTransaction`.

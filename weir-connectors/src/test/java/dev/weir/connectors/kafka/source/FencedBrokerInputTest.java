@@ -42,6 +42,8 @@ final class FencedBrokerInputTest {
   private static TestTopic newTopic;
   private static Source<String> extendedSource;
   private static List<PartitionPosition> positionsBeforeExtension;
+  private static Source<String> boundedTable;
+  private static List<PartitionPosition> tablePositions;
 
   @BeforeAll
   static void fenceLeader(@TempDir Path directory) throws Exception {
@@ -60,6 +62,9 @@ final class FencedBrokerInputTest {
           TestTopic.createSource(
               "kafka://" + cluster.getAddress(1) + "/" + extendedTopic.name, "direct");
       positionsBeforeExtension = extendedSource.discoverPartitions(List.of());
+      boundedTable =
+          TestTopic.createTable(extendedSource.describeLocation(), "direct", "bounded", "true");
+      tablePositions = boundedTable.discoverPartitions(List.of());
     }
     for (String readerName : READER_NAMES) {
       ReaderDriver driver =
@@ -154,8 +159,6 @@ final class FencedBrokerInputTest {
     List<PartitionPosition> positions = discoverPartitions(getLocation(topic) + "?start=0:10");
     String location = "kafka://" + cluster.getAddress(1) + "/" + topic.name;
     Source<String> source = TestTopic.createSource(location, "direct");
-    Source<String> boundedTable = TestTopic.createTable(location, "direct", "bounded", "true");
-    List<PartitionPosition> tablePositions = boundedTable.discoverPartitions(List.of());
     cluster.getCluster().getBroker(0).pause();
     try (ReaderDriver direct = new ReaderDriver(source, positions);
         ReaderDriver consumer =
