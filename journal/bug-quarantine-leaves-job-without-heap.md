@@ -8,6 +8,6 @@
 
 **Fix.** Placement includes as many excluded workers as `--min-workers` and the heap require. The comparison of workers uses the same rule, `PlacementPolicy.canRunOn`, before it excludes one.
 
-**Cost.** A drained or impaired worker gets tasks if a job needs its heap.
+**Cost.** A quarantined or impaired worker gets tasks if a job needs its heap.
 
 **Test.** `TaskHeapTest.usesQuarantinedWorkerWhoseHeapIsNeeded`, in the simulator. No test covers the slow worker.

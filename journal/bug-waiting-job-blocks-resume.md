@@ -1,17 +1,11 @@
-# A job that waits for a lost worker keeps another job from resuming on an empty worker
+# A job that waited for a lost worker kept another job from resuming
 
-**Found by** the independent test of the fix named below.
+**Found by** the second independent test of placement by heap.
 
-**Promise.** O1: `resume` continues a stopped job. The journal names the kept share as a cost.
+**How it showed.** One of two workers was lost, and a job with `--min-workers 2` waited. Another job was stopped and resumed, and then waited for heap on a worker without tasks.
 
-**Trigger.** Two jobs run on two workers, and one worker is lost. The first has `--min-workers 2` and waits. The second recovers and publishes; it is then stopped and resumed unchanged.
+**Cause.** The share of a job that could not run was reserved against all new submissions, and a resume counted as one.
 
-**Effect.** `weir resume` exits with 0, and the job waits for heap although the worker has no task. Its status does not name the job that holds the heap.
+**Fix.** In [one plan of the heap](bug-worker-restart-fragments-heap.md), a job that cannot run gets nothing.
 
-**Cause.** `PlacementPolicy.recordSubmission` (line 79) ends the priority at a resume, so `computeAvailableBytes` (line 227) subtracts the share of a job that cannot run.
-
-**6e56040** passes.
-
-**Open. Untried:** Keep the priority through a resume that needs no more heap, or lend the share of a job that lacks workers. Name the reservation in the status.
-
-**Test.** The expected failure `stores/waiting-job-blocks-resume`.
+**Test.** `TaskHeapTest.resumesJobWhileAnotherWaitsForWorkers`, in the simulator. The finder's script passed on real processes.

@@ -1,17 +1,13 @@
-# A drain hands the drained worker to a job that waited for heap
+# A job that waited for heap took a drained worker
 
-**Found by** the independent test of the fix named below.
+**Found by** the second independent test of placement by heap.
 
-**Promise.** O11: a drained worker has no tasks. `54d43110` widened the exception in docs/operations.md to the heap, so the new text allows this.
+**How it showed.** `weir drain` exited with 0. Within 3 s, the drained worker had 1,800 tasks of a job that had waited for heap.
 
-**Trigger.** One job runs on two workers, and another waits for heap. The larger worker is drained.
+**Cause.** The fix for [quarantined workers](bug-quarantine-leaves-job-without-heap.md) offered every excluded worker to a job that lacked heap.
 
-**Effect.** `weir drain` exits with 0. Within 3 s, the drained worker has 1,800 tasks of the job that never ran.
+**Fix.** A lack of heap adds only quarantined and impaired workers.
 
-**Cause.** `PlacementPolicy.planMove` (line 178) ignores a job that lacks heap, and `listUsable` (line 153) then offers it the heap that the drain has freed.
+**Cost.** If another worker is lost after a drain, a job can wait for heap until that worker or the drained one restarts.
 
-**6e56040** has no heap limit, so the trigger does not exist there.
-
-**Open. Untried:** Offer a drained worker's heap only to jobs with priority.
-
-**Test.** The expected failure `stores/waiting-job-takes-drained-worker`.
+**Test.** `TaskHeapTest.givesNoTasksToDrainedWorkerForItsHeap`, in the simulator. The finder's script passed on real processes.

@@ -6,8 +6,8 @@
 
 **Cause.** Heap was reserved only during an attempt, and only in the leader's memory. The first job to deploy got it.
 
-**Fix.** A job that has had heap has priority: between its attempts, new and waiting jobs leave its share on each worker. It loses the priority if it lacks heap although no worker is missing, as after a rescale. A job that is denied heap gets a `workerCount` of 0 in its record. Under a new leader, it starts only when the needs of the jobs with priority are known.
+**Fix.** The jobs have a fixed order in [one plan of the heap](bug-worker-restart-fragments-heap.md).
 
-**Cost.** One write of the record when a job is denied heap. A job that waits for a lost worker keeps its share on the other workers until it is cancelled. Jobs with priority have no order among themselves.
+**Attempt that failed.** A job that had had heap got a priority over new and waiting jobs, and lost it if it lacked heap although no worker was missing. Jobs with priority had no order, and a recovery could end the priority.
 
 **Test.** `TaskHeapTest.keepsHeapOfRecoveringJobFromWaitingJob`, in the simulator, restarts the leader and then a worker. Without the fix, it failed at the worker's restart.

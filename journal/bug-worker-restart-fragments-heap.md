@@ -1,17 +1,15 @@
-# After a worker's restart, one of three jobs never resumes
+# After a worker's restart, one of three jobs never resumed
 
-**Found by** the independent test of the fix named below.
+**Found by** the second independent test of placement by heap.
 
-**Promise.** C3: output resumes without an operator.
+**How it showed.** Three jobs filled two workers of 128 MiB. After one worker restarted, the third job waited for heap indefinitely.
 
-**Trigger.** Three jobs run on two workers of 128 MiB, and use most of the admitted heap. The third has `--min-workers 2`. One worker is killed, and restarted 3 s later.
+**Cause.** Each of two jobs had recovered on one worker alone. Placement treated the other jobs' tasks as fixed, so neither could spread again. Who had heap depended on the order of the recoveries.
 
-**Effect.** `job-3` still waits for heap 45 s later, on the workers on which all three ran.
+**Fix.** `HeapPlanner` computes one plan from the active jobs and the workers, without regard to the attempts. In the order of their latest submission or resume, each job gets its shares from what the earlier ones leave, or nothing. An attempt may exceed its shares until that blocks another job. It then restarts at a checkpoint, or without one if it is still restoring or 30 s pass. Drains, upgrades and rescales are checked against the same plan.
 
-**Cause.** `job-1` recovers on worker 1 alone, and `job-2` starts on worker 2 alone. Neither can spread while the other holds its whole size on one worker, because `PlacementPolicy.findReasonToMove` and `filterByHeap` treat other jobs' reservations as fixed. No state changes afterwards.
+**Attempts that failed.** Reservations for the length of an attempt, and then [a priority for jobs that had run](bug-waiting-job-takes-heap-at-recovery.md), which gave those jobs no order.
 
-**6e56040** is worse: both workers end with `OutOfMemoryError`.
+**Cost.** No stored value gave a fixed order, so version 3 of the job record has a `submissionNumber`. Jobs of earlier releases come first, by name. A job may run while an earlier one lacks a worker, or before a new leader has read the earlier one's manifest, and then wait again. The plan is greedy: with unequal heaps, it can miss a placement that holds all jobs.
 
-**Open. Untried:** If a job that ran lacks heap, and all jobs would fit when spread evenly, restart the concentrated jobs together.
-
-**Test.** The expected failure `stores/worker-restart-fragments-heap`.
+**Test.** `TaskHeapTest.runsAllJobsAgainAfterWorkerRestart`, in the simulator. The finder's script passed on real processes.

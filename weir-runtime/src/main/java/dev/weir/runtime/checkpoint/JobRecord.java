@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param term the leader term that last claimed the record
  * @param workerCount the most workers of an attempt since the latest saved checkpoint; a new leader
- *     waits briefly for as many; 0 if the job has had no attempt or was denied heap
+ *     waits briefly for as many
  * @param configuration null until the first submission is accepted
  * @param shares absent in records of version 1
  * @param origin null unless the job has started from a savepoint; absent before version 3
  * @param requestIds the ids of the latest accepted requests, and with the prefix {@code withdrawn:}
  *     or {@code refused:} of withdrawn or refused requests, oldest first; a stop is {@code
  *     stop:ID:SAVEPOINT}; absent before version 3
+ * @param submissionNumber orders the cluster's jobs by their latest submission or resume; absent
+ *     before version 3
  */
 public record JobRecord(
     String name,
@@ -39,7 +41,8 @@ public record JobRecord(
     CheckpointLog checkpoints,
     List<Share> shares,
     @Nullable Origin origin,
-    List<String> requestIds) {
+    List<String> requestIds,
+    long submissionNumber) {
   public static final DocumentFormat<JobRecord> FORMAT =
       new DocumentFormat<>("job", 3, JobRecord.class);
   public static final DocumentFormat<JobDefinition> DEFINITION_FORMAT =
@@ -100,7 +103,8 @@ public record JobRecord(
         CheckpointLog.EMPTY,
         List.of(),
         null,
-        List.of());
+        List.of(),
+        0);
   }
 
   public static String getKey(String jobName) {
@@ -170,7 +174,8 @@ public record JobRecord(
         checkpoints,
         newShares,
         origin,
-        requestIds);
+        requestIds,
+        submissionNumber);
   }
 
   public JobRecord withOrigin(@Nullable Origin newOrigin) {
@@ -185,7 +190,8 @@ public record JobRecord(
         checkpoints,
         shares,
         newOrigin,
-        requestIds);
+        requestIds,
+        submissionNumber);
   }
 
   /** Returns whether the request has taken effect. One without an id is always new. */
@@ -262,7 +268,8 @@ public record JobRecord(
         checkpoints,
         shares,
         origin,
-        newIds);
+        newIds,
+        submissionNumber);
   }
 
   public JobRecord withTerm(long newTerm) {
@@ -277,7 +284,8 @@ public record JobRecord(
         checkpoints,
         shares,
         origin,
-        requestIds);
+        requestIds,
+        submissionNumber);
   }
 
   /** Starts a new attempt, which shares no checkpoint number with an earlier one. */
@@ -293,7 +301,8 @@ public record JobRecord(
         epoch == 0 ? checkpoints : checkpoints.withUsedNumbersSkipped(),
         shares,
         origin,
-        requestIds);
+        requestIds,
+        submissionNumber);
   }
 
   public JobRecord withEpochsSkipped(int count) {
@@ -308,7 +317,8 @@ public record JobRecord(
         checkpoints,
         shares,
         origin,
-        requestIds);
+        requestIds,
+        submissionNumber);
   }
 
   public JobRecord withWorkerCount(int newWorkerCount) {
@@ -323,7 +333,8 @@ public record JobRecord(
         checkpoints,
         shares,
         origin,
-        requestIds);
+        requestIds,
+        submissionNumber);
   }
 
   public JobRecord withConfiguration(Configuration newConfiguration) {
@@ -338,7 +349,24 @@ public record JobRecord(
         checkpoints,
         shares,
         origin,
-        requestIds);
+        requestIds,
+        submissionNumber);
+  }
+
+  public JobRecord withSubmissionNumber(long newSubmissionNumber) {
+    return new JobRecord(
+        name,
+        id,
+        term,
+        epoch,
+        workerCount,
+        configuration,
+        goal,
+        checkpoints,
+        shares,
+        origin,
+        requestIds,
+        newSubmissionNumber);
   }
 
   public JobRecord withGoal(Goal newGoal) {
@@ -353,7 +381,8 @@ public record JobRecord(
         checkpoints,
         shares,
         origin,
-        requestIds);
+        requestIds,
+        submissionNumber);
   }
 
   public JobRecord withCheckpoints(CheckpointLog newCheckpoints) {
@@ -368,6 +397,7 @@ public record JobRecord(
         newCheckpoints,
         shares,
         origin,
-        requestIds);
+        requestIds,
+        submissionNumber);
   }
 }

@@ -17,6 +17,7 @@ import dev.weir.runtime.coordinator.context.JobRecordStore;
 import dev.weir.runtime.coordinator.context.LeaderContext;
 import dev.weir.runtime.coordinator.election.LeaderElection;
 import dev.weir.runtime.coordinator.election.LeaderStoreCheck;
+import dev.weir.runtime.coordinator.job.HeapPlanner;
 import dev.weir.runtime.coordinator.job.JobController;
 import dev.weir.runtime.coordinator.job.JobOperations;
 import dev.weir.runtime.coordinator.job.PendingSubmission;
@@ -41,7 +42,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -79,6 +79,7 @@ final class Leader {
   private final LeaderContext context;
   private final long startNanos;
   private final Map<String, Retrier> retriersByJobName = new HashMap<>();
+  private final HeapPlanner heapPlanner;
   private final LeaderStoreCheck storeCheck;
   private final ProcessHistory processHistory;
   private final SortedMap<String, JobController> jobsByName = new TreeMap<>();
@@ -131,6 +132,7 @@ final class Leader {
             fenceHandler);
     startNanos = context.getNanos();
     lastActiveNanos = startNanos;
+    heapPlanner = new HeapPlanner(workers, jobsByName.values());
     storeCheck = new LeaderStoreCheck(context);
     processHistory = new ProcessHistory(context);
   }
@@ -199,6 +201,7 @@ final class Leader {
             () -> {
               detectPause();
               context.workers().handleTick();
+              heapPlanner.updatePlan();
               jobsByName.values().forEach(JobController::handleTick);
               storeCheck.handleTick();
               processHistory.handleTick();
@@ -322,8 +325,7 @@ final class Leader {
                       return;
                     }
                     JobController job =
-                        new JobController(
-                            context, store.get(), this::countTasks, this::sumRecoveryBytes);
+                        new JobController(context, store.get(), this::countTasks, heapPlanner);
                     jobsByName.put(name, job);
                     if (job.isActive()) recordTakeover(job.getContext().history());
                     claimFailuresByName.remove(name);
@@ -341,17 +343,6 @@ final class Leader {
                   });
           return claim;
         });
-  }
-
-  private OptionalLong sumRecoveryBytes() {
-    if (!jobsLoaded.isDone()) return OptionalLong.empty();
-    long totalBytes = 0;
-    for (JobController job : jobsByName.values()) {
-      OptionalLong byteCount = job.estimateRecoveryBytes();
-      if (byteCount.isEmpty()) return byteCount;
-      totalBytes += byteCount.getAsLong();
-    }
-    return OptionalLong.of(totalBytes);
   }
 
   private void recordTakeover(JobHistory history) {
@@ -677,26 +668,29 @@ final class Leader {
                         RequestException.Reason.NOT_FOUND, "There is no worker " + name));
     List<WorkerSession> remaining =
         workers.stream().filter(other -> other.isPreferred() && !other.equals(worker)).toList();
-    Map<WorkerSession, Long> addedBytesByWorker = new HashMap<>();
     for (JobController job : jobsByName.values()) {
-      if (job.isActive() && !job.planMove(remaining, addedBytesByWorker)) {
-        boolean lacksHeap =
-            remaining.size() >= job.getContext().getConfiguration().settings().minWorkerCount();
-        throw new RequestException(
-            RequestException.Reason.REFUSED,
-            "Only %d workers would remain, too few for the job %s%s"
-                .formatted(
-                    remaining.size(),
-                    job.getContext().getRecord().name(),
-                    lacksHeap
-                        ? ": their heap cannot hold its tasks. Add a worker, or lower --parallelism."
-                        : ""));
-      }
+      if (job.isActive()
+          && remaining.size() < job.getContext().getConfiguration().settings().minWorkerCount())
+        throw refuseDrain(remaining.size(), job, "");
     }
+    List<JobController> displaced = heapPlanner.listDisplacedByDrain(remaining);
+    if (!displaced.isEmpty())
+      throw refuseDrain(
+          remaining.size(),
+          displaced.getFirst(),
+          ": their heap cannot hold its tasks. Add a worker, or lower --parallelism.");
     worker.markDraining();
     CompletableFuture<Void> result = new CompletableFuture<>();
     completeWhenDrained(worker, result);
     return result;
+  }
+
+  private static RequestException refuseDrain(
+      int remainingCount, JobController job, String suffix) {
+    return new RequestException(
+        RequestException.Reason.REFUSED,
+        "Only %d workers would remain, too few for the job %s%s"
+            .formatted(remainingCount, job.getContext().getRecord().name(), suffix));
   }
 
   /**

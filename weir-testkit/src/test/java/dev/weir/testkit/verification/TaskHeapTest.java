@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.testkit.simulation.SimulatedSink;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** No worker gets more tasks than its heap can hold. */
@@ -92,6 +95,12 @@ final class TaskHeapTest {
             run.sleepFor(Duration.ofSeconds(3));
           }
           run.waitForRows(1000);
+          assertThat(listTaskCounts()).containsExactly(12, 12);
+
+          // Only a quarantine that is still in effect leaves a responsive worker without tasks.
+          run.sendRequest(control -> control.rescaleJob(CopyingCluster.JOB_NAME, 16));
+          assertRunningJobs("copy");
+          assertThat(listTaskCounts()).containsExactlyInAnyOrder(16, 0);
         });
   }
 
@@ -101,17 +110,7 @@ final class TaskHeapTest {
     run.runScript(
         () -> {
           startJob();
-          JobSubmission template = CopyingCluster.createSubmission(14, Map.of());
-          JobSubmission submission =
-              new JobSubmission(
-                  "added",
-                  new JobDefinition("added", null, Map.of(), "/added", Map.of()),
-                  template.settings(),
-                  false,
-                  null);
-          run.sinksByDirectory.put(
-              "/added", run.cluster.addSink(new SimulatedSink.Settings(1, false, 1)));
-          run.sendRequest(control -> control.submitJob(submission));
+          submitJob("added", 14, 1);
           run.sleepFor(Duration.ofSeconds(5));
           for (String nodeName : List.of(run.getLeaderName(), "worker1")) {
             run.cluster.restartNode(nodeName, Duration.ofSeconds(5));
@@ -129,6 +128,173 @@ final class TaskHeapTest {
         });
   }
 
+  @Test
+  void resumesJobWhileAnotherWaitsForWorkers() {
+    limitHeaps();
+    run.runScript(
+        () -> {
+          addInput();
+          submitJob("first", 12, 2);
+          submitJob("resumed", 12, 1);
+          run.cluster.restartNode("worker1", Duration.ofSeconds(70));
+          assertRunningJobs("resumed");
+          run.sendRequest(control -> control.stopJob("resumed"));
+          submitJob("resumed", 12, 1);
+          assertRunningJobs("resumed");
+          run.sleepFor(Duration.ofSeconds(30));
+          assertRunningJobs("first", "resumed");
+        });
+  }
+
+  @Test
+  void keepsWaitingJobFromDisplacingEitherOfTwoJobs() {
+    limitHeaps();
+    run.runScript(
+        () -> {
+          addInput();
+          submitJob("first", 12, 2);
+          submitJob("second", 12, 1);
+          submitJob("added", 12, 1);
+          assertRunningJobs("first", "second");
+          for (String nodeName : List.of("worker1", run.getLeaderName(), "worker0")) {
+            run.cluster.restartNode(nodeName, Duration.ofSeconds(5));
+            assertRunningJobs("first", "second");
+          }
+        });
+  }
+
+  @Test
+  void runsAllJobsAgainAfterWorkerRestart() {
+    limitHeaps();
+    run.runScript(
+        () -> {
+          addInput();
+          submitJob("job-1", 14, 1);
+          submitJob("job-2", 12, 1);
+          submitJob("job-3", 6, 2);
+          assertRunningJobs("job-1", "job-2", "job-3");
+          run.cluster.restartNode("worker1", Duration.ofSeconds(5));
+          assertRunningJobs("job-1", "job-2", "job-3");
+          assertThat(listTaskCounts()).containsExactly(16, 16);
+        });
+  }
+
+  @Test
+  void keepsHeapOfUpgradedJobFromWaitingJob() {
+    limitHeaps();
+    run.runScript(
+        () -> {
+          addInput();
+          run.submitJob(12);
+          submitJob("waiting", 12, 1);
+          assertRunningJobs("copy", "waiting");
+          run.cluster.restartNode("worker1", Duration.ofHours(1));
+          assertRunningJobs("copy");
+          for (int parallelism = 13; parallelism <= 16; parallelism++) {
+            upgradeJob(parallelism);
+            assertRunningJobs("copy");
+          }
+          run.waitForRows(1000);
+        });
+  }
+
+  @Test
+  void givesNoTasksToDrainedWorkerForItsHeap() {
+    limitHeaps();
+    run.runScript(
+        () -> {
+          addInput();
+          submitJob("first", 12, 1);
+          assertRunningJobs("first");
+          run.sendRequest(control -> control.drainWorker("worker1"));
+          submitJob("added", 8, 1);
+          assertRunningJobs("first");
+          run.cluster.restartNode(run.getLeaderName(), Duration.ofSeconds(1));
+          assertRunningJobs("first");
+          assertThat(listTaskCounts()).containsExactly(12, 0);
+          run.cluster.restartNode("worker1", Duration.ofSeconds(1));
+          assertRunningJobs("first", "added");
+        });
+  }
+
+  @Test
+  void displacesNoRunningJobByRescaleUpgradeOrResume() {
+    limitHeaps();
+    run.runScript(
+        () -> {
+          addInput();
+          run.submitJob(12);
+          submitJob("added", 12, 1);
+          assertRunningJobs("copy", "added");
+          assertThatThrownBy(() -> upgradeJob(24)).hasMessageContainingAll("heap", "added");
+          assertThatThrownBy(() -> run.sendRequest(control -> control.rescaleJob("copy", 24)))
+              .hasMessageContainingAll("heap", "added");
+          run.sendRequest(control -> control.stopJob("copy"));
+          run.submitJob(24);
+          assertRunningJobs("added");
+        });
+  }
+
+  @Test
+  void releasesHeapOfJobThatCannotPublish() {
+    limitHeaps();
+    run.runScript(
+        () -> {
+          startJob();
+          AtomicBoolean isBlocked = new AtomicBoolean();
+          run.recordObserver =
+              _ -> {
+                if (isBlocked.getAndSet(false)) run.sleepFor(Duration.ofSeconds(100));
+              };
+          submitJob("added", 14, 1);
+          run.cluster.restartNode("worker1", Duration.ofSeconds(30));
+          assertRunningJobs("added");
+          isBlocked.set(true);
+          run.sleepFor(Duration.ofSeconds(20));
+          assertRunningJobs("copy");
+          run.waitForRows(1000);
+        });
+  }
+
+  @Test
+  void acceptsUpgradeThatLacksWorkersButNoHeap() {
+    run.runScript(
+        () -> {
+          startJob();
+          JobSubmission submission =
+              new JobSubmission(
+                  "copy",
+                  CopyingCluster.createSubmission(24, Map.of()).definition(),
+                  new JobSettings(24, 1000, 3, Map.of()),
+                  false,
+                  null);
+          run.sendRequest(control -> control.upgradeJob(submission));
+          run.waitForStatus(status -> status.message().contains("waits for workers"));
+        });
+  }
+
+  private void submitJob(String name, int parallelism, int minWorkerCount) {
+    run.sinksByDirectory.computeIfAbsent(
+        "/" + name, _ -> run.cluster.addSink(new SimulatedSink.Settings(1, false, 1)));
+    JobSubmission submission =
+        new JobSubmission(
+            name,
+            new JobDefinition(name, null, Map.of(), "/" + name, Map.of()),
+            new JobSettings(parallelism, 1000, minWorkerCount, Map.of()),
+            false,
+            null);
+    run.sendRequest(control -> control.submitJob(submission));
+  }
+
+  private void assertRunningJobs(String... names) {
+    run.sleepFor(Duration.ofSeconds(25));
+    assertThat(run.client.findStatus().orElseThrow().jobs())
+        .filteredOn(status -> status.state() == JobState.RUNNING)
+        .extracting(JobStatus::name)
+        .containsExactlyInAnyOrder(names);
+    assertThat(listTaskCounts()).allMatch(taskCount -> taskCount <= 16);
+  }
+
   private void limitHeaps() {
     run.cluster.setWorkerHeap("worker0", HEAP_BYTES);
     run.cluster.setWorkerHeap("worker1", HEAP_BYTES);
@@ -139,8 +305,12 @@ final class TaskHeapTest {
         control -> control.upgradeJob(CopyingCluster.createSubmission(parallelism, Map.of())));
   }
 
-  private void startJob() {
+  private void addInput() {
     run.addNumbers(1000, Duration.ofSeconds(100));
+  }
+
+  private void startJob() {
+    addInput();
     run.submitJob(24);
     run.waitForStatus(status -> status.publishedCheckpoint() > 4);
   }

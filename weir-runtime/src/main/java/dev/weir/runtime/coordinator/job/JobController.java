@@ -33,12 +33,9 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +92,7 @@ public final class JobController implements AttemptListener {
   private record Attempting(AttemptController attempt) implements Phase {}
 
   private final JobContext job;
+  private final HeapPlanner heapPlanner;
   private final PlacementPolicy placements;
   private final RestartPolicy restarts = new RestartPolicy();
   private final CheckpointRequests requests = new CheckpointRequests();
@@ -123,15 +121,13 @@ public final class JobController implements AttemptListener {
   /** The increase of the epoch at a restart. It exceeds 1 only while the output refuses epochs. */
   private int epochStep = 1;
 
-  /**
-   * Creates a controller. {@code taskCounter} gives a worker's task count over all jobs, and {@code
-   * recoveryBytes} the sum of their {@link #estimateRecoveryBytes}, if all are known.
-   */
+  /** Creates a controller. {@code taskCounter} gives a worker's task count over all jobs. */
   public JobController(
       LeaderContext leader,
       JobRecordStore store,
       ToIntFunction<WorkerSession> taskCounter,
-      Supplier<OptionalLong> recoveryBytes) {
+      HeapPlanner heapPlanner) {
+    this.heapPlanner = heapPlanner;
     ObjectTracker objects =
         new ObjectTracker(
             leader.platform().objects().withPrefix(JobRecord.getPrefix(store.getRecord().id())));
@@ -142,7 +138,7 @@ public final class JobController implements AttemptListener {
             objects,
             new ManifestCache(objects),
             new JobHistory(store.getRecord().name(), leader));
-    placements = new PlacementPolicy(job, taskCounter, recoveryBytes);
+    placements = new PlacementPolicy(job, taskCounter, heapPlanner);
     collector = new GarbageCollector(job);
     verifier = new SavepointVerifier(job, collector);
     definitions = new DefinitionCollector(job);
@@ -216,19 +212,6 @@ public final class JobController implements AttemptListener {
     return placements;
   }
 
-  /** See {@link PlacementPolicy#planMove}. */
-  public boolean planMove(
-      List<WorkerSession> candidates, Map<WorkerSession, Long> addedBytesByWorker) {
-    return placements.planMove(candidates, addedBytesByWorker);
-  }
-
-  /** Returns the heap on each worker that is kept for the job's next attempt, if it is known. */
-  public OptionalLong estimateRecoveryBytes() {
-    return isActive() && getAttempt().filter(AttemptController::isDeployed).isEmpty()
-        ? placements.estimateRecoveryBytes()
-        : OptionalLong.of(0);
-  }
-
   public WorkerSupervisor getSupervisor() {
     return supervisor;
   }
@@ -257,7 +240,6 @@ public final class JobController implements AttemptListener {
       }
       case Waiting _ -> {
         if (canStartAttempt()) raiseEpoch();
-        else if (isActive() && !job.store().hasPendingChanges()) placements.recordHeapShortage();
       }
       case BackingOff _, Suspended _ -> {}
     }
@@ -268,7 +250,6 @@ public final class JobController implements AttemptListener {
         && !job.store().hasPendingChanges()
         && isActive()
         && placements.findShortage().isEmpty()
-        && !placements.awaitsRecoveryEstimates()
         // Workers that fail together then cost one restore.
         && !job.leader().workers().expectsLoss()
         && RecordLimit.findAttemptExcess(job.getRecord()).isEmpty();
@@ -292,6 +273,10 @@ public final class JobController implements AttemptListener {
     if (!(phase instanceof Attempting(var attempt))) {
       // The next attempt has the current settings and workers, so it needs no restart.
       requests.failRequests(EnumSet.of(Kind.RESTART), "The job has no attempt to restart");
+      return;
+    }
+    if (placements.countHeapReleaseTick(attempt.isRunning())) {
+      restartJob(PlacementPolicy.HEAP_RELEASE_REASON, true, Duration.ZERO);
       return;
     }
     if (attempt.isRunning() && !requests.hasRequest(Kind.RESTART)) {
@@ -415,13 +400,16 @@ public final class JobController implements AttemptListener {
     if (accepted == null || !accepted.hasRequestId(report.requestId())) return;
     endPreparation();
     isAcceptancePending = true;
+    placements.recordPreparation(accepted.getConfiguration().settings(), report.taskBytes());
     job.store()
         .updateRecord(
             record -> {
               definitions.recordReplacement(record);
               // A new job's lag counts from this time, so it must be from the leader's clock.
               return accepted.applyTo(
-                  record,
+                  accepted.getKind() == Preparation.Kind.SUBMISSION
+                      ? record.withSubmissionNumber(heapPlanner.computeNextSubmissionNumber())
+                      : record,
                   record.checkpoints().saved() == null
                       ? report
                           .restorePoint()
@@ -627,7 +615,7 @@ public final class JobController implements AttemptListener {
     if (!(phase instanceof Attempting(var attempt))) return;
     attempt.broadcastCommand(new Command.Cancel(attempt.getId(), deletesLocalFiles));
     attempt.close();
-    placements.releaseHeap(attempt.getWorkers());
+    placements.releaseHeap();
     phase = new Waiting();
   }
 

@@ -459,6 +459,8 @@ public record JobOperations(JobController controller) {
     if (!controller.isActive())
       throw refuseRequest("The job is not running; pass --parallelism when you resume it");
     checkNoUpgrade();
+    Optional<String> refusal = controller.getPlacements().findRescaleRefusal(settings);
+    if (refusal.isPresent()) throw refuseRequest(refusal.get());
     return controller
         .trackRescale(
             updateRecord(

@@ -11,18 +11,16 @@ import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.CachedRange;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Placement;
+import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
@@ -38,13 +36,18 @@ final class PlacementPolicy {
   /** With fewer, most tasks would start without their caches, on overloaded workers. */
   private static final Duration MINORITY_ARRIVAL_TIMEOUT = Duration.ofSeconds(10);
 
+  static final String HEAP_RELEASE_REASON = "Another job needs the heap";
+
+  /** How long an attempt may block another job while it takes its last checkpoint. */
+  private static final int HEAP_RELEASE_TICKS = Timeouts.countTicks(Duration.ofSeconds(30));
+
   /** {@code workers} are those of {@code placement}, in its order. */
   record Assignment(Placement placement, List<WorkerSession> workers) {}
 
   private final JobContext job;
   private final WorkerRegistry workers;
   private final ToIntFunction<WorkerSession> taskCounter;
-  private final Supplier<OptionalLong> recoveryBytes;
+  private final HeapPlanner heapPlanner;
 
   private Set<WorkerAddress> lastWorkers = Set.of();
 
@@ -59,16 +62,16 @@ final class PlacementPolicy {
 
   private long peakNanos;
 
-  /** Whether the job has had heap, which other jobs must then leave to it between its attempts. */
-  private boolean hasHeapPriority;
+  /** The estimate of the latest preparation, which applies until its manifest is read. */
+  private Map<Integer, Long> preparedBytesByParallelism = Map.of();
 
-  /** Creates a policy. {@link JobController} describes the parameters. */
+  private Map<WorkerSession, Long> deployedBytesByWorker = Map.of();
+  private int heapReleaseTickCount;
+
+  /** Creates a policy. {@code taskCounter} gives a worker's task count over all jobs. */
   PlacementPolicy(
-      JobContext job,
-      ToIntFunction<WorkerSession> taskCounter,
-      Supplier<OptionalLong> recoveryBytes) {
-    this.recoveryBytes = recoveryBytes;
-    hasHeapPriority = job.getRecord().workerCount() > 0;
+      JobContext job, ToIntFunction<WorkerSession> taskCounter, HeapPlanner heapPlanner) {
+    this.heapPlanner = heapPlanner;
     this.job = job;
     this.taskCounter = taskCounter;
     workers = job.leader().workers();
@@ -76,7 +79,6 @@ final class PlacementPolicy {
 
   void recordSubmission(Optional<String> newOriginJobId) {
     originJobId = newOriginJobId;
-    hasHeapPriority = false;
     isColdStart = true;
     peakWorkerCount = -1;
   }
@@ -120,170 +122,106 @@ final class PlacementPolicy {
       neededCount = Math.max(neededCount, previousCount);
     }
     return count >= neededCount
-        ? findHeapShortage(getSettings(), estimateTaskBytes())
+        ? getDemand()
+            .findShortage(workers, this::computeAvailableBytes)
             .map(shortage -> "The job waits for heap: " + shortage)
         : Optional.of(
             "The job waits for workers: %d are available, and it needs %d."
                 .formatted(count, neededCount));
   }
 
-  /** Returns why not even the excluded workers give enough heap to tasks of {@code taskBytes}. */
-  Optional<String> findHeapShortage(JobSettings settings, long taskBytes) {
-    List<WorkerSession> usable = listUsable(settings, taskBytes);
-    if (usable.size() < settings.minWorkerCount() || canRunOn(usable, settings, taskBytes))
-      return Optional.empty();
-    WorkerSession smallest =
-        Collections.min(usable, Comparator.comparingLong(this::computeAvailableBytes));
-    return Optional.of(
-        "at parallelism %d, its tasks need at least %d MiB on each of %d workers, and worker %s has %d MiB for them. Add workers, raise their heap, or lower --parallelism."
-            .formatted(
-                settings.parallelism(),
-                Math.ceilDiv(estimateWorkerBytes(usable.size(), settings, taskBytes), 1 << 20),
-                usable.size(),
-                smallest.getName(),
-                computeAvailableBytes(smallest) >> 20));
+  /** Returns why the upgraded job, or another one, would lack heap. */
+  Optional<String> findUpgradeRefusal(JobSettings settings, long taskBytes) {
+    HeapDemand demand = new HeapDemand(settings, taskBytes);
+    return findDisplacement(demand)
+        .or(
+            () ->
+                demand
+                    .findShortage(workers, this::computeAvailableBytes)
+                    .map(shortage -> "The upgraded job would lack heap: " + shortage));
+  }
+
+  /** A rescale may make its own job wait, and a lower parallelism may always undo that. */
+  Optional<String> findRescaleRefusal(JobSettings settings) {
+    return settings.parallelism() > getParallelism()
+        ? findDisplacement(estimateDemand(settings))
+        : Optional.empty();
+  }
+
+  private Optional<String> findDisplacement(HeapDemand demand) {
+    return heapPlanner.listDisplacedByChange(this, demand).stream()
+        .filter(other -> !other.getPlacements().equals(this))
+        .findFirst()
+        .map(
+            other ->
+                "After this change, the workers' heap could not hold the tasks of the job %s. Add workers, raise their heap, or lower --parallelism."
+                    .formatted(other.getContext().getRecord().name()));
   }
 
   private List<WorkerSession> listUsable() {
-    return listUsable(getSettings(), estimateTaskBytes());
-  }
-
-  /** Includes as many excluded workers as {@code --min-workers} and the tasks' heap require. */
-  private List<WorkerSession> listUsable(JobSettings settings, long taskBytes) {
-    List<WorkerSession> usable = workers.listUsable(settings.minWorkerCount());
-    while (!canRunOn(usable, settings, taskBytes)) {
-      List<WorkerSession> extended = workers.listUsable(usable.size() + 1);
-      if (extended.size() == usable.size()) break;
-      usable = extended;
-    }
-    return usable;
+    return getDemand().listUsable(workers, this::computeAvailableBytes);
   }
 
   /** Returns whether {@code candidates} satisfy {@code --min-workers} and can hold the tasks. */
   boolean canRunOn(List<WorkerSession> candidates) {
-    return canRunOn(candidates, getSettings(), estimateTaskBytes());
-  }
-
-  private boolean canRunOn(List<WorkerSession> candidates, JobSettings settings, long taskBytes) {
-    return filterByHeap(candidates, settings, taskBytes, Map.of()).size()
-        >= settings.minWorkerCount();
-  }
-
-  /**
-   * Returns whether the job can move to {@code candidates} after other jobs have taken {@code
-   * addedBytesByWorker} more of their heap, and adds its own increase to that map.
-   */
-  boolean planMove(List<WorkerSession> candidates, Map<WorkerSession, Long> addedBytesByWorker) {
-    // A job that lacks heap already loses nothing.
-    if (!canRunOn(listUsable())) return candidates.size() >= getMinWorkerCount();
-    long taskBytes = estimateTaskBytes();
-    List<WorkerSession> selected =
-        filterByHeap(candidates, getSettings(), taskBytes, addedBytesByWorker);
-    if (selected.size() < getMinWorkerCount()) return false;
-    long byteCount = estimateWorkerBytes(selected.size(), getSettings(), taskBytes);
-    for (WorkerSession worker : selected)
-      addedBytesByWorker.merge(
-          worker, byteCount - worker.getTaskBytes(job.getRecord().id()), Long::sum);
-    return true;
+    return getDemand().canRunOn(candidates, this::computeAvailableBytes);
   }
 
   private List<WorkerSession> filterByHeap(List<WorkerSession> candidates) {
-    return filterByHeap(candidates, getSettings(), estimateTaskBytes(), Map.of());
+    return getDemand().filterWorkers(candidates, this::computeAvailableBytes);
   }
 
-  /** Returns the largest subset of {@code candidates} in which each can hold an equal share. */
-  private List<WorkerSession> filterByHeap(
-      List<WorkerSession> candidates,
-      JobSettings settings,
-      long taskBytes,
-      Map<WorkerSession, Long> addedBytesByWorker) {
-    if (candidates.isEmpty()) return candidates;
-    long byteCount = estimateWorkerBytes(candidates.size(), settings, taskBytes);
-    List<WorkerSession> sufficient =
-        candidates.stream()
-            .filter(
-                worker ->
-                    computeAvailableBytes(worker)
-                        >= byteCount + addedBytesByWorker.getOrDefault(worker, 0L))
-            .toList();
-    return sufficient.size() == candidates.size()
-        ? candidates
-        : filterByHeap(sufficient, settings, taskBytes, addedBytesByWorker);
+  HeapDemand getDemand() {
+    return estimateDemand(getSettings());
   }
 
-  private static long estimateWorkerBytes(int workerCount, JobSettings settings, long taskBytes) {
-    return Math.ceilDiv(settings.parallelism(), workerCount) * taskBytes;
+  /**
+   * An unknown size is 0, so an attempt starts, reads the manifest and calls {@link #reserveHeap}.
+   */
+  private HeapDemand estimateDemand(JobSettings settings) {
+    return new HeapDemand(
+        settings,
+        job.manifests()
+            .findManifest(job.getRecord().checkpoints().saved())
+            .map(manifest -> TaskHeap.estimateTaskBytes(manifest, settings.parallelism()))
+            .orElse(preparedBytesByParallelism.getOrDefault(settings.parallelism(), 0L)));
   }
 
-  /** Returns 0 until an attempt has read the manifest; {@link #reserveHeap} checks that attempt. */
-  private long estimateTaskBytes() {
-    return job.manifests()
-        .findManifest(job.getRecord().checkpoints().saved())
-        .map(manifest -> TaskHeap.estimateTaskBytes(manifest, getParallelism()))
-        .orElse(0L);
+  void recordPreparation(JobSettings settings, long taskBytes) {
+    preparedBytesByParallelism = Map.of(settings.parallelism(), taskBytes);
   }
 
   private long computeAvailableBytes(WorkerSession worker) {
-    long reservedBytes = worker.sumOtherTaskBytes(job.getRecord().id());
-    if (!hasHeapPriority) reservedBytes += recoveryBytes.get().orElse(0);
-    return TaskHeap.computeAvailableBytes(worker.getHeapBytes(), reservedBytes);
+    return heapPlanner.computeAvailableBytes(this, worker);
   }
 
-  /**
-   * Returns the heap on each worker that the job, which has no tasks now, needs for its recovery.
-   * It is empty while an attempt is about to read the manifest.
-   */
-  OptionalLong estimateRecoveryBytes() {
-    int workerCount = job.getRecord().workerCount();
-    if (!hasHeapPriority || workerCount == 0) return OptionalLong.of(0);
-    long taskBytes = estimateTaskBytes();
-    if (taskBytes == 0
-        && (canRunOn(listUsable()) || workers.hasGrownWithin(MINORITY_ARRIVAL_TIMEOUT)))
-      return OptionalLong.empty();
-    long byteCount = estimateWorkerBytes(workerCount, getSettings(), taskBytes);
-    boolean canFit =
-        workers.listResponsive().stream()
-            .anyMatch(worker -> computeAvailableBytes(worker) >= byteCount);
-    return OptionalLong.of(canFit ? byteCount : 0);
-  }
-
-  /** Returns whether the job was denied heap, and the need of jobs with priority is unknown yet. */
-  boolean awaitsRecoveryEstimates() {
-    return wasDeniedHeap() && recoveryBytes.get().isEmpty();
-  }
-
-  private boolean wasDeniedHeap() {
-    return job.getRecord().epoch() > 0 && job.getRecord().workerCount() == 0;
-  }
-
-  /**
-   * Ends the priority of a job that lacks heap, unless a missing worker explains that. A {@code
-   * workerCount} of 0 in the record tells later leaders.
-   */
-  void recordHeapShortage() {
-    int workerCount = job.getRecord().workerCount();
-    if (workerCount == 0
-        || (hasHeapPriority && listUsable().size() < workerCount)
-        || findHeapShortage(getSettings(), estimateTaskBytes()).isEmpty()) return;
-    hasHeapPriority = false;
-    job.store().updateRecord(record -> record.withWorkerCount(0), () -> {});
-  }
-
-  /** Returns whether all workers can hold their tasks. Either result needs {@link #releaseHeap}. */
+  /** Reserves the tasks' heap until {@link #releaseHeap}, or returns false if a worker lacks it. */
   boolean reserveHeap(Assignment assignment, CheckpointManifest manifest) {
+    heapPlanner.updatePlan();
     long taskBytes = TaskHeap.estimateTaskBytes(manifest, assignment.placement().getParallelism());
-    for (int index = 0; index < assignment.workers().size(); index++) {
+    Map<WorkerSession, Long> bytesByWorker = new LinkedHashMap<>();
+    for (int index : assignment.placement().taskOwners()) {
       WorkerSession worker = assignment.workers().get(index);
-      long byteCount = taskBytes * assignment.placement().listTasks(index).size();
-      if (byteCount > computeAvailableBytes(worker)) return false;
-      worker.setTaskBytes(job.getRecord().id(), byteCount);
+      if (bytesByWorker.merge(worker, taskBytes, Long::sum) > computeAvailableBytes(worker))
+        return false;
     }
-    hasHeapPriority = true;
+    deployedBytesByWorker = bytesByWorker;
     return true;
   }
 
-  void releaseHeap(List<WorkerSession> assignedWorkers) {
-    assignedWorkers.forEach(worker -> worker.setTaskBytes(job.getRecord().id(), 0));
+  void releaseHeap() {
+    deployedBytesByWorker = Map.of();
+    heapReleaseTickCount = 0;
+  }
+
+  Map<WorkerSession, Long> getDeployedBytesByWorker() {
+    return deployedBytesByWorker;
+  }
+
+  /** Returns whether the attempt must release its heap now, without a last checkpoint. */
+  boolean countHeapReleaseTick(boolean isRunning) {
+    heapReleaseTickCount = heapPlanner.blocksOtherJob(this) ? heapReleaseTickCount + 1 : 0;
+    return heapReleaseTickCount > (isRunning ? HEAP_RELEASE_TICKS : 0);
   }
 
   /**
@@ -298,10 +236,11 @@ final class PlacementPolicy {
           ? Optional.empty()
           : Optional.of("Worker %s shuts down".formatted(leaving.getFirst().getName()));
     List<WorkerSession> selected = selectWorkers();
-    if (selected.size() < getMinWorkerCount()) return Optional.empty();
     if (current.stream().anyMatch(worker -> worker.isDraining() && !selected.contains(worker)))
       return Optional.of("A worker is drained");
-    if (Set.copyOf(current).containsAll(selected)
+    if (heapPlanner.blocksOtherJob(this)) return Optional.of(HEAP_RELEASE_REASON);
+    if (selected.size() < getMinWorkerCount()
+        || Set.copyOf(current).containsAll(selected)
         || !selected.stream().allMatch(WorkerSession::isSettled)) return Optional.empty();
     return lastWorkers.containsAll(placeTasks(selected).placement().workers())
         ? Optional.empty()
@@ -310,7 +249,6 @@ final class PlacementPolicy {
 
   /** Returns how many workers a later leader should wait for. */
   int countWorkers() {
-    if (wasDeniedHeap() && estimateTaskBytes() == 0) return 0;
     return Math.min(getParallelism(), selectWorkers().size());
   }
 

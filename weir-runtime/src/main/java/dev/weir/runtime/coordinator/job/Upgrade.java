@@ -111,8 +111,8 @@ final class Upgrade {
     step = Step.LOADING;
     controller
         .getPlacements()
-        .findHeapShortage(configuration.settings(), report.taskBytes())
-        .ifPresent(shortage -> refuseRequest("The upgraded job would lack heap: " + shortage));
+        .findUpgradeRefusal(configuration.settings(), report.taskBytes())
+        .ifPresent(this::refuseRequest);
   }
 
   void handlePrepareFailed(Report.PrepareFailed report) {

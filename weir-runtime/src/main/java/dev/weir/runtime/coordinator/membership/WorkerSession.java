@@ -31,8 +31,6 @@ public final class WorkerSession {
   private final Report.WorkerHello hello;
   private final Consumer<Report> failureHandler;
   private final Map<String, List<CachedRange>> cachedRangesByJobId;
-  private final Map<String, Long> taskBytesByJobId = new HashMap<>();
-  private long totalTaskBytes;
   private boolean isResponsive;
   private boolean isDraining;
   private boolean wasLost;
@@ -85,21 +83,6 @@ public final class WorkerSession {
 
   public long getHeapBytes() {
     return hello.heapBytes();
-  }
-
-  /** Records the estimated heap of the job's tasks on this worker. */
-  public void setTaskBytes(String jobId, long byteCount) {
-    totalTaskBytes = sumOtherTaskBytes(jobId) + byteCount;
-    taskBytesByJobId.put(jobId, byteCount);
-  }
-
-  /** Returns the estimated heap of the tasks of all jobs but {@code jobId}. */
-  public long sumOtherTaskBytes(String jobId) {
-    return totalTaskBytes - getTaskBytes(jobId);
-  }
-
-  public long getTaskBytes(String jobId) {
-    return taskBytesByJobId.getOrDefault(jobId, 0L);
   }
 
   public boolean isResponsive() {
