@@ -1,0 +1,58 @@
+# A second keyed function gets a partition's records out of log order
+
+**Open.** A prototype restores the order, but stretches checkpoints far beyond their interval. That does not show that no fix is possible.
+
+**Found by** comparing [P3](../docs/guarantees.md#core-guarantees) with the narrower [orders of the job guide](../docs/writing-jobs.md#which-jobs-are-deterministic).
+
+**How it showed.** One file's 50,000 records pass a function under 64 keys, and then meet under one key. At a parallelism of 4, about 100 arrive directly after a later record.
+
+**Cause.** The tasks of the first function run independently, and the second applies their batches as they arrive.
+
+## What a fix needs
+
+| Subject | Finding |
+| --- | --- |
+| Origin | Each shuffled record already has its partition, offset and watermark. Sorting by watermark, partition and offset agrees with each partition's log, also with several sources |
+| Progress | A task may apply a record only when no sender can still send an earlier one. Today only a barrier tells that, because a watermark may never advance |
+| A sender's order | A job may rely on it, as when it keeps the last of a key's running totals. The receiver alone cannot keep both orders; see below |
+| Timers and callbacks | Their records have no origin. The prototype puts them last, and fires timers only at the barrier, after all records, which keeps each sender's order |
+| Credits | A worker's sending tasks share one window. If waiting records kept their credit, a fast sender could block the slow one that they wait for. So credit must return when a record is buffered, and then no longer reflects the function's speed |
+| Heap | One call may emit any number of records, so the buffer must spill |
+
+With records as `partition:offset`, let task A apply and emit `0:2, 1:1`, and task B `1:2, 0:1`. Log order puts `0:1` before `0:2`, and `1:1` before `1:2`.
+These four conditions form a cycle. So every keyed function of the chain, the first too, must apply its records in one total order.
+
+## The prototype
+
+It had about 180 lines, and changed no message or stored format. A keyed task buffered its input until the barrier, and applied it after a stable sort by origin.
+Above its share of the heap it spilled sorted runs. A full buffer requested an early checkpoint, and stopped the task until the trigger.
+Only keyed functions that feed each other without a combiner or summation sorted, which excludes the meter job.
+
+Each run was `weir run` over four files, with two keyed functions, parallelism 4, two cores, a 2 GiB heap and a 1 s interval. The load average was about 80 to 120 on 32 cores.
+The first table has 20 million records and cheap functions. Times include the start, and ranges are over three or four runs.
+
+| Sorting in | Out of log order | Out of the sender's order | Time |
+| --- | --- | --- | --- |
+| No function | 23,894 to 27,768 | 0 | 8.5 to 10.3 s |
+| The second function | 0 | 9,472 | 24.6 s |
+| Both functions | 0 | 0 | 24.2 to 33.2 s |
+
+Sorting in both, with the second limit below, passed the known issue's script and 70 existing tests, among them `SimulationTest`, `ScriptedFaultTest` and `RecoveryLagTest`.
+It failed with a slow second function. This is the longest time between two publications:
+
+| Limit of the buffer | 32,000 records of 1 ms | 2,400 records of 10 ms |
+| --- | --- | --- |
+| No sorting | 1.2 s | 2.1 s |
+| The heap share | No output until the end, after 29 s | |
+| Also what the task applies in 250 ms | 12.9 s | |
+| Instead what passed in 1 s between the last two barriers, with a slow start | 3.3 and 4.2 s | No output for 14 s |
+
+The likely cause is that the send windows, which bound a queue by time, see only a fast buffer, and that all work of both functions follows the barrier, one after the other.
+So the prototype trades P3 for P5, and takes three times as long, in every job with such a chain, even one that needs no order. It was not tested on a cluster or under real faults.
+
+## Left to try
+
+Sort within short numbered rounds instead of checkpoints. Sources would mark the end of each round, also while idle, and start no round until the last function has applied an earlier one.
+That bounds the buffers by time, but needs new messages through every junction, and flow control across stages.
+
+**Test.** The known issue `files/order-lost-after-second-shuffle`.
