@@ -70,6 +70,7 @@ final class GapVerifier {
 
   private void scanBatches(ReadPosition position, long offset) throws IOException {
     explainedRanges.clear();
+    verifiedOffset = offset; // If the fetch fails, the retry must scan the earlier gaps again.
     scannedOffset = offset;
     PartitionData result =
         source.fetchBatches(position.toPosition().withOffset(offset, BatchId.UNKNOWN));
