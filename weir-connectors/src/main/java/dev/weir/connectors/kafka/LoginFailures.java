@@ -5,6 +5,7 @@ import dev.weir.api.JobHaltedException;
 import java.io.IOException;
 import java.net.SocketException;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
 import javax.security.auth.login.LoginException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.IllegalSaslStateException;
@@ -31,7 +32,18 @@ public final class LoginFailures {
    * broker reports an illegal state for a second re-authentication within one second.
    */
   public static boolean isTransient(AuthenticationException failure) {
-    return failure instanceof IllegalSaslStateException || isTokenRefused(failure);
+    return failure instanceof IllegalSaslStateException
+        || isTokenRefused(failure)
+        || isDecryptionFailure(failure);
+  }
+
+  /**
+   * A broker that closes a connection directly after a TLS 1.3 handshake can send a record that
+   * fails its integrity check. A refused certificate has a different alert.
+   */
+  private static boolean isDecryptionFailure(AuthenticationException failure) {
+    return failure.getCause() instanceof SSLException cause
+        && String.valueOf(cause.getMessage()).contains("bad_record_mac");
   }
 
   static boolean isTokenRefused(AuthenticationException failure) {

@@ -179,6 +179,19 @@ final class KafkaSourceSecurityTest {
     }
   }
 
+  /** With TLS 1.3, this refusal arrives after the handshake. */
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void haltsWithoutClientCertificate(String readerName) throws Exception {
+    List<PartitionPosition> positions =
+        topic.createUnboundedSource(readerName).discoverPartitions(List.of());
+    Source<String> source =
+        createSource(readerName, "TLS", "security.protocol=SSL\n" + formatStore("truststore"));
+    try (ReaderDriver driver = new ReaderDriver(source, positions)) {
+      assertHalts(() -> driver.readUntilFailure(0), "certificate_required");
+    }
+  }
+
   @Test
   void noticesKeyStoreThatWasReplacedAtItsPath() throws IOException {
     Path store = Files.writeString(directory.resolve("renewed.p12"), "first");
