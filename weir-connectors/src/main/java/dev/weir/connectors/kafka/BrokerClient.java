@@ -339,8 +339,8 @@ public final class BrokerClient implements AutoCloseable {
   }
 
   /**
-   * Returns the preferred broker, the other known brokers, and last the other bootstrap servers,
-   * which may be fenced.
+   * Returns the preferred broker, the other known brokers, the other bootstrap servers, which may
+   * be fenced, and last the brokers that other clients have discovered, which may be outdated.
    */
   private List<Node> listCandidateBrokers() {
     Map<String, Node> brokersByAddress = new LinkedHashMap<>();
@@ -350,6 +350,9 @@ public final class BrokerClient implements AutoCloseable {
     knownBrokers.forEach(broker -> brokersByAddress.putIfAbsent(formatAddress(broker), broker));
     for (InetSocketAddress server : location.servers()) {
       Node broker = new Node(-1, server.getHostString(), server.getPort());
+      brokersByAddress.putIfAbsent(formatAddress(broker), broker);
+    }
+    for (Node broker : Objects.requireNonNull(location.discoveredBrokers().get())) {
       brokersByAddress.putIfAbsent(formatAddress(broker), broker);
     }
     return List.copyOf(brokersByAddress.values());
@@ -365,6 +368,7 @@ public final class BrokerClient implements AutoCloseable {
     preferredBroker = broker;
     if (response instanceof MetadataResponse metadata && !metadata.brokers().isEmpty()) {
       knownBrokers = List.copyOf(metadata.brokers());
+      location.discoveredBrokers().set(knownBrokers);
     }
   }
 

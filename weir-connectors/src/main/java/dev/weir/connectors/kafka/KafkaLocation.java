@@ -4,17 +4,22 @@ import dev.weir.api.ConfigurationException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.Node;
 
 /**
  * A parsed {@code kafka://HOST:PORT[,HOST:PORT]/NAME}.
  *
  * @param servers the unresolved bootstrap addresses
  * @param name the topic of an input, or the topic prefix of an output
+ * @param discoveredBrokers the brokers in the last metadata of any client of this instance, which
+ *     its other clients ask if {@code servers} are down. Each source and sink has its own instance.
  */
-public record KafkaLocation(List<InetSocketAddress> servers, String name) {
+public record KafkaLocation(
+    List<InetSocketAddress> servers, String name, AtomicReference<List<Node>> discoveredBrokers) {
   public static final int MAX_TOPIC_NAME_LENGTH = 249;
 
   private static final String PREFIX = "kafka://";
@@ -53,7 +58,7 @@ public record KafkaLocation(List<InetSocketAddress> servers, String name) {
       String host = matcher.group(1) != null ? matcher.group(1) : matcher.group(2);
       servers.add(InetSocketAddress.createUnresolved(host, port));
     }
-    return new KafkaLocation(servers, name);
+    return new KafkaLocation(servers, name, new AtomicReference<>(List.of()));
   }
 
   /** Returns the value for the client property {@code bootstrap.servers}. */

@@ -184,11 +184,13 @@ public final class KafkaSink implements Sink {
     return settings.writerType() == SinkSettings.WriterType.DIRECT;
   }
 
-  /** A process's first request takes about a second of CPU, mostly to load classes. */
+  /**
+   * A process's first request takes about a second of CPU, mostly to load classes. Every call
+   * discovers the brokers, because the bootstrap servers may be down at the first write.
+   */
   @Override
   public void warmUpWriter() throws IOException {
-    if (IS_WARMED_UP.getAndSet(true)) return;
-    EncoderWarmUp.encodeSampleRows(settings.compression());
+    if (!IS_WARMED_UP.getAndSet(true)) EncoderWarmUp.encodeSampleRows(settings.compression());
     try (RetryingClient client = createClient()) {
       var _ = client.fetchMetadata(List.of(settings.getCommitsTopicName()));
     }

@@ -1,11 +1,13 @@
 package dev.weir.connectors.kafka.source;
 
 import dev.weir.api.source.OffsetListener;
+import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
@@ -29,7 +31,7 @@ record GroupCommitter(KafkaLocation location, KafkaClientConfig config, String g
         (partition, offset) ->
             offsets.put(
                 new TopicPartition(location.name(), partition), new OffsetAndMetadata(offset)));
-    Admin admin = config.createClient(location, Admin::create);
+    Admin admin = createAdmin();
     try {
       var options = new AlterConsumerGroupOffsetsOptions().timeoutMs(TIMEOUT_MILLIS);
       admin.alterConsumerGroupOffsets(groupId, offsets, options).all().get();
@@ -43,6 +45,22 @@ record GroupCommitter(KafkaLocation location, KafkaClientConfig config, String g
       throw new IOException("The commit to the consumer group was interrupted", exception);
     } finally {
       admin.close(Duration.ZERO);
+    }
+  }
+
+  /** Starts the client at the live brokers, because the bootstrap servers may be down. */
+  private Admin createAdmin() throws IOException {
+    try (BrokerClient client = new BrokerClient(location, config)) {
+      List<String> servers =
+          client.fetchMetadata(List.of(), Duration.ofMillis(TIMEOUT_MILLIS)).brokers().stream()
+              .map(BrokerClient::formatAddress)
+              .toList();
+      return config.createClient(
+          location,
+          properties -> {
+            if (!servers.isEmpty()) properties.put("bootstrap.servers", servers);
+            return Admin.create(properties);
+          });
     }
   }
 

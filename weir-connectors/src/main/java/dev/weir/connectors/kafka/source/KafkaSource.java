@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /**
@@ -50,9 +49,6 @@ public final class KafkaSource<T> implements Source<T> {
   private final RecordDecoding<T> decoding;
   private final Optional<OffsetListener> groupCommitter;
   private final String readerName;
-
-  /** The brokers of the last discovery. Like a reader's, they outlast an outage of any length. */
-  private volatile List<Node> knownBrokers = List.of();
 
   public KafkaSource(
       InputOptions options,
@@ -109,9 +105,7 @@ public final class KafkaSource<T> implements Source<T> {
     try (BrokerClient client = new BrokerClient(location, config)) {
       TopicInspector inspector = new TopicInspector(client, location);
       if (savedPositions.isEmpty()) return waitForStartPositions(inspector);
-      client.setKnownBrokers(knownBrokers);
       TopicMetadata metadata = inspector.refreshTopic(decodedPositions, readsAddedPartitions);
-      knownBrokers = metadata.brokers();
       if (!isTable) inspector.checkCleanupPolicy();
       List<PartitionPosition> positions = new ArrayList<>(savedPositions);
       while (readsAddedPartitions && positions.size() < metadata.partitionCount()) {

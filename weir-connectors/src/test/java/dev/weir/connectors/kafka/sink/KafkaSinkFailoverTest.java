@@ -11,6 +11,7 @@ import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.FencedException;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.ShardWriter;
+import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.servers.KafkaCluster;
@@ -141,6 +142,39 @@ class KafkaSinkFailoverTest {
   }
 
   @Test
+  void opensSessionsAndWritersWhileBootstrapServerIsDown() throws Exception {
+    String firstServer = cluster.getBootstrapServers("SECURE").split(",", -1)[0];
+    TestOutput direct = createOutput(firstServer, "direct", PASSWORD);
+    List<TestOutput> outputs = List.of(direct, createOutput(firstServer, "producer", PASSWORD));
+    direct.createSink().warmUpWriter(); // An earlier attempt of the secondary worker.
+    Sink secondarySink = direct.createSink();
+    secondarySink.warmUpWriter();
+    for (TestOutput output : outputs) {
+      output.prepareStreams();
+      output.keepSink();
+      output.publishInNewSession(1);
+    }
+    waitUntilReplicasAreInSync(outputs);
+    cluster.getBroker(0).kill();
+    try {
+      for (TestOutput output : outputs) output.publishInNewSession(2);
+      try (SinkSession session = direct.openSession(1)) {
+        SinkTransaction transaction = direct.writeCheckpoint(session, 3, 0);
+        try (ShardWriter writer =
+            secondarySink.openWriter(transaction.getSharedHandle().orElseThrow())) {
+          direct.writeShards(writer, 3, 0, SHARDS.size());
+        }
+        transaction.commitTransaction();
+      }
+    } finally {
+      cluster.getBroker(0).restart();
+      waitUntilReplicasAreInSync(outputs);
+    }
+    direct.assertPublished(1, 2, 3);
+    outputs.getLast().assertPublished(1, 2);
+  }
+
+  @Test
   void writesSharedTransactionAndFencesItsWriter() throws IOException {
     TestOutput output = createOutput("direct", PASSWORD);
     output.prepareStreams();
@@ -201,9 +235,12 @@ class KafkaSinkFailoverTest {
   }
 
   private static TestOutput createOutput(String writer, String password) throws IOException {
-    TestOutput output =
-        new TestOutput(
-            cluster.getBootstrapServers("SECURE"), cluster.getBootstrapServers(), writer);
+    return createOutput(cluster.getBootstrapServers("SECURE"), writer, password);
+  }
+
+  private static TestOutput createOutput(String sinkServers, String writer, String password)
+      throws IOException {
+    TestOutput output = new TestOutput(sinkServers, cluster.getBootstrapServers(), writer);
     Path configFile =
         Files.writeString(
             directory.resolve(output.prefix + ".properties"),

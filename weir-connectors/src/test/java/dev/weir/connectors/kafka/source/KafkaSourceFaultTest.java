@@ -6,9 +6,11 @@ import static dev.weir.connectors.kafka.source.TestTopic.READER_NAMES;
 import static dev.weir.connectors.kafka.source.TestTopic.generateValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import dev.weir.api.source.EndOffset;
+import dev.weir.api.source.OffsetListener;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.Source;
@@ -103,8 +105,13 @@ final class KafkaSourceFaultTest {
 
     String firstServer = cluster.getBootstrapServers().split(",", -1)[0];
     Source<String> singleServerSource =
-        TestTopic.createSource("kafka://" + firstServer + "/" + topic.name, "direct");
+        TestTopic.createSource(
+            "kafka://" + firstServer + "/" + topic.name + "?group=" + topic.name, "direct");
     List<PartitionPosition> positions = singleServerSource.discoverPartitions(List.of());
+    OffsetListener groupCommitter = singleServerSource.findOffsetListener().orElseThrow();
+    waitUntil(
+        "the offsets topic accepts commits",
+        () -> catchThrowable(() -> groupCommitter.acceptPublishedOffsets(Map.of(0, 1L))) == null);
 
     cluster.getBroker(0).kill();
     // Checkpoints wait for this call, so it must not depend on the bootstrap server.
@@ -121,6 +128,9 @@ final class KafkaSourceFaultTest {
     topic.waitForLeader(0, 1);
     assertThatThrownBy(() -> topic.createBoundedSource("direct").checkReachable(boundedPositions))
         .isInstanceOf(IOException.class);
+    waitUntil(
+        "offsets are committed without the bootstrap server",
+        () -> catchThrowable(() -> groupCommitter.acceptPublishedOffsets(Map.of(0, 2L))) == null);
     replicatedRecords.addAll(topic.appendValues(0, generateValues("during", 100)));
     for (ReaderDriver driver : drivers) {
       assertThat(driver.readToOffset(0, 200)).isEqualTo(replicatedRecords);
