@@ -82,7 +82,8 @@ public final class WindowedStream<K, T> {
         context.emitRecord(lateTag, record);
       } else {
         A accumulator = aggregate.addRecord(aggregate.createAccumulator(), record);
-        context.emitRecord(new Pane<>(keySelector.apply(record), paneEnd, timestamp, accumulator));
+        context.emitRecord(
+            new Pane<>(Pane.checkKey(keySelector.apply(record)), paneEnd, timestamp, accumulator));
       }
     };
   }

@@ -3,6 +3,7 @@ package dev.weir.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.Aggregates;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.KeyedFunction;
 import dev.weir.api.Pipeline;
@@ -10,7 +11,10 @@ import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.BinaryOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.source.EventTime;
 import dev.weir.api.state.StateRegistry;
+import dev.weir.api.window.Windows;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -62,6 +66,32 @@ final class FaultyJobCodeTest {
               return pipeline;
             })
         .runJob();
+  }
+
+  @Test
+  void namesTheRecordWithANullWindowKey() {
+    JobHarness harness =
+        JobHarness.forPipeline(
+            connectors -> {
+              Pipeline pipeline = new Pipeline(connectors.getSink());
+              pipeline
+                  .readSource(
+                      "input",
+                      connectors.getSource(INPUT),
+                      EventTime.fromClock(value -> value, Duration.ZERO))
+                  .windowByKey(
+                      value -> value == 70 ? null : "a",
+                      String.class,
+                      value -> value,
+                      Windows.ofTumbling(Duration.ofMinutes(1)))
+                  .aggregateRecords(
+                      "count", Aggregates.countRecords(), (_, _, count) -> new Row(count))
+                  .discardLateRecords()
+                  .writeAppends("rows", Row.class);
+              return pipeline;
+            });
+    assertThatThrownBy(harness::runJob)
+        .hasMessageContainingAll("offset=70", "key selector returned null");
   }
 
   @Test

@@ -64,6 +64,12 @@ class VerifyCommandTest {
   }
 
   @Test
+  void namesMissingStartOfOutput() throws IOException {
+    Files.move(directory.resolve("output/checkpoint-000000000001"), directory.resolve("earlier"));
+    assertFailure("the output starts at checkpoint 3", "cannot be verified alone");
+  }
+
+  @Test
   void rejectsRepeatedRow() throws IOException {
     writeFile("output/checkpoint-000000000001/billing/1.jsonl", formatBillingRow(0, 1));
     assertFailure("unexpected: billing meter_id=7");

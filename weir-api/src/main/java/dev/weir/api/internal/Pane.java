@@ -35,6 +35,10 @@ public final class Pane<K, A> {
   }
 
   public K getKey() {
+    return checkKey(key);
+  }
+
+  public static <K> K checkKey(@Nullable K key) {
     return Objects.requireNonNull(key, "The key selector returned null");
   }
 

@@ -315,7 +315,7 @@ final class CsvFile<T> extends TextFile<T> {
   /** A header of one column shows no separator, so only the file's name tells it. */
   private boolean mayLackQuoting() {
     return columnNames.size() == 1
-        ? fileName.matches("(?is).*\\.tsv(\\.gz)?")
+        ? CsvHeader.hasTsvExtension(fileName)
         : UNQUOTED_SEPARATORS.indexOf(header.separator()) >= 0;
   }
 

@@ -241,6 +241,12 @@ class FileMisreadTest {
   }
 
   @Test
+  void keepsCommasInTsvFileOfOneColumn() throws IOException {
+    assertThat(readRecords(Text.class, "a.tsv", "text\nSmith, Ann\n"))
+        .containsExactly(new Text("Smith, Ann"));
+  }
+
+  @Test
   void splitsAtTabBesideOnlyName() throws IOException {
     assertThat(readRecords(Text.class, "a.tsv", "\ttext\n0\tnight\n"))
         .containsExactly(new Text("night"));

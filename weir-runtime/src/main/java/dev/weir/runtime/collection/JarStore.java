@@ -44,10 +44,12 @@ public record JarStore(ObjectStore objects) {
   }
 
   /**
-   * Deletes the old copies that no definition in the store needs. It reads the definitions of
-   * {@code jobIds} first, which usually saves a listing of all jobs' objects.
+   * Deletes the old copies that no definition in the store needs. It throws if one of {@code
+   * requiredDefinitions} is missing, as during a restore. Reading those first usually saves a
+   * listing of all jobs' objects.
    */
-  public void deleteUnusedJars(Collection<String> jobIds, long epochMillis) throws IOException {
+  public void deleteUnusedJars(Collection<String> requiredDefinitions, long epochMillis)
+      throws IOException {
     Map<String, List<String>> copiesByJar = new TreeMap<>();
     objects.listObjects(PREFIX).stream()
         .map(ObjectInfo::name)
@@ -60,9 +62,10 @@ public record JarStore(ObjectStore objects) {
                     .computeIfAbsent(ContentObjects.getLogicalName(copy), _ -> new ArrayList<>())
                     .add(copy));
     Set<String> unusedJars = new HashSet<>(copiesByJar.keySet());
-    for (String jobId : jobIds)
-      removeUsedJars(unusedJars, JobRecord.getPrefix(jobId) + JobRecord.DEFINITION_PREFIX);
-    removeUsedJars(unusedJars, JobRecord.PARENT_KEY + "/");
+    if (unusedJars.isEmpty()) return;
+    removeUsedJars(unusedJars, requiredDefinitions);
+    if (!unusedJars.isEmpty())
+      removeUsedJars(unusedJars, ContentObjects.listNames(objects, JobRecord.JOBS_PREFIX));
     List<String> garbage = new ArrayList<>();
     for (Map.Entry<String, List<String>> entry : copiesByJar.entrySet()) {
       String jar = entry.getKey();
@@ -80,9 +83,8 @@ public record JarStore(ObjectStore objects) {
   }
 
   /** Throws if a definition cannot be read, because it may need any jar. */
-  private void removeUsedJars(Set<String> jars, String prefix) throws IOException {
-    if (jars.isEmpty()) return;
-    for (String name : ContentObjects.listNames(objects, prefix)) {
+  private void removeUsedJars(Set<String> jars, Collection<String> names) throws IOException {
+    for (String name : names) {
       if (name.contains("/" + JobRecord.DEFINITION_PREFIX))
         jars.remove(JobRecord.readDefinition(objects, name).jarObject());
     }

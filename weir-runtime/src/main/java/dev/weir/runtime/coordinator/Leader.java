@@ -213,15 +213,24 @@ final class Leader {
 
   private void collectJars() {
     JarStore jars = new JarStore(context.platform().objects());
-    List<String> jobIds =
-        jobsByName.values().stream().map(job -> job.getContext().getRecord().id()).toList();
+    List<String> definitionNames =
+        jobsByName.values().stream()
+            .map(job -> job.getContext().getRecord())
+            .flatMap(
+                record ->
+                    Stream.ofNullable(record.configuration())
+                        .map(
+                            configuration ->
+                                JobRecord.getPrefix(record.id())
+                                    + configuration.definitionObject()))
+            .toList();
     long epochMillis = context.platform().scheduler().getEpochMillis();
     context.loop().scheduleEvent(JAR_COLLECTION_PERIOD, this::collectJars);
     context
         .loop()
         .runBlocking(
             () -> {
-              jars.deleteUnusedJars(jobIds, epochMillis);
+              jars.deleteUnusedJars(definitionNames, epochMillis);
               return true;
             },
             _ -> {},

@@ -183,7 +183,8 @@ public sealed interface Command {
       long tryNumber,
       CommitRecord commit,
       CheckpointLog checkpoints,
-      List<ShardRows> shards)
+      List<ShardRows> shards,
+      boolean isInputFinished)
       implements AttemptCommand {}
 
   /** Writes whole shards. Without {@code sharedHandle} the receiver is the primary. */

@@ -66,11 +66,10 @@ final class OffsetReporter {
    * Takes a commit record that the sink has. If the input has ended, the process may exit next, so
    * this blocks for the report, unless the previous one has failed.
    */
-  void recordPublication(CommitRecord commit) {
+  void recordPublication(CommitRecord commit, boolean isInputFinished) {
     if (targets.isEmpty()) return;
     unreported.set(commit);
-    boolean hasEnded = !commit.offsets().containsKey(Integer.toString(commit.finished().size()));
-    if (hasEnded && failure == null) reportOffsets();
+    if (isInputFinished && failure == null) reportOffsets();
   }
 
   Optional<String> findFailure() {

@@ -71,7 +71,7 @@ public final class SinkPublisher implements SessionContext {
   private long lastUncertainCheckpoint;
 
   private record OpenTransaction(
-      long tryNumber, CommitRecord commit, SinkTransaction transaction) {}
+      long tryNumber, CommitRecord commit, boolean isInputFinished, SinkTransaction transaction) {}
 
   /** A blocking step of one try. */
   @FunctionalInterface
@@ -116,10 +116,10 @@ public final class SinkPublisher implements SessionContext {
             getOrOpenSession();
             reporter.accept(new Report.SinkOpened(deployment.attempt()));
           });
-    } else if (graph.sink().hasSharedTransactions()) {
+    } else {
       loop.runBlocking(
           () -> {
-            graph.sink().warmUpWriter();
+            if (graph.sink().hasSharedTransactions()) graph.sink().warmUpWriter();
             return true;
           },
           _ -> {},
@@ -138,14 +138,16 @@ public final class SinkPublisher implements SessionContext {
                       graph.sink(), lastCommit, getJobId(), command.checkpoints())
                   == checkpoint
               && !current.isLastCommitPartial()) {
-            offsetReporter.recordPublication(command.commit());
+            offsetReporter.recordPublication(command.commit(), command.isInputFinished());
             reporter.accept(new Report.Published(deployment.attempt(), command.tryNumber()));
             return;
           }
           Map<Shard, Long> rowCounts = new LinkedHashMap<>();
           command.shards().forEach(rows -> rowCounts.put(rows.shard(), rows.rowCount()));
           SinkTransaction transaction = current.beginTransaction(command.commit(), rowCounts);
-          open = new OpenTransaction(command.tryNumber(), command.commit(), transaction);
+          open =
+              new OpenTransaction(
+                  command.tryNumber(), command.commit(), command.isInputFinished(), transaction);
           platform.observer().observeStep(ProtocolStep.TRANSACTION_BEGUN);
           reporter.accept(
               new Report.PublicationBegun(
@@ -195,7 +197,7 @@ public final class SinkPublisher implements SessionContext {
           platform.observer().observeStep(ProtocolStep.TRANSACTION_COMMITTED);
           lastCommit = Optional.of(current.commit());
           open = null;
-          offsetReporter.recordPublication(current.commit());
+          offsetReporter.recordPublication(current.commit(), current.isInputFinished());
           reporter.accept(new Report.Published(deployment.attempt(), command.tryNumber()));
           current.transaction().close();
         });

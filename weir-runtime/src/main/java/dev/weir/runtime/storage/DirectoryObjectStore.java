@@ -73,7 +73,6 @@ public final class DirectoryObjectStore implements ObjectStore {
     if (markerName != null) checkPresence();
     try {
       if (markerName == null) DurableFiles.createPrivateDirectory(root);
-      createSyncedDirectory(temporaryDirectory);
       deleteAbandonedFiles();
     } catch (IOException e) {
       throw new StoreRefusedException("Cannot use " + root + " as the snapshot directory: " + e, e);
@@ -87,6 +86,7 @@ public final class DirectoryObjectStore implements ObjectStore {
     Path temporaryFile = temporaryDirectory.resolve(UUID.randomUUID().toString());
     checkPresence();
     try {
+      createSyncedDirectory(temporaryDirectory); // A restore may have omitted it.
       try (FileChannel channel = FileChannel.open(temporaryFile, CREATE_NEW, WRITE)) {
         for (int position = 0; position < length; ) {
           int byteCount = Math.min(TRANSFER_BYTES, length - position);
@@ -214,6 +214,7 @@ public final class DirectoryObjectStore implements ObjectStore {
   }
 
   private void deleteAbandonedFiles() throws IOException {
+    createSyncedDirectory(temporaryDirectory);
     Instant cutoff = Instant.now().minus(ABANDONED_AGE);
     try (DirectoryStream<Path> files = Files.newDirectoryStream(temporaryDirectory)) {
       for (Path file : files) {

@@ -23,6 +23,7 @@ import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.ClockJumpDecisions;
+import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.MessageCodec;
@@ -480,7 +481,10 @@ final class JobPreparer {
                 .formatted(node.name(), positions.get(partition).partition(), partition));
       }
       PartitionState added = clocks.createPartition(node, positions.get(partition));
-      if (added.watermark() == Long.MAX_VALUE) {
+      if (added.watermark() == Long.MAX_VALUE
+          || (savedSource == null
+              && !node.isTable()
+              && command.job().goal().state() == JobState.FINISHED)) {
         throw new ConfigurationException(
             "The job has read its input to the end, so it cannot be extended with "
                 + node.source().describeLocation());

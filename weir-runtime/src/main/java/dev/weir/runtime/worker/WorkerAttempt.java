@@ -318,18 +318,17 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   private void checkOutput(CheckpointLog log) {
     Sink sink = getParts().environment().plan().getGraph().sink();
-    String action = "read " + sink.describeLocation();
     loop.runBlocking(
         () ->
             retrier.callUntilSuccess(
-                action,
+                "read " + sink.describeLocation(),
                 () -> {
                   OutputCheck.checkOffsets(
                       sink, OutputCheck.checkNotAhead(sink, getId().jobId(), log), objects, log);
                   return true;
                 }),
         _ -> sendReport(new Report.OutputChecked(getId())),
-        thrown -> handleFailure(Failure.classifyFailure(action, thrown)));
+        thrown -> handleFailure(Failure.classifyFailure("read the output", thrown)));
   }
 
   private void triggerCheckpoint(Command.Trigger trigger) {

@@ -9,6 +9,7 @@ import dev.weir.runtime.storage.DirectoryObjectStore;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,13 +34,13 @@ class JarStoreTest {
   void deletesOnlyOldJarsThatNoDefinitionNames() throws IOException {
     String ownJar = storeJar(1, 0);
     storeJar(1, 20);
-    storeDefinition("own", ownJar);
+    String definition = storeDefinition("own", ownJar);
     String foreignJar = storeJar(2, 0);
     storeDefinition("foreign", foreignJar);
     storeJar(3, 0);
     String uploadedJar = storeJar(4, 40);
 
-    jars.deleteUnusedJars(List.of("own"), toMillis(50));
+    jars.deleteUnusedJars(List.of(definition), toMillis(50));
 
     assertThat(listCopies())
         .extracting(ContentObjects::getLogicalName)
@@ -70,6 +71,16 @@ class JarStoreTest {
   }
 
   @Test
+  void keepsAllJarsWhileADefinitionIsMissing() throws IOException {
+    List<String> definitions = List.of(storeDefinition("own", storeJar(1, 0)));
+    objects.deleteObjects(definitions);
+
+    assertThatThrownBy(() -> jars.deleteUnusedJars(definitions, toMillis(50)))
+        .isInstanceOf(ObjectNotFoundException.class);
+    assertThat(listCopies()).hasSize(1);
+  }
+
+  @Test
   void keepsObjectsThatAreNotCopiesOfAJar() throws IOException {
     List<String> names =
         List.of("jars/billing-1.jar", "jars/team/notes.txt", "jars/" + "0".repeat(64) + ".jar");
@@ -83,10 +94,10 @@ class JarStoreTest {
   @Test
   void keepsTheIntactCopyOfAUsedJar() throws IOException {
     String jar = storeJar(1, 0);
-    storeDefinition("own", jar);
+    String definition = storeDefinition("own", jar);
     objects.putObject(ContentObjects.getCopyPrefix(jar) + "at-" + toMillis(13) + "-a", new byte[1]);
 
-    jars.deleteUnusedJars(List.of("own"), toMillis(50));
+    jars.deleteUnusedJars(List.of(definition), toMillis(50));
 
     assertThat(ContentObjects.readContent(objects, jar)).containsExactly(1);
   }
@@ -99,15 +110,16 @@ class JarStoreTest {
   }
 
   /** Uses the logical name, as early revisions did. */
-  private void storeDefinition(String jobId, String jar) throws IOException {
+  private String storeDefinition(String jobId, String jar) throws IOException {
     byte[] content =
         JobRecord.DEFINITION_FORMAT.encodeDocument(
             new JobDefinition("job", jar, Map.of(), "/", Map.of()));
-    objects.putObject(
+    String name =
         JobRecord.getPrefix(jobId)
             + JobRecord.DEFINITION_PREFIX
-            + ContentObjects.computeDigest(content),
-        content);
+            + ContentObjects.computeDigest(content);
+    objects.putObject(name, content);
+    return name;
   }
 
   private List<String> listCopies() throws IOException {

@@ -62,9 +62,11 @@ final class OffsetReporterTest {
               () -> {
                 if (isReplaced.get()) throw new FencedException("Epoch 1 was replaced");
               });
-      reporter.recordPublication(new CommitRecord(1, Map.of("0", 100L), List.of(0), "job", 1));
+      reporter.recordPublication(
+          new CommitRecord(1, Map.of("0", 100L), List.of(0), "job", 1), true);
       isReplaced.set(true);
-      reporter.recordPublication(new CommitRecord(2, Map.of("0", 110L), List.of(0), "job", 1));
+      reporter.recordPublication(
+          new CommitRecord(2, Map.of("0", 110L), List.of(0), "job", 1), true);
 
       assertThat(reports).containsExactly(Map.of(0, 100L));
       assertThat(reporter.findFailure()).isEmpty();
@@ -81,9 +83,9 @@ final class OffsetReporterTest {
               /* firstCheckpoint= */ 3,
               scheduler,
               () -> {});
-      reporter.recordPublication(createCommit(1, 500, 500));
-      reporter.recordPublication(createCommit(2, 500, 501));
-      reporter.recordPublication(createCommit(3, 7, 7));
+      reporter.recordPublication(createCommit(1, 500, 500), true);
+      reporter.recordPublication(createCommit(2, 500, 501), true);
+      reporter.recordPublication(createCommit(3, 7, 7), true);
 
       assertThat(reports).containsExactly(Map.of(0, 501L), Map.of(0, 7L));
     }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,6 +61,21 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
       assertThatThrownBy(() -> marked.putObject("data/a", new byte[1]))
           .isInstanceOf(AbsentDirectoryException.class);
       assertThat(other.listObjects("")).isEmpty();
+    }
+  }
+
+  @Test
+  void continuesInARestoredDirectoryWithoutItsTemporaryDirectory() throws IOException {
+    Path root = directory.resolve("store");
+    store.putObject("clusters/marker", new byte[1]);
+    try (ObjectStore marked = ObjectStores.openExistingStore(root.toString(), "clusters/marker")) {
+      Files.delete(root.resolve(DirectoryObjectStore.TEMPORARY_DIRECTORY));
+      marked.putObject("data/a", new byte[] {7});
+      assertThat(marked.getObject("data/a")).containsExactly(7);
+
+      Files.delete(root.resolve(DirectoryObjectStore.TEMPORARY_DIRECTORY));
+      marked.deleteObjects(List.of("data/a"));
+      assertThat(marked.listObjects("data/")).isEmpty();
     }
   }
 

@@ -6,6 +6,8 @@ import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
+import dev.weir.runtime.control.JobState;
+import dev.weir.testkit.simulation.SimulatedSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -39,6 +41,25 @@ final class AddedPartitionTest {
 
   private final CopyingCluster run = new CopyingCluster(2);
   private List<String> workersWithoutDiscovery = List.of();
+
+  @Test
+  void addsSuccessorBeforeTheEndOfTheLastPartitionIsSaved() {
+    SimulatedSource<Long> segments = run.cluster.addSource(true);
+    run.source =
+        CopyingCluster.<Source<Long>>interceptMethod(
+            Source.class, segments, "isBounded", (_, _) -> false);
+    run.runScript(
+        () -> {
+          segments.addPartition(
+              CountingCluster.listEntries(0, 100), Duration.ofSeconds(4).toNanos(), 100);
+          run.submitJob(2);
+          run.sleepFor(Duration.ofSeconds(2));
+          segments.addPartition(CountingCluster.listEntries(100, 200), 1, 1);
+
+          run.waitForStatus(job -> job.state() == JobState.FINISHED);
+          assertThat(CountingCluster.readRows(run.output, "rows")).hasSize(200);
+        });
+  }
 
   @ParameterizedTest
   @EnumSource

@@ -2,6 +2,7 @@ package dev.weir.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.api.sink.Sink;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.state.storage.ObjectInfo;
@@ -25,6 +26,30 @@ final class BlockedJobTest {
   private static final int ENTRY_COUNT = 20_000;
   private static final String WORKER = "worker0";
   private static final List<String> OTHER_JOBS = List.of("a", "b", "c");
+
+  @Test
+  void keepsWorkersWhileASinkBlocksInHasSharedTransactions() {
+    CopyingCluster run = new CopyingCluster(3);
+    run.runScript(
+        () -> {
+          long endNanos = run.loop.getNanos() + INPUT_DURATION.toNanos();
+          run.sink =
+              CopyingCluster.interceptMethod(
+                  Sink.class,
+                  run.sink,
+                  "hasSharedTransactions",
+                  (_, original) -> {
+                    if (run.loop.getNanos() < endNanos)
+                      run.loop.sleepFor(endNanos - run.loop.getNanos());
+                    return original.call();
+                  });
+          run.addNumbers(100, INPUT_DURATION);
+          run.submitJob(3);
+          run.waitForRows(100);
+
+          assertThat(run.getStatus().recoveries()).isEmpty();
+        });
+  }
 
   @Test
   void dividesStagedOutputLimitAmongJobs() {

@@ -46,6 +46,25 @@ final class JobLifecycleTest {
   private List<String> columnNames = List.of("first", "second");
 
   @Test
+  void namesMetadataRollbackIfTheSavedManifestWasCollected() {
+    runScript(
+        1,
+        () -> {
+          startJob();
+          Map<String, MetadataStore.Entry> backup = cluster.getMetadata().createBackup();
+          for (int count = 0; count < 10; count++) publishSavepoint();
+
+          cluster.getMetadata().restoreBackup(backup);
+          // The checkers would report the restored record, whose manifest is deleted.
+          cluster.getMetadata().removeWriteObservers();
+          assertThat(sendRequest(control -> control.createSavepoint(JOB_NAME))).isEmpty();
+          waitForStatus(status -> status.state() == JobState.HALTED);
+
+          assertThat(getStatus().message()).contains("The snapshot store is ahead of the state");
+        });
+  }
+
+  @Test
   void haltsBeforeReusingACheckpointNumberAfterMetadataRollback() {
     runScript(
         1,

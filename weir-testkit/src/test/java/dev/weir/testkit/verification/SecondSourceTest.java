@@ -9,6 +9,8 @@ import dev.weir.api.Pipeline;
 import dev.weir.api.TableChange;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.source.EventTime;
+import dev.weir.api.source.OffsetListener;
+import dev.weir.api.source.Source;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
@@ -21,8 +23,10 @@ import dev.weir.testkit.simulation.SimulatedSink;
 import dev.weir.testkit.simulation.SimulatedSource;
 import dev.weir.testkit.verification.CopyingCluster.Row;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,7 +45,50 @@ final class SecondSourceTest {
   private final SimulatedSource<Long> refunds = cluster.addSource(false);
   private final SimulatedSource<TableChange<Long, Long>> table = cluster.addSource(false);
   private final SimulatedSink sink = cluster.addSink(new SimulatedSink.Settings(1, false, 1));
+  private Source<Long> refundSource = refunds;
   private boolean hasRefunds = true;
+  private boolean writesRefunds;
+
+  @Test
+  void refusesToAddASourceToAFinishedJob() {
+    hasRefunds = false;
+    runScript(
+        () -> {
+          assertThat(submitJob().state()).isEqualTo(JobState.FINISHED);
+          refunds.addPartition(CountingCluster.listEntries(0, 3), 1, 1);
+          writesRefunds = true;
+
+          assertThat(
+                  client
+                      .sendRequest(
+                          control ->
+                              control
+                                  .submitJob(createUpgrade())
+                                  .handle((_, failure) -> String.valueOf(failure)),
+                          STEP)
+                      .orElseThrow())
+              .contains("cannot be extended");
+        });
+  }
+
+  @Test
+  void reportsOffsetsOnlyPeriodicallyAfterTheFirstSourceHasEnded() {
+    List<Map<Integer, Long>> reports = new ArrayList<>();
+    refundSource =
+        CopyingCluster.interceptMethod(
+            Source.class,
+            refundSource,
+            "findOffsetListener",
+            (_, _) -> Optional.<OffsetListener>of(reports::add));
+    runScript(
+        () -> {
+          refunds.addPartition(CountingCluster.listEntries(0, 90), STEP.toNanos(), 90);
+          submitJob();
+
+          assertThat(sink.getPublications()).hasSizeGreaterThan(30);
+          assertThat(reports).hasSizeBetween(1, 13);
+        });
+  }
 
   @Test
   void firesTimersIfAllStreamsHaveEndedBeforeTheTableLoad() {
@@ -86,10 +133,14 @@ final class SecondSourceTest {
     }
   }
 
-  private JobStatus submitJob() {
+  private static JobSubmission createUpgrade() {
     JobSubmission base = CopyingCluster.createSubmission(1, Map.of());
-    JobSubmission upgrade =
-        new JobSubmission(CopyingCluster.JOB_NAME, base.definition(), base.settings(), true, null);
+    return new JobSubmission(
+        CopyingCluster.JOB_NAME, base.definition(), base.settings(), true, null);
+  }
+
+  private JobStatus submitJob() {
+    JobSubmission upgrade = createUpgrade();
     assertThat(client.sendRequest(control -> control.submitJob(upgrade).thenApply(_ -> true), STEP))
         .isPresent();
     loop.sleepFor(STEP.toNanos());
@@ -100,13 +151,19 @@ final class SecondSourceTest {
     Pipeline pipeline = new Pipeline(sink);
     EventTime<Long> eventTime = EventTime.fromClock(time -> time, Duration.ZERO);
     DataStream<Long> numbers = pipeline.readSource("orders", orders, eventTime);
-    if (hasRefunds) numbers = numbers.unionWith(pipeline.readSource("refunds", refunds, eventTime));
+    if (hasRefunds)
+      numbers = numbers.unionWith(pipeline.readSource("refunds", refundSource, eventTime));
     numbers
         .mapRecords(number -> checkNumber(number, FAILS_BEFORE_SHUFFLE))
         .partitionByKey(number -> number, Codecs.LONG, Codecs.LONG)
         .connectTable(pipeline.readKeyedTable("table", table, Long.class, Long.class))
         .applyFunction("delay", _ -> new TimerFunction())
         .writeAppends("rows", Row.class);
+    if (writesRefunds)
+      pipeline
+          .readSource("refunds", refunds)
+          .mapRecords(Row::new)
+          .writeAppends("refunded", Row.class);
     return pipeline;
   }
 

@@ -301,6 +301,10 @@ public final class Verifier {
   }
 
   private String describeMismatches(List<Digest.Bucket> mismatches) {
+    if (mismatches.getFirst().latestCommitIndex() == 0 && commits.getFirst().checkpoint() > 1) {
+      return "the output starts at checkpoint %d, whose rows are not those of all input before its offsets. If the job has started from a savepoint, or earlier checkpoints were deleted, this output cannot be verified alone"
+          .formatted(commits.getFirst().checkpoint());
+    }
     return "rows of %s differ from the reference in %d of %d checkpoints, first in checkpoint %d"
         .formatted(
             mismatches.stream()

@@ -6,6 +6,7 @@ import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.collection.ObjectAudit;
 import dev.weir.runtime.collection.SavedChanges;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
@@ -151,7 +152,23 @@ public final class AttemptController {
                     .sendCommand(new Command.CheckOutput(id, job.getRecord().checkpoints()));
               loop.execute(this::advanceProtocol);
             },
-            listener::handleFailure);
+            this::handleManifestFailure);
+  }
+
+  /** If the metadata is a backup, a later checkpoint has made the saved manifest garbage. */
+  private void handleManifestFailure(Failure failure) {
+    if (!failure.isFatal()) {
+      listener.handleFailure(failure);
+      return;
+    }
+    loop.runBlocking(
+        () -> new ObjectAudit(job.objects()).listNames(),
+        names ->
+            listener.handleFailure(
+                ObjectAudit.findLaterManifest(names, job.getRecord())
+                    .map(message -> new Failure(message, failure.haltCount()))
+                    .orElse(failure)),
+        _ -> listener.handleFailure(failure));
   }
 
   /** Handles a report that carries this attempt's epoch. */
@@ -236,7 +253,7 @@ public final class AttemptController {
   /** Returns a source for whose check the acknowledged checkpoint waits. */
   private Optional<String> findUncheckedSource() {
     return isManifestDue
-        ? inputCheck.findUncheckedSource(Objects.requireNonNull(pending).getAdvanceNanosBySource())
+        ? inputCheck.findUncheckedSource(Objects.requireNonNull(pending))
         : Optional.empty();
   }
 

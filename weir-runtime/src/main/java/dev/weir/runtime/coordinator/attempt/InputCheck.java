@@ -81,15 +81,31 @@ final class InputCheck {
         .allMatch(table -> passedRequestNanosBySource.containsKey(table.name()));
   }
 
-  /** Returns a source whose watermark has advanced at a time that no passed check covers. */
-  Optional<String> findUncheckedSource(Map<String, Long> advanceNanosBySource) {
-    return advanceNanosBySource.entrySet().stream()
+  /**
+   * Returns a source whose watermark has advanced at a time that no passed check covers. No
+   * partition can join a source that has ended, so only a later check covers that.
+   */
+  Optional<String> findUncheckedSource(PendingCheckpoint checkpoint) {
+    return checkpoint.getAdvanceNanosBySource().entrySet().stream()
         .filter(
             advance -> {
               Long requestNanos = passedRequestNanosBySource.get(advance.getKey());
-              return requestNanos == null || advance.getValue() - requestNanos > VALIDITY.toNanos();
+              return requestNanos == null
+                  || advance.getValue() - requestNanos > VALIDITY.toNanos()
+                  || (requestNanos - checkpoint.getAcknowledgedNanos() < 0
+                      && endsSource(checkpoint, advance.getKey()));
             })
         .map(Map.Entry::getKey)
         .findFirst();
+  }
+
+  private boolean endsSource(PendingCheckpoint checkpoint, String sourceName) {
+    return savedSources.get().stream()
+        .filter(saved -> saved.name().equals(sourceName))
+        .anyMatch(saved -> !isFinished(saved) && isFinished(checkpoint.mergeSource(saved)));
+  }
+
+  private static boolean isFinished(SourceSnapshot source) {
+    return source.partitions().stream().allMatch(partition -> partition.position().isFinished());
   }
 }

@@ -48,6 +48,10 @@ final class PendingCheckpoint {
     triggerEpochMillis = scheduler.getEpochMillis();
   }
 
+  long getAcknowledgedNanos() {
+    return acknowledgedNanos;
+  }
+
   long getTriggerNanos() {
     return triggerNanos;
   }
@@ -143,7 +147,7 @@ final class PendingCheckpoint {
         requestCounts);
   }
 
-  private SourceSnapshot mergeSource(SourceSnapshot previous) {
+  SourceSnapshot mergeSource(SourceSnapshot previous) {
     List<PartitionState> partitions =
         acknowledgements.values().stream()
             .flatMap(acknowledgement -> acknowledgement.sources().stream())

@@ -143,7 +143,8 @@ final class PublicationController {
                 ++tryNumber,
                 next.createCommitRecord(attempt.epoch()),
                 log,
-                countRows(next)));
+                countRows(next),
+                next.isInputFinished()));
   }
 
   private static List<Command.ShardRows> countRows(CheckpointManifest manifest) {
