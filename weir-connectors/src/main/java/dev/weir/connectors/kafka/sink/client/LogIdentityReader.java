@@ -43,8 +43,9 @@ public final class LogIdentityReader {
   }
 
   /**
-   * Returns the leader epoch of the record before each of {@code ends}, or -1 if there is none.
-   * Replicas know only the epochs that have records, so the leader's own epoch may be too high.
+   * Returns the leader epoch of the record before each of {@code ends}, or -1 if there is none or
+   * it was deleted. Replicas know only the epochs that have records, so the leader's own epoch may
+   * be too high.
    */
   public Map<TopicPartition, Integer> readLastRecordEpochs(
       Map<TopicPartition, ListOffsetsPartitionResponse> ends) throws IOException {
@@ -75,6 +76,20 @@ public final class LogIdentityReader {
                     startOffset < Objects.requireNonNull(ends.get(partition)).offset()
                         ? Objects.requireNonNull(lastEpochs.get(partition)).leaderEpoch()
                         : RecordBatch.NO_PARTITION_LEADER_EPOCH));
+    Map<TopicPartition, Integer> earlierEpochs = new HashMap<>();
+    previousEpochs.forEach(
+        (partition, epoch) -> {
+          if (epoch > 0 && epoch.equals(epochs.get(partition)))
+            earlierEpochs.put(partition, epoch - 1);
+        });
+    // A crash can restore deleted records without their epochs, and the broker then repeats any
+    // requested epoch. So that response counts only if the epoch starts before the end offset.
+    readEpochEnds(earlierEpochs)
+        .forEach(
+            (partition, earlierEnd) -> {
+              if (earlierEnd.endOffset() >= Objects.requireNonNull(ends.get(partition)).offset())
+                epochs.put(partition, RecordBatch.NO_PARTITION_LEADER_EPOCH);
+            });
     return epochs;
   }
 
