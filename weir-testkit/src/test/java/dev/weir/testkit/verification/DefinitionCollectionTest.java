@@ -12,6 +12,7 @@ import dev.weir.testkit.simulation.MemoryObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -62,6 +63,38 @@ final class DefinitionCollectionTest {
               .map(JobSubmission::definition)
               .contains(SUBMISSION.definition());
         });
+  }
+
+  /** The upgrade's manifests have an epoch and numbers that the restored record reaches too. */
+  @Test
+  void keepsDefinitionOfCheckpointThatRestoredMetadataLacks() {
+    run.runScript(
+        () -> {
+          run.addNumbers(1000, Duration.ofMinutes(3));
+          run.submitJob(1);
+          run.waitForStatus(status -> status.publishedCheckpoint() > 1);
+          var backup = run.cluster.getMetadata().createBackup();
+          run.sendRequest(control -> control.upgradeJob(SUBMISSION));
+          long savepoint = run.getStatus().publishedCheckpoint();
+          run.waitForStatus(status -> status.publishedCheckpoint() > savepoint);
+          List<String> copies = listCopies();
+          restartNodes();
+          run.sleepFor(Duration.ofSeconds(10));
+          run.cluster.getMetadata().restoreBackup(backup);
+          // Each leader starts an attempt, which cannot halt while the store is unreachable.
+          for (String node : List.of("coordinator0", "coordinator1"))
+            run.cluster.getService("objects").startOutage(node, Duration.ofSeconds(70).toNanos());
+          run.sleepFor(Duration.ofSeconds(35));
+          restartNodes();
+          run.sleepFor(Duration.ofMinutes(3));
+
+          assertThat(listCopies()).hasSize(2).isEqualTo(copies);
+        });
+  }
+
+  private void restartNodes() {
+    for (String node : List.of("coordinator0", "coordinator1", "worker0"))
+      run.cluster.restartNode(node, Duration.ofSeconds(20));
   }
 
   private List<String> listCopies() {

@@ -7,6 +7,7 @@ import dev.weir.runtime.collection.ObjectAudit;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import java.time.Duration;
 import java.util.Collection;
@@ -53,6 +54,9 @@ final class DefinitionCollector {
   private boolean needsListing = true;
   private boolean isRunning;
   private int submissionCount;
+
+  /** Whether the store had a manifest after the saved one. The record may then be a backup. */
+  private boolean hasUnrecordedManifest;
 
   /** The suffix of the logical names that were created since the latest deletion began. */
   private @Nullable String generationId;
@@ -138,6 +142,12 @@ final class DefinitionCollector {
 
   /** The record of a copied cluster does not know which definitions the original needs. */
   private void deleteGarbage(Collection<String> dataNames) {
+    long savedNumber = getSavedNumber(job.getRecord());
+    hasUnrecordedManifest =
+        dataNames.stream()
+            .filter(ObjectNames::isManifestName)
+            .filter(name -> ObjectNames.parseEpoch(name).orElseThrow() > 0)
+            .anyMatch(name -> ObjectNames.parseCheckpoint(name).orElseThrow() > savedNumber);
     List<String> garbage = findGarbage();
     if (garbage.isEmpty()) return;
     if (ObjectAudit.findLaterManifest(dataNames, job.getRecord()).isPresent()) {
@@ -169,6 +179,9 @@ final class DefinitionCollector {
     boolean hasLabel = label.find(); // Earlier revisions wrote none.
     if (isCurrent(definitionName)
         || (hasLabel && Long.parseLong(label.group(1)) > job.leader().term())) return true;
+    // Failed attempts raise the epoch of a backup, so only a publication proves the record current.
+    if (hasUnrecordedManifest
+        && job.getRecord().checkpoints().getPublishedNumber() <= claimedCheckpoint) return true;
     long first = hasLabel ? Long.parseLong(label.group(2)) : 0;
     long last = lastCheckpointsByDefinition.getOrDefault(definitionName, claimedCheckpoint);
     CheckpointLog log = job.getRecord().getRetainedCheckpoints();
