@@ -6,11 +6,15 @@ import dev.weir.api.JobArguments;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
+import dev.weir.api.graph.SourceNode;
+import dev.weir.api.internal.table.StoredRow;
+import dev.weir.api.internal.table.TableSchema;
 import dev.weir.cli.client.Result;
 import dev.weir.cli.job.JarJobLoader;
 import dev.weir.cli.node.TemporaryDirectory;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobShape;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.state.KeyGroupRange;
@@ -98,12 +102,29 @@ final class GetCommand extends CheckpointCommand {
     byte[] key = KeyStateReader.encodeKey(node.partitioning().keyCodec(), keyText);
     try (StateBackend backend = createBackend();
         KeyedStore store = backend.openStore(createSpec(checkpoint, shape, key))) {
-      JsonNode states = StateJson.convertValue(KeyStateReader.readStates(node, store, key, times));
+      Map<String, @Nullable Object> values = KeyStateReader.readStates(node, store, key, times);
+      applyRereads(values, graph, checkpoint.manifest());
+      JsonNode states = StateJson.convertValue(values);
       long number = checkpoint.manifest().checkpoint();
       return new Result(
           new KeyState(number, functionName, keyText, states),
           "Key %s of %s at checkpoint %d:%n%s"
               .formatted(keyText, functionName, number, states.toPrettyString()));
+    }
+  }
+
+  /** A row that a reread has deleted stays in the state, so each reader must apply the rereads. */
+  private static void applyRereads(
+      Map<String, @Nullable Object> values, JobGraph graph, CheckpointManifest manifest) {
+    for (SourceSnapshot saved : manifest.sources()) {
+      String stateName = TableSchema.STATE_PREFIX + saved.name();
+      if (!(values.get(stateName) instanceof StoredRow<?> row)) continue;
+      for (Node node : graph.nodes()) {
+        if (node instanceof SourceNode<?> table && table.name().equals(saved.name())) {
+          var position = saved.listPositions().get(row.partition());
+          values.put(stateName, row.applyRereads(table.source().getRereadHistory(position)));
+        }
+      }
     }
   }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param offset that of the change, or 0 if an earlier version has stored it
  * @param unknownCause null unless the key's row is unknown, in which case {@code row} is null
  */
-record StoredRow<V>(
+public record StoredRow<V>(
     int partition,
     long generation,
     long offset,
@@ -26,7 +26,7 @@ record StoredRow<V>(
    * Returns this row after the rereads of {@code history}. The first one that lacked it proves a
    * deletion only if retention had not removed its record.
    */
-  StoredRow<V> applyRereads(RereadHistory history) {
+  public StoredRow<V> applyRereads(RereadHistory history) {
     if (row == null || generation >= history.countRereads()) return this;
     boolean isExpired = offset < history.startOffsets().get((int) generation);
     if (isExpired && offset > history.lastGapOffset()) return this;
