@@ -1,5 +1,6 @@
 package dev.weir.connectors.file;
 
+import static dev.weir.connectors.file.OutputDirectory.COMMIT_FILE_NAME;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
@@ -15,8 +16,8 @@ import java.util.Optional;
  * commits by renaming it into {@code root} with the checkpoint directory inside. Any session then
  * exposes that by renaming it out.
  *
- * <p>Invariant: an empty marker means that its checkpoint was exposed, and a marker is deleted only
- * after a later one is durable. So no checkpoint is exposed twice.
+ * <p>Invariant: a marker without content means that its checkpoint was exposed, and a marker is
+ * deleted only after a later one is durable. So no checkpoint is exposed twice.
  */
 record CommitMarkers(Path root, Path outputDirectory) {
   /** Returns where the checkpoint directory is within {@code marker} until it is exposed. */
@@ -45,7 +46,7 @@ record CommitMarkers(Path root, Path outputDirectory) {
     }
     DurableFiles.syncDirectory(outputDirectory);
     for (Path other : DurableFiles.listEntries(root)) {
-      if (other.compareTo(marker) < 0) Files.deleteIfExists(other);
+      if (other.compareTo(marker) < 0) DurableFiles.deleteRecursively(other);
     }
   }
 
@@ -55,6 +56,24 @@ record CommitMarkers(Path root, Path outputDirectory) {
     DurableFiles.syncDirectory(root);
     DurableFiles.syncDirectory(outputDirectory);
     Optional<Path> marker = findLastMarker();
-    if (marker.isPresent()) exposeCheckpoint(marker.get());
+    if (marker.isEmpty()) return;
+    discardExposedContent(marker.get());
+    exposeCheckpoint(marker.get());
+  }
+
+  /** An incremental backup may have copied a checkpoint both before and after its exposure. */
+  private void discardExposedContent(Path marker) throws IOException {
+    Path content = resolveContent(marker);
+    Path exposed = outputDirectory.resolve(marker.getFileName());
+    try {
+      if (Files.mismatch(content.resolve(COMMIT_FILE_NAME), exposed.resolve(COMMIT_FILE_NAME)) >= 0)
+        return;
+      // Unlike an interrupted deletion, a rename leaves no partial content to expose.
+      Path duplicate = marker.resolve("duplicate");
+      DurableFiles.deleteRecursively(duplicate);
+      Files.move(content, duplicate, ATOMIC_MOVE);
+    } catch (NoSuchFileException _) {
+      // The checkpoint exists at most once.
+    }
   }
 }

@@ -218,6 +218,28 @@ class DirectorySinkTest extends FencingContract {
     assertThat(sink.readLastCommit()).contains(createCommit(2));
   }
 
+  /** An incremental backup keeps the content that it copied between a commit and its exposure. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void continuesAfterRestoreOfMarkerWithExposedContent(long staleCheckpoint) throws Exception {
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      publishCheckpoint(session, 1);
+      publishCheckpoint(session, 2);
+    }
+    String name = OutputDirectory.formatCheckpointName(staleCheckpoint);
+    Path content = Files.createDirectories(output.resolve("_commits-v1/" + name + "/content"));
+    Files.copy(output.resolve(name + "/commit.json"), content.resolve("commit.json"));
+
+    try (SinkSession session = sink.openSession(createContext(2))) {
+      assertThat(session.getLastCommit()).contains(createCommit(2));
+      assertThat(content).doesNotExist();
+      publishCheckpoint(session, 3);
+    }
+    assertPublished(3);
+    assertThat(output.resolve("_commits-v1").toFile().list())
+        .containsExactly("checkpoint-000000000003");
+  }
+
   @Test
   void refusesForeignContent() throws IOException {
     Files.writeString(output.resolve(".hidden"), "");
