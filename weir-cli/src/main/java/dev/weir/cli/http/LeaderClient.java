@@ -203,9 +203,14 @@ final class LeaderClient implements AutoCloseable {
       try {
         HttpResponse<byte[]> answer = response.get(PROBE_TIMEOUT.toMillis(), MILLISECONDS);
         if (answer.statusCode() == HttpURLConnection.HTTP_OK) return Optional.of(answer.body());
-        if (parseFailure(url, answer).requestId() != null) history.unansweredCount = 0;
-        else if (answer.statusCode() != HttpURLConnection.HTTP_UNAVAILABLE)
-          history.unansweredCount--;
+        // A repetition would exceed the proxy's timeout again.
+        if (isProxyTimeout(answer))
+          throw new CommandException(
+              ExitCode.UNAVAILABLE,
+              "A proxy at %s answered with HTTP status 504; the request may have taken effect"
+                  .formatted(url));
+        if (parseFailure(answer).map(Failure::requestId).isPresent()) history.unansweredCount = 0;
+        else if (!isOutcomeUnknown(answer)) history.unansweredCount--;
         return checkResponse(url, answer);
       } catch (ExecutionException exception) {
         if (exception.getCause() instanceof ConnectException
@@ -299,20 +304,34 @@ final class LeaderClient implements AutoCloseable {
 
   private Optional<byte[]> checkResponse(String url, HttpResponse<byte[]> response) {
     if (response.statusCode() == HttpURLConnection.HTTP_OK) return Optional.of(response.body());
-    String message = parseFailure(url, response).error();
+    String message =
+        parseFailure(response)
+            .map(Failure::error)
+            .orElse("%s answered with HTTP status %d".formatted(url, response.statusCode()));
     ExitCode exitCode = HttpStatuses.getExitCode(response.statusCode());
-    if (response.statusCode() != HttpURLConnection.HTTP_UNAVAILABLE)
-      throw new CommandException(exitCode, message);
+    if (!isOutcomeUnknown(response)) throw new CommandException(exitCode, message);
     lastFailure = url + ": " + message;
     return Optional.empty();
   }
 
-  private static Failure parseFailure(String url, HttpResponse<byte[]> response) {
+  private static boolean isOutcomeUnknown(HttpResponse<byte[]> response) {
+    return response.statusCode() == HttpURLConnection.HTTP_UNAVAILABLE
+        || response.statusCode() == HttpURLConnection.HTTP_BAD_GATEWAY
+        || isProxyTimeout(response);
+  }
+
+  /** A coordinator's own 504 has a {@link Failure}, and means that nothing has changed. */
+  private static boolean isProxyTimeout(HttpResponse<byte[]> response) {
+    return response.statusCode() == HttpURLConnection.HTTP_GATEWAY_TIMEOUT
+        && parseFailure(response).isEmpty();
+  }
+
+  private static Optional<Failure> parseFailure(HttpResponse<byte[]> response) {
     try {
-      return ApiJson.parseResponse(response.body(), Failure.class);
+      return Optional.ofNullable(ApiJson.parseResponse(response.body(), Failure.class))
+          .filter(failure -> failure.error() != null);
     } catch (UncheckedIOException _) {
-      return new Failure(
-          "%s answered with HTTP status %d".formatted(url, response.statusCode()), null);
+      return Optional.empty();
     }
   }
 

@@ -42,6 +42,38 @@ final class LostReplyTest {
 
   private volatile boolean returnsRequestId = true;
 
+  /** The status with which a proxy replaces the lost reply, or 0 to close the connection. */
+  private volatile int gatewayStatus;
+
+  private volatile Object gatewayBody = "The upstream server has failed";
+  private final AtomicBoolean failsProbe = new AtomicBoolean();
+
+  @Test
+  void repeatsProbeAndChangeAfterBadGateway() throws IOException {
+    ClusterCredentials.createCredentials(directory.resolve("credentials"));
+    gatewayStatus = 502;
+    failsProbe.set(true);
+    sendRequest("upgrade", true);
+    assertThat(attemptCount).hasValue(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsUnknownOutcomeAfterProxyTimeout(boolean isJsonObject) throws IOException {
+    gatewayStatus = 504;
+    if (isJsonObject) gatewayBody = Map.of("message", "Timeout");
+    assertUnknownOutcome("upgrade");
+    assertThat(attemptCount).hasValue(1);
+  }
+
+  @Test
+  void reportsOutageFromLeaderAsCertainFailure() throws IOException {
+    ClusterCredentials.createCredentials(directory.resolve("credentials"));
+    gatewayStatus = 504;
+    gatewayBody = Map.of("error", "Outage");
+    assertThatThrownBy(() -> sendRequest("upgrade", false)).hasMessage("Outage");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"submit", "fork", "upgrade", "rescale"})
   void succeedsIfTheFirstAttemptTookEffect(String operation) throws IOException {
@@ -136,7 +168,9 @@ final class LostReplyTest {
       exchange.getRequestBody().readAllBytes();
       String query = exchange.getRequestURI().getQuery();
       if (query != null) attemptCount.incrementAndGet();
-      if (exchange.getRequestURI().getPath().endsWith("/leader")) {
+      if (failsProbe.getAndSet(false)) {
+        sendReply(exchange, gatewayStatus, gatewayBody);
+      } else if (exchange.getRequestURI().getPath().endsWith("/leader")) {
         sendReply(
             exchange,
             200,
@@ -145,6 +179,7 @@ final class LostReplyTest {
                 : Map.of("leader", true, "term", 1, "leader_url", ""));
       } else if (losesReply.getAndSet(false)) {
         if (isAccepted) acceptedQuery = query;
+        if (gatewayStatus != 0) sendReply(exchange, gatewayStatus, gatewayBody);
       } else if (query != null && query.equals(acceptedQuery)) {
         sendReply(exchange, 200, Map.of());
       } else {
