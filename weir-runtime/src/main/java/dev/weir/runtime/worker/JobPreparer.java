@@ -206,7 +206,8 @@ final class JobPreparer {
                 previous == null || origin != null
                     ? Map.of()
                     : previous.settings().clockJumpDecisions()),
-            findOldFirstOffsets());
+            findOldFirstOffsets(),
+            isInputReplaced());
     List<SourceSnapshot> sources = new ArrayList<>();
     for (SourceNode<?> node : job.plan().listSources())
       sources.add(callServer(() -> discoverPartitions(node, clocks)));

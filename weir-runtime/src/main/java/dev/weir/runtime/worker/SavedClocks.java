@@ -35,6 +35,7 @@ final class SavedClocks {
   private final List<SourceSnapshot> sources = new ArrayList<>();
   private final List<OperatorSnapshot> operators;
   private final boolean hasOnlyFirstRecords;
+  private final boolean isInputReplaced;
 
   /** The sources with which the previous configuration has continued the checkpoint. */
   private final List<SourceSnapshot> previousSources;
@@ -51,8 +52,10 @@ final class SavedClocks {
       @Nullable CheckpointManifest restorePoint,
       ClockJumpDecisions decisions,
       ClockJumpDecisions previousDecisions,
-      Map<String, Map<Integer, Long>> firstOffsetsBySource) {
+      Map<String, Map<Integer, Long>> firstOffsetsBySource,
+      boolean isInputReplaced) {
     this.plan = plan;
+    this.isInputReplaced = isInputReplaced;
     this.firstOffsetsBySource = firstOffsetsBySource;
     previousSources = restorePoint == null ? List.of() : restorePoint.sources();
     operators = saved == null ? List.of() : saved.operators();
@@ -230,7 +233,9 @@ final class SavedClocks {
   /** Returns the state of a partition of {@code node} that the checkpoint does not continue. */
   PartitionState createPartition(SourceNode<?> node, PartitionPosition position) {
     if (node.isTable()) return createUnstartedPartition(position);
+    // A finished source has no watermark to continue, so its replacement joins as a new source.
     return findSource(node)
+        .filter(source -> !isInputReplaced || source.computeWatermark() != Long.MAX_VALUE)
         .map(source -> joinSource(source, position))
         .orElseGet(() -> joinFunctions(node, position));
   }

@@ -15,6 +15,7 @@ import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.EventLoop;
@@ -37,6 +38,8 @@ final class EventTimeUpgradeTest {
 
   private final EventLoop loop = new EventLoop(1, false);
   private ClusterClient client;
+  private SimulatedCluster runningCluster;
+  private boolean isOtherSourceBounded;
   private SimulatedSource<Long> source;
   private SimulatedSource<Long> otherSource;
   private SimulatedSink sink;
@@ -111,6 +114,36 @@ final class EventTimeUpgradeTest {
   }
 
   @Test
+  void replacesInputAfterOneSourceHasFinished() {
+    isOtherSourceBounded = true;
+    mergesSources = true;
+    runScript(
+        () -> {
+          long savepoint =
+              client.sendRequest(control -> control.stopJob(JOB_NAME), TIMEOUT).orElseThrow();
+          source = runningCluster.addSource(false);
+          otherSource = runningCluster.addSource(true);
+          sink = runningCluster.addSink(new SimulatedSink.Settings(1, false, 1));
+          addPartition(source, 1001);
+          addPartition(otherSource, 500, 950, 1002);
+          JobSubmission fork =
+              new JobSubmission(
+                  "fork",
+                  new JobDefinition(JOB_NAME, null, Map.of(), "/", Map.of()),
+                  new JobSettings(1, 1000, 1, Map.of()),
+                  false,
+                  new SavepointOrigin(JOB_NAME, savepoint, true, false));
+          assertThat(
+                  client.sendRequest(
+                      control -> control.submitJob(fork).thenApply(_ -> true), TIMEOUT))
+              .isPresent();
+          loop.sleepFor(TIMEOUT.toNanos());
+
+          assertThat(readTimes()).containsExactlyInAnyOrder(1001L, 1002L);
+        });
+  }
+
+  @Test
   void refusesAnotherFirstSource() {
     runScript(
         () -> {
@@ -156,7 +189,8 @@ final class EventTimeUpgradeTest {
         new SimulatedCluster(loop, new ClusterSettings(1, 1, 1, 64 << 20, 0, 64 << 20))) {
       client = new ClusterClient(cluster);
       source = cluster.addSource(false);
-      otherSource = cluster.addSource(false);
+      otherSource = cluster.addSource(isOtherSourceBounded);
+      runningCluster = cluster;
       sink = cluster.addSink(new SimulatedSink.Settings(1, false, 1));
       cluster.startNodes((_, _) -> buildPipeline());
       loop.runScenario(
