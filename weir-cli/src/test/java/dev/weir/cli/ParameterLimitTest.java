@@ -3,6 +3,9 @@ package dev.weir.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.testing.ProcessTest;
+import dev.weir.cli.testing.Weir;
+import dev.weir.servers.Ports;
+import dev.weir.servers.ZooKeeperEnsemble;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Map;
@@ -71,6 +74,52 @@ class ParameterLimitTest extends ProcessTest {
     weir.runCommand(
         "run " + METER_JOB.replace("output output", "output other") + " --directory state");
     assertThat(directory.resolve("other")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void refusesUpgradeThatOnlyTheCheckingWorkerCanLoad() throws Exception {
+    try (ZooKeeperEnsemble zooKeeper =
+        ZooKeeperEnsemble.start(Files.createDirectory(directory.resolve("zookeeper")), 1)) {
+      weir.runCommand("credentials create --directory credentials");
+      int httpPort = Ports.findFreePort();
+      String settings =
+          " --zookeeper %s --snapshots snapshots --credentials credentials --port 0"
+              .formatted(zooKeeper.getConnectString());
+      String client =
+          " --leader-timeout 3m --credentials credentials --coordinator http://127.0.0.1:"
+              + httpPort;
+      setHeap("512m");
+      weir.startCommand("coordinator --http-port " + httpPort + settings);
+      weir.startCommand("worker --name large --directory large" + settings);
+      waitForWorkers(1, client);
+      weir.runCommand(
+          "submit meter --input generate://?meters=100&rounds=10 --output output --parallelism 1"
+              + client);
+      setHeap("128m");
+      weir.startCommand("worker --name small --directory small" + settings);
+      waitForWorkers(2, client);
+      setHeap("512m");
+      writeLimits(200_000);
+      String upgrade = "upgrade meter --feeder-limits limits.csv" + client;
+
+      weir.tryCommand(upgrade + " --parallelism 2")
+          .assertFailure(3, "Worker small", "fields exceed the limit for a heap of");
+      // With one task, the small worker stays idle.
+      weir.runCommand(upgrade);
+      weir.runCommand("savepoint meter" + client);
+      weir.close();
+    }
+  }
+
+  private void waitForWorkers(int workerCount, String clientFlags) throws Exception {
+    Weir.waitUntil(
+        () -> weir.readJson("status" + clientFlags),
+        status -> status.path("workers").size() == workerCount);
+  }
+
+  private void setHeap(String size) {
+    weir.addEnvironment(
+        Map.of("WEIR_JAVA_OPTIONS", "-Xms64m -XX:ActiveProcessorCount=2 -Xmx" + size));
   }
 
   private void writeLimits(int feederCount) throws IOException {

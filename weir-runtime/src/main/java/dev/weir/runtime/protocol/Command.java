@@ -121,8 +121,23 @@ public sealed interface Command {
   record UpdatePeers(boolean isComplete, List<WorkerAddress> joined, List<WorkerAddress> left)
       implements Command {}
 
-  /** Loads a job's code ahead of a deployment. */
-  record LoadJob(String jobId, String definitionObject) implements Command {}
+  /**
+   * Loads a job's code ahead of a deployment.
+   *
+   * @param savedParameterNames given for an upgrade, whose load must fail only if its deployment
+   *     would
+   */
+  record LoadJob(String jobId, String definitionObject, @Nullable List<String> savedParameterNames)
+      implements Command {
+    public LoadJob(String jobId, String definitionObject) {
+      this(jobId, definitionObject, null);
+    }
+
+    /** Returns whether this load makes {@code other} unnecessary. */
+    public boolean coversLoad(LoadJob other) {
+      return other.equals(this) || other.equals(new LoadJob(jobId, definitionObject));
+    }
+  }
 
   /** Releases the code and the files of all other jobs, which have ended or were refused. */
   record RetainJobs(List<String> jobIds) implements Command {}

@@ -58,8 +58,13 @@ public sealed interface Report {
    *
    * @param unreachablePeers the names of peers to which no link is up, or whose acknowledgements
    *     are overdue, at most {@link #MAX_PEER_COUNT}
+   * @param loadFailuresByJobId the messages of those {@code loadedJobs} whose failure would halt a
+   *     job
    */
-  record Readiness(List<String> unreachablePeers, List<Command.LoadJob> loadedJobs) {
+  record Readiness(
+      List<String> unreachablePeers,
+      List<Command.LoadJob> loadedJobs,
+      Map<String, String> loadFailuresByJobId) {
     public static final int MAX_PEER_COUNT = 8;
   }
 

@@ -1,6 +1,7 @@
 package dev.weir.runtime.worker;
 
 import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.WorkerAddress;
 import java.util.HashSet;
@@ -24,6 +25,7 @@ final class Preloader {
   private final Set<WorkerAddress> peers = new LinkedHashSet<>();
   private final Set<Command.LoadJob> pendingLoads = new HashSet<>();
   private final Map<String, Command.LoadJob> loadsByJobId = new TreeMap<>();
+  private final Map<String, String> failuresByJobId = new TreeMap<>();
 
   Preloader(WorkerContext context) {
     this.context = context;
@@ -41,33 +43,43 @@ final class Preloader {
     var _ = openLinks();
   }
 
-  /** A load that fails counts as done, because only a deployment can tell what that means. */
+  /**
+   * A load that fails counts as done, so that no job waits for it. Only an upgrade heeds the
+   * failure.
+   */
   void loadJob(Command.LoadJob load) {
     if (load.equals(loadsByJobId.get(load.jobId())) || !pendingLoads.add(load)) return;
+    List<String> names = load.savedParameterNames();
+    Set<String> parameterNames = names == null ? null : Set.copyOf(names);
     context
         .loop()
         .runBlocking(
-            () -> context.catalog().loadJob(load.jobId(), load.definitionObject(), null),
+            () -> context.catalog().loadJob(load.jobId(), load.definitionObject(), parameterNames),
             _ -> recordLoad(load),
             thrown -> {
               LOG.debug("Cannot load the job with id={}", load.jobId(), thrown);
               recordLoad(load);
+              Failure failure = Failure.classifyFailure("load the job", thrown);
+              if (failure.haltCount() > 0) failuresByJobId.put(load.jobId(), failure.message());
             });
   }
 
   private void recordLoad(Command.LoadJob load) {
     pendingLoads.remove(load);
+    failuresByJobId.remove(load.jobId());
     loadsByJobId.put(load.jobId(), load);
   }
 
   void retainJobs(Set<String> jobIds) {
     loadsByJobId.keySet().retainAll(jobIds);
+    failuresByJobId.keySet().retainAll(jobIds);
   }
 
   /** Forgets what the previous leader has asked for. The links stay open. */
   void reset() {
     peers.clear();
     loadsByJobId.clear();
+    failuresByJobId.clear();
   }
 
   /** Also tries again to open the links that are down. */
@@ -77,7 +89,8 @@ final class Preloader {
             .limit(Report.Readiness.MAX_PEER_COUNT)
             .map(WorkerAddress::name)
             .toList(),
-        List.copyOf(loadsByJobId.values()));
+        List.copyOf(loadsByJobId.values()),
+        new TreeMap<>(failuresByJobId));
   }
 
   /** Returns the peers whose links are not up yet. */

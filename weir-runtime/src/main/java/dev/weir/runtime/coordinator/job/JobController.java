@@ -255,6 +255,10 @@ public final class JobController implements AttemptListener {
         && RecordLimit.findAttemptExcess(job.getRecord()).isEmpty();
   }
 
+  private Command.LoadJob createLoad(JobRecord.Configuration configuration) {
+    return new Command.LoadJob(job.getRecord().id(), configuration.definitionObject());
+  }
+
   public void handleTick() {
     restarts.handleTick();
     reconcileJob();
@@ -263,11 +267,9 @@ public final class JobController implements AttemptListener {
     monitor.handleTick(getAttempt().orElse(null));
     getPreparation()
         .map(Preparation::getConfiguration)
-        .or(() -> getUpgrade().filter(Upgrade::isChecked).map(Upgrade::getConfiguration))
-        .or(() -> isActive() ? Optional.of(job.getConfiguration()) : Optional.empty())
-        .map(
-            configuration ->
-                new Command.LoadJob(job.getRecord().id(), configuration.definitionObject()))
+        .map(this::createLoad)
+        .or(() -> getUpgrade().flatMap(Upgrade::findLoad))
+        .or(() -> isActive() ? Optional.of(createLoad(job.getConfiguration())) : Optional.empty())
         .ifPresent(job.leader().workers()::preloadJob);
     getUpgrade().ifPresent(this::checkUpgradeShortage);
     if (!(phase instanceof Attempting(var attempt))) {

@@ -141,6 +141,15 @@ final class PlacementPolicy {
                     .map(shortage -> "The upgraded job would lack heap: " + shortage));
   }
 
+  /** Returns {@code current}, or all candidates if the upgraded job has tasks for more workers. */
+  List<WorkerSession> listUpgradeWorkers(
+      List<WorkerSession> current, JobSettings settings, long taskBytes) {
+    if (settings.parallelism() <= current.size()) return current;
+    HeapDemand demand = new HeapDemand(settings, taskBytes);
+    return demand.filterWorkers(
+        demand.listUsable(workers, this::computeAvailableBytes), this::computeAvailableBytes);
+  }
+
   /** A rescale may make its own job wait, and a lower parallelism may always undo that. */
   Optional<String> findRescaleRefusal(JobSettings settings) {
     return settings.parallelism() > getParallelism()

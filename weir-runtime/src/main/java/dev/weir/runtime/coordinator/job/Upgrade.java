@@ -8,6 +8,8 @@ import dev.weir.runtime.coordinator.job.CheckpointRequests.Kind;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,7 @@ final class Upgrade {
   private enum Step {
     /** A worker checks all that does not depend on the checkpoint of the switch. */
     CHECKING,
-    /** The workers load the new code. */
+    /** The workers load the new code. One that cannot refuses the upgrade. */
     LOADING,
     /** The job takes and publishes a savepoint, and no later checkpoint. */
     SAVING,
@@ -38,6 +40,8 @@ final class Upgrade {
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private Step step = Step.CHECKING;
   private int shortageTickCount;
+  private List<String> savedParameterNames = List.of();
+  private long taskBytes;
 
   Upgrade(
       JobController controller, JobRecord.Configuration configuration, @Nullable String requestId) {
@@ -56,9 +60,13 @@ final class Upgrade {
     return result;
   }
 
-  /** Returns whether the workers should load the new code. */
-  boolean isChecked() {
-    return step != Step.CHECKING;
+  /** Returns what the workers should load, once the new code is checked. */
+  Optional<Command.LoadJob> findLoad() {
+    return step == Step.CHECKING
+        ? Optional.empty()
+        : Optional.of(
+            new Command.LoadJob(
+                job.getRecord().id(), configuration.definitionObject(), savedParameterNames));
   }
 
   /** Returns for how many consecutive ticks of this upgrade the job has lacked workers. */
@@ -71,8 +79,13 @@ final class Upgrade {
     if (step == Step.CHECKING) {
       job.manifests()
           .findManifest(job.getRecord().checkpoints().saved())
-          .ifPresent(manifest -> trial.ensureSent(controller, manifest));
-    } else if (step == Step.LOADING && isLoaded(attempt)) {
+          .ifPresent(
+              manifest -> {
+                savedParameterNames =
+                    manifest.shape().parameters().keySet().stream().sorted().toList();
+                trial.ensureSent(controller, manifest);
+              });
+    } else if (step == Step.LOADING && checkLoads(attempt)) {
       step = Step.SAVING;
       var _ =
           controller
@@ -88,11 +101,24 @@ final class Upgrade {
     }
   }
 
-  private boolean isLoaded(AttemptController attempt) {
-    Command.LoadJob load =
-        new Command.LoadJob(job.getRecord().id(), configuration.definitionObject());
-    return attempt.getWorkers().stream()
-        .allMatch(worker -> job.leader().workers().isPreloaded(worker, load));
+  /**
+   * Returns whether all workers that may get tasks have loaded the new code, and refuses if one
+   * cannot.
+   */
+  private boolean checkLoads(AttemptController attempt) {
+    Command.LoadJob load = findLoad().orElseThrow();
+    List<WorkerSession> workers =
+        controller
+            .getPlacements()
+            .listUpgradeWorkers(attempt.getWorkers(), configuration.settings(), taskBytes);
+    for (WorkerSession worker : workers) {
+      Optional<String> failure = worker.findLoadFailure(load);
+      if (failure.isEmpty()) continue;
+      refuseRequest(
+          "Worker %s cannot load the new version: %s".formatted(worker.getName(), failure.get()));
+      return false;
+    }
+    return workers.stream().allMatch(worker -> job.leader().workers().isPreloaded(worker, load));
   }
 
   private CompletableFuture<?> takeSavepoint() {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 
@@ -50,7 +51,12 @@ public final class WorkerSession {
   private long failedPreparationNanos = Long.MIN_VALUE;
   private Report.Heartbeat heartbeat =
       new Report.Heartbeat(
-          List.of(), Map.of(), false, new Report.Readiness(List.of(), List.of()), 0, null);
+          List.of(),
+          Map.of(),
+          false,
+          new Report.Readiness(List.of(), List.of(), Map.of()),
+          0,
+          null);
 
   /** {@code failureHandler} gets the report that takes the place of an unsendable command. */
   WorkerSession(Connection connection, Report.WorkerHello hello, Consumer<Report> failureHandler) {
@@ -138,7 +144,12 @@ public final class WorkerSession {
   }
 
   boolean hasLoaded(Command.LoadJob job) {
-    return heartbeat.readiness().loadedJobs().contains(job);
+    return heartbeat.readiness().loadedJobs().stream().anyMatch(load -> load.coversLoad(job));
+  }
+
+  public Optional<String> findLoadFailure(Command.LoadJob job) {
+    return Optional.ofNullable(heartbeat.readiness().loadFailuresByJobId().get(job.jobId()))
+        .filter(_ -> hasLoaded(job));
   }
 
   /** Returns a moving average over the last few pings. */
