@@ -6,7 +6,7 @@
 
 **Cause.** The collector recognized a backup by manifests beyond the record's epoch and next checkpoint number. Each failed attempt raises both.
 
-**Fix.** While the store has a manifest after the saved checkpoint, no definition is deleted until the leader has published a checkpoint of its own.
+**Fix.** While the store has a manifest after the saved checkpoint, no definition is deleted until the leader has published a checkpoint of its own. A first attempt took restore points for such manifests, so a finished job kept all definitions; `ReplacedJarTest` showed that.
 
 **Cost.** A cancelled or halted job with an unsaved manifest keeps replaced and refused definitions until it publishes again.
 

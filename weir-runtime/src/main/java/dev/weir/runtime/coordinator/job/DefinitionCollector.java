@@ -142,7 +142,10 @@ final class DefinitionCollector {
 
   /** The record of a copied cluster does not know which definitions the original needs. */
   private void deleteGarbage(Collection<String> dataNames) {
-    long savedNumber = getSavedNumber(job.getRecord());
+    // The name of a restore point has a later number than its checkpoint.
+    CheckpointRef saved = job.getRecord().checkpoints().saved();
+    long savedNumber =
+        saved == null ? 0 : ObjectNames.parseCheckpoint(saved.manifestObject()).orElse(0);
     hasUnrecordedManifest =
         dataNames.stream()
             .filter(ObjectNames::isManifestName)
