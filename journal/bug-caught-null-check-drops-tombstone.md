@@ -8,6 +8,6 @@ Found by the independent test of the fixes to formats. [The check for null](bug-
 
 **Fix.** Null is checked only where the engine would interpret it: as a format's final result, and as the row of a table, whether its key is in the message or in a field.
 
-**Cost.** A job's own mapper that puts an earlier mapper's null into a `TableChange` deleted the row again, until [a later fix](bug-null-from-row-format-deletes-row.md).
+**Cost.** A job's own mapper that puts an earlier mapper's null into a `TableChange` deletes the row, as in 6e56040.
 
 **Test.** `NullRecordTest`. Its case of such a mapper was replaced by cases for the engine's two table formats.

@@ -1,4 +1,4 @@
-# A row format's null deleted a table's row
+# A row format's null deletes a table's row
 
 **Found by** the independent test of the fixes to formats.
 
@@ -6,10 +6,11 @@
 
 **Cause.** A null row means a deletion, and [only the engine's own table formats](bug-caught-null-check-drops-tombstone.md) checked for it.
 
-**Fix.** The job halts if a mapper has received null as the value of a message that has one, and returns a deletion. The check follows the mapper's call, so the mapper cannot catch it. Other nulls still pass between mappers.
+**Attempts that failed.**
 
-**An attempt that failed.** An exception in `Message.getValue` was caught by a mapper.
+- An exception in `Message.getValue` was caught by a mapper.
+- 482c17e9 halted the job if a mapper had received null and returned a deletion. Its independent test found that this halts correct jobs: a mapper of change events returns null for "no row after the change", and the next one deletes the row on purpose. It was undone.
 
-**Cost.** A job that deletes rows this way on purpose must change its mapper; the changelog has the step.
+**Open.** Both jobs give the engine the same null and the same `TableChange`, so it cannot tell the mistake from the intent.
 
-**Test.** `NullRecordTest.failsAtNullTableRow`. The finder's script passed on real processes.
+**Test.** The expected failure `files/null-from-row-format-deletes-row`.

@@ -6,10 +6,10 @@
 
 **Cause.** A commit required only the marker of the previous one, which the copy left in place.
 
-**Fix.** A commit also fails if the previous commit's directory is missing while an earlier marker or checkpoint directory exists. The next session halts the job.
+**Fix.** A commit also requires the previous checkpoint's directory. Without it, the next session halts the job.
 
-**What cannot be known.** A commit between the removal and the copy sees exactly what a consumer leaves that has removed every directory, and a running job continues after that. So the manual says to replace `_commits-v1` too, or to stop the job.
+**An attempt that failed.** 482c17e9 did so only if an earlier marker or directory existed, to spare a consumer that removes every directory. Its independent test found a gap if a commit fell between the removal and the copy, and halts that depended on the order of a consumer's removals.
 
-**Cost.** One more file look-up for each checkpoint. A consumer that removes the newest directory before an earlier one, which the manual forbids, now halts the job before its next recovery would.
+**Cost.** One more file look-up for each checkpoint. A consumer that removes the newest directory, which the manual forbids, now halts the job at once, and not at its next recovery.
 
-**Test.** `DirectorySinkTest.refusesCommitAfterRestoreThatKeepsNewestMarker`. The finder's script passed on real processes.
+**Test.** `DirectorySinkTest.refusesCommitAfterRestoreThatKeepsNewestMarker`.

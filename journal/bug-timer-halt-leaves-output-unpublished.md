@@ -10,4 +10,4 @@
 
 **Cost.** Such a halt shows up to 10 s later.
 
-**Test.** `StatusTest.publishesSavedCheckpointsBeforeAHaltInAFunction`. The finder's script passed on real processes.
+**Test.** `StatusTest.publishesSavedCheckpointsBeforeAHaltInAFunction`, and `kafka/timer-halt-leaves-output-unpublished` on real processes.

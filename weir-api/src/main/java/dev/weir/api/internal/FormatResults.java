@@ -1,6 +1,5 @@
 package dev.weir.api.internal;
 
-import dev.weir.api.TableChange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
@@ -9,21 +8,9 @@ import java.util.Objects;
 public final class FormatResults {
   private FormatResults() {}
 
-  /** Returns {@code record}, or throws if it is null, which would end a file. */
+  /** Returns {@code record}, or throws if it is null, which would end a file or delete a row. */
   public static <T> T checkRecord(T record) {
     return Objects.requireNonNull(record, "A format or its mapper returned null");
-  }
-
-  /**
-   * Returns a mapper's {@code result}, or throws if it is the deletion of a table's row and {@code
-   * hasNullValue}: the message has a value, for which the mapper's format has returned null.
-   */
-  public static <T> T checkDeletion(T result, boolean hasNullValue) {
-    if (hasNullValue && result instanceof TableChange<?, ?> change && change.row() == null) {
-      throw new IllegalStateException(
-          "A table's row format returned null. Throw InvalidRecordException for an invalid row, or return TableChange.createDeletion from a mapper of the decoded value to delete the row");
-    }
-    return result;
   }
 
   /**

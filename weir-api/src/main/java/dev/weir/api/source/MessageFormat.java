@@ -1,7 +1,5 @@
 package dev.weir.api.source;
 
-import static dev.weir.api.internal.FormatResults.checkDeletion;
-
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +15,7 @@ public record MessageFormat<V, T>(InputFormat<V> valueFormat, Message.Mapper<V, 
   @Override
   public <R> InputFormat<R> mapMessages(Message.Mapper<T, R> nextMapper) {
     return new MessageFormat<V, R>(
-        valueFormat, message -> new MappedMessage<>(message, mapper).applyMapper(nextMapper));
+        valueFormat, message -> nextMapper.mapMessage(new MappedMessage<>(message, mapper)));
   }
 
   @Override
@@ -46,7 +44,7 @@ public record MessageFormat<V, T>(InputFormat<V> valueFormat, Message.Mapper<V, 
 
   @Override
   public T decodeFields(FieldValues fields) throws InvalidRecordException {
-    return mapValue(valueFormat.decodeFields(fields));
+    return mapper.mapMessage(new ValueMessage<>(valueFormat.decodeFields(fields)));
   }
 
   @Override
@@ -56,11 +54,7 @@ public record MessageFormat<V, T>(InputFormat<V> valueFormat, Message.Mapper<V, 
 
   @Override
   public T decodeBinary(byte[] bytes, int offset, int length) throws InvalidRecordException {
-    return mapValue(valueFormat.decodeBinary(bytes, offset, length));
-  }
-
-  private T mapValue(V value) throws InvalidRecordException {
-    return checkDeletion(mapper.mapMessage(new ValueMessage<>(value)), value == null);
+    return mapper.mapMessage(new ValueMessage<>(valueFormat.decodeBinary(bytes, offset, length)));
   }
 
   private record ValueMessage<V>(V value) implements Message<V> {
@@ -91,21 +85,8 @@ public record MessageFormat<V, T>(InputFormat<V> valueFormat, Message.Mapper<V, 
   }
 
   /** A message whose value is the result of an earlier mapper. */
-  private static final class MappedMessage<V, T> implements Message<T> {
-    private final Message<V> message;
-    private final Message.Mapper<V, T> mapper;
-    private boolean hasNullValue;
-
-    MappedMessage(Message<V> message, Message.Mapper<V, T> mapper) {
-      this.message = message;
-      this.mapper = mapper;
-    }
-
-    <R> R applyMapper(Message.Mapper<T, R> nextMapper) throws InvalidRecordException {
-      R result = nextMapper.mapMessage(this);
-      return checkDeletion(result, hasNullValue);
-    }
-
+  private record MappedMessage<V, T>(Message<V> message, Message.Mapper<V, T> mapper)
+      implements Message<T> {
     @Override
     public boolean hasValue() {
       return message.hasValue();
@@ -113,9 +94,7 @@ public record MessageFormat<V, T>(InputFormat<V> valueFormat, Message.Mapper<V, 
 
     @Override
     public T getValue() throws InvalidRecordException {
-      T value = mapper.mapMessage(message);
-      hasNullValue |= value == null && hasValue();
-      return value;
+      return mapper.mapMessage(message);
     }
 
     @Override

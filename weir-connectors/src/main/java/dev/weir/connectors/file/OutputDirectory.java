@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
@@ -62,19 +63,14 @@ record OutputDirectory(Path path) {
   }
 
   /**
-   * Throws if an earlier backup has replaced the commit of {@code marker}. The engine then compares
-   * the next session's last commit with the job's state. A consumer that removes every checkpoint
-   * directory leaves that marker, and no earlier marker or directory.
+   * Throws if the output has lost the commit of {@code marker}, as in a restore from a backup. The
+   * engine then compares the next session's last commit with the job's state.
    */
   void checkNotRestored(Path marker) throws IOException {
-    if (!Files.exists(marker))
-      throw new IOException("the marker %s of the previous commit is missing".formatted(marker));
-    Path directory = path.resolve(marker.getFileName());
-    if (!Files.exists(directory)
-        && (DurableFiles.listEntries(getMarkers().root()).size() > 1
-            || findLastCheckpointName().isPresent())) {
-      throw new IOException(
-          "the directory %s of the previous commit is missing".formatted(directory));
+    for (Path entry : List.of(marker, path.resolve(marker.getFileName()))) {
+      if (!Files.exists(entry))
+        throw new IOException(
+            "the directory %s of the previous commit is missing".formatted(entry));
     }
   }
 

@@ -171,14 +171,14 @@ class DirectorySinkTest extends FencingContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"checkpoint-000000000001", "_commits-v1/checkpoint-000000000001"})
+  @ValueSource(
+      strings = {"checkpoint-000000000001", "_commits-v1/checkpoint-000000000001", "_partial-copy"})
   void refusesCommitAfterRestoreThatKeepsNewestMarker(String restoredEntry) throws Exception {
     try (SinkSession session = sink.openSession(createContext(1))) {
-      for (long checkpoint = 1; checkpoint <= 2; checkpoint++) {
-        publishCheckpoint(session, checkpoint);
-        DurableFiles.deleteRecursively(
-            output.resolve(OutputDirectory.formatCheckpointName(checkpoint)));
-      }
+      publishCheckpoint(session, 1);
+      publishCheckpoint(session, 2);
+      DurableFiles.deleteRecursively(output.resolve("checkpoint-000000000001"));
+      DurableFiles.deleteRecursively(output.resolve("checkpoint-000000000002"));
       Files.createDirectory(output.resolve(restoredEntry));
 
       assertThatThrownBy(() -> publishCheckpoint(session, 3))

@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.api.TableChange;
 import dev.weir.api.internal.table.TableFormats;
-import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.Message;
@@ -31,31 +29,7 @@ final class NullRecordTest {
       InputFormat.forRecord(Row.class).mapMessages(_ -> null);
 
   static final List<InputFormat<?>> TABLE_FORMATS =
-      List.of(
-          NULL_FORMAT,
-          NULL_FORMAT.mapMessages(message -> new TableChange<>("a", message.getValue())),
-          new NullRowFormat().mapMessages(message -> new TableChange<>("a", message.getValue())),
-          TableFormats.createFieldFormat("id", String.class, NULL_FORMAT));
-
-  private static final class NullRowFormat implements InputFormat<String> {
-    @Override
-    public List<String> getFieldNames() {
-      return List.of("id");
-    }
-
-    @Override
-    public String decodeFields(FieldValues fields) {
-      return null;
-    }
-  }
-
-  @Test
-  void acceptsDeletionThatAMapperDerivesFromAValue() throws Exception {
-    InputFormat<TableChange<Row, Row>> format =
-        InputFormat.forRecord(Row.class)
-            .mapMessages(message -> TableChange.createDeletion(message.getValue()));
-    assertThat(CsvTable.parseRows("a.csv", "id\na\n".getBytes(UTF_8), format)).hasSize(1);
-  }
+      List.of(NULL_FORMAT, TableFormats.createFieldFormat("id", String.class, NULL_FORMAT));
 
   @Test
   void passesNullBetweenMappers() throws Exception {

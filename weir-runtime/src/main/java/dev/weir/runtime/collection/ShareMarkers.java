@@ -17,8 +17,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -83,20 +85,26 @@ public final class ShareMarkers {
    * savepoint}. If an earlier revision has started it, only its own checkpoints show that.
    */
   public void markUnknownForks(CheckpointRef savepoint) throws IOException {
+    // The listing comes first, so that a job which is submitted meanwhile has a record.
+    List<ObjectInfo> storedObjects = platform.objects().listObjects(JobRecord.JOBS_PREFIX);
     Set<String> checkedIds = new HashSet<>();
+    Map<String, String> namesById = new HashMap<>();
     for (String jobName : platform.metadata().listChildren(JobRecord.PARENT_KEY)) {
-      findRecord(jobName)
-          .filter(record -> record.configuration() != null)
-          .ifPresent(record -> checkedIds.add(record.id()));
+      JobRecord record = findRecord(jobName).orElse(null);
+      if (record == null) continue;
+      namesById.put(record.id(), jobName);
+      if (record.configuration() != null) checkedIds.add(record.id());
     }
     Set<String> savepointNames = readFullNames(parentId, savepoint.manifestObject());
-    for (ObjectInfo object : platform.objects().listObjects(JobRecord.JOBS_PREFIX)) {
+    for (ObjectInfo object : storedObjects) {
       Matcher path = OBJECT_PATTERN.matcher(object.name());
       if (!path.matches() || !ObjectNames.isManifestName(path.group("name"))) continue;
       String id = path.group("id");
       if (checkedIds.contains(id)
           || Collections.disjoint(savepointNames, readFullNames(id, path.group("name")))) continue;
-      var _ = uploadMarker(formatMarkerPrefix(UNKNOWN_JOB_NAME, id, savepoint));
+      var _ =
+          uploadMarker(
+              formatMarkerPrefix(namesById.getOrDefault(id, UNKNOWN_JOB_NAME), id, savepoint));
       checkedIds.add(id);
     }
   }

@@ -161,6 +161,7 @@ final class SavepointShareTest {
           loop.sleepFor(Duration.ofSeconds(30).toNanos());
           assertThat(shares).isEmpty();
           assertThat(sharedNames).allMatch(cluster.getStoredObjects()::containsObject);
+          if (hasShare) assertThat(listMarkers()).allMatch(name -> name.contains("/fork."));
         });
   }
 

@@ -84,7 +84,7 @@ public final class TableFormats {
     public TableChange<K, V> mapMessage(Message<V> message) throws InvalidRecordException {
       K key =
           isKeyText ? parseKey(message.getKeyText()) : message.decodeKey(new KeyFormat<>(keyType));
-      return new TableChange<>(key, message.hasValue() ? message.getValue() : null);
+      return new TableChange<>(key, message.hasValue() ? checkRecord(message.getValue()) : null);
     }
 
     private K parseKey(String text) throws InvalidRecordException {

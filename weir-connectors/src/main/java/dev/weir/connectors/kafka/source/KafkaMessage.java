@@ -1,6 +1,5 @@
 package dev.weir.connectors.kafka.source;
 
-import static dev.weir.api.internal.FormatResults.checkDeletion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.ConfigurationException;
@@ -61,8 +60,6 @@ final class KafkaMessage<V> implements Message<V> {
   /** The first failure that is no property of the record, and which the mapper may have caught. */
   private @Nullable Throwable engineFailure;
 
-  private boolean hasNullValue;
-
   KafkaMessage(
       byte[] bytes,
       int index,
@@ -109,7 +106,7 @@ final class KafkaMessage<V> implements Message<V> {
       throw thrown;
     }
     checkEngineFailure();
-    return checkDeletion(record, hasNullValue);
+    return record;
   }
 
   @Override
@@ -119,9 +116,7 @@ final class KafkaMessage<V> implements Message<V> {
 
   @Override
   public V getValue() throws InvalidRecordException {
-    V decoded = decodeField("value", value, valueDecoder);
-    hasNullValue |= decoded == null;
-    return decoded;
+    return decodeField("value", value, valueDecoder);
   }
 
   @Override
