@@ -26,6 +26,7 @@ No rule can both read every single export and notice every appended header:
 A header is also missed within a truncated quoted cell that a quote of a later row happens to close, since valid cells may hold such lines.
 
 **Open.** In the first four forms, a real header is missed, and later rows have swapped columns. A line above 1 MiB is not checked at all.
+A header that starts within a word and has several new names [may be missed too](bug-word-suffix-in-csv-record-halts-job.md).
 
 **Attempts.** Halting at every possible header [stopped valid files](bug-valid-row-taken-for-appended-header.md). A digit before the name was rejected as a sign of a header, because
 random tokens end so. The first version of the fix missed headers of one field after a quote, which the property test found.

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ final class CsvFile<T> extends TextFile<T> {
 
   /** These end a footer or a quoted cell, or start an export, and join no words within a value. */
   private static final String EXPORT_BOUNDARIES = ")]\"\ufeff";
+
+  /** Excludes numbers, dates, addresses and most identifiers. */
+  private static final Pattern NEW_COLUMN_NAME = Pattern.compile("\\p{L}[\\p{L}_ -]*+");
 
   /** A name's string and array, at an object alignment of 64 bytes, and the column's indexes. */
   private static final int COLUMN_HEAP_BYTES = 160;
@@ -221,10 +225,26 @@ final class CsvFile<T> extends TextFile<T> {
    */
   private @Nullable List<String> findHeaderSuffix(
       List<String> cells, int startIndex, String fieldName) {
-    if (startIndex < 0 || !endsWithName(cells.get(startIndex), fieldName)) return null;
+    String prefix = startIndex < 0 ? null : findNamePrefix(cells.get(startIndex), fieldName);
+    if (prefix == null) return null;
     List<String> names = new ArrayList<>(cells.subList(startIndex, cells.size()));
     names.set(0, fieldName);
-    return isPossibleHeader(names) ? names : null;
+    boolean isWholeName = prefix.isBlank() || containsExportBoundary(prefix, prefix.length() - 1);
+    return isPossibleHeader(names) && (isWholeName || resemblesFirstHeader(names)) ? names : null;
+  }
+
+  /**
+   * Many words end with a field's name, as {@code David} does with {@code id}, so the cells after
+   * such a word must show that {@code names} are a header.
+   */
+  private boolean resemblesFirstHeader(List<String> names) {
+    int nameCount = countColumnNames(names);
+    int missingCount = countColumnNames(columnNames) - nameCount;
+    if (nameCount > 2) return nameCount > missingCount;
+    if (missingCount > 1) return false;
+    Set<String> newNames = collectNames(names);
+    columnNames.forEach(newNames::remove);
+    return newNames.stream().allMatch(NEW_COLUMN_NAME.asMatchPredicate());
   }
 
   private boolean isPossibleHeader(List<String> cells) {
@@ -232,10 +252,16 @@ final class CsvFile<T> extends TextFile<T> {
     return 2 * fieldCount >= fieldNames.size() && (fieldCount > 1 || isHeaderOfOnlyField(cells));
   }
 
-  private static boolean endsWithName(String cell, String name) {
+  /** Returns the text before {@code name} and its quotes, or null if they don't end the cell. */
+  private static @Nullable String findNamePrefix(String cell, String name) {
     int endIndex = cell.endsWith("\"") ? cell.length() - 1 : cell.length();
     while (endIndex > 0 && Character.isWhitespace(cell.charAt(endIndex - 1))) endIndex--;
-    return cell.regionMatches(true, endIndex - name.length(), name, 0, name.length());
+    if (!cell.regionMatches(true, endIndex - name.length(), name, 0, name.length())) return null;
+    String prefix = cell.substring(0, endIndex - name.length());
+    if (!cell.endsWith("\"")) return prefix;
+    return prefix.stripTrailing().endsWith("\"")
+        ? prefix.substring(0, prefix.lastIndexOf('"'))
+        : null;
   }
 
   /** The cell count of {@code line} is unknown, so a header may start in any cell. */
@@ -245,7 +271,7 @@ final class CsvFile<T> extends TextFile<T> {
     int suffixIndex = suffix.cells().size() - columnNames.size();
     for (String name : fieldNames) {
       int index = 0;
-      while (index < cells.size() - 1 && !endsWithName(cells.get(index), name)) index++;
+      while (index < cells.size() - 1 && findNamePrefix(cells.get(index), name) == null) index++;
       if (findHeaderSuffix(cells, index, name) != null
           || findHeaderSuffix(suffix.cells(), suffixIndex, name) != null) return true;
     }
@@ -264,11 +290,22 @@ final class CsvFile<T> extends TextFile<T> {
         && CsvHeader.findField(cells.getLast(), columnNames) < 0) return false;
     for (String name : fieldNames) {
       List<String> names = findHeaderSuffix(cells, startIndex, name);
-      if (names != null
-          && (startIndex > 0 || !isRecordWithNameSuffix(cells.getFirst(), names, lines)))
-        return true;
+      if (names == null) continue;
+      boolean isRecord =
+          startIndex == 0
+              ? isRecordWithNameSuffix(cells.getFirst(), names, lines)
+              : isTextAfterUnquotedSeparator(cells.get(startIndex), names, lines);
+      if (!isRecord) return true;
     }
     return false;
+  }
+
+  /** In {@code Smith, David,dsmith}, a space follows only the separator within the text. */
+  private boolean isTextAfterUnquotedSeparator(String cell, List<String> names, LineReader lines) {
+    if (countColumnNames(names) > 1 || containsExportBoundary(cell, 0)) return false;
+    List<String> unstrippedCells = header.splitWithoutQuotes(lines.getLineText());
+    return unstrippedCells.get(unstrippedCells.size() - names.size()).startsWith(" ")
+        && !unstrippedCells.getLast().startsWith(" ");
   }
 
   /**

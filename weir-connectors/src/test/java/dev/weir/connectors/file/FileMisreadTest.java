@@ -214,6 +214,37 @@ class FileMisreadTest {
         .hasMessageContaining("contains a second CSV header");
   }
 
+  record Contact(String id, String name, String channel, String email) {}
+
+  record Identifier(String id) {}
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          name,id,channel,email        | Smith, David,2,email,b@x                | false | invalid
+          id,name,status,channel,email | 2,"Robert \\"Bob\\" Roe",paid,email,b@x | false | invalid
+          id,email,name,status,channel | 2,b@x,"Robert \\"Bob\\" Roe",paid,email | false | invalid
+          name,id                      | Smith, David,2                          | true  | invalid
+          name,id                      | Smith, David,dsmith                     | true  | invalid
+          name\tid                     | Billy the "Kid"\t2                      | true  | 2
+          name\tid                     | Billy the "Kid"\tbilly                  | true  | billy
+          """)
+  void continuesAfterWordThatEndsWithFieldName(
+      String header, String line, boolean readsOnlyId, String expected) throws IOException {
+    Source<String> source =
+        new FileSource<>(
+            writeFile(directory.resolve("a.csv"), header + "\n" + line + "\n"),
+            readsOnlyId
+                ? InputFormat.forRecord(Identifier.class)
+                    .mapMessages(message -> message.getValue().id())
+                : InputFormat.forRecord(Contact.class)
+                    .mapMessages(message -> message.getValue().id()));
+    assertThat(SourceDriver.readRemainder(source, source.discoverPartitions(List.of()).getFirst()))
+        .containsExactly("0:" + expected);
+  }
+
   @Test
   void readsCellThatEndsWithItsColumnName() throws IOException {
     assertThat(readRecords(Entry.class, "a.csv", "key,value\nmonkey,value\n"))

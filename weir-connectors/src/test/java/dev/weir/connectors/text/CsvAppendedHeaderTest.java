@@ -110,6 +110,37 @@ class CsvAppendedHeaderTest {
         .containsExactly(INVALID, formatRecord(names, List.of(lastRow.split(",")), fieldCount));
   }
 
+  /** One cell ends with a field's name, and with four or more columns another may be a name. */
+  @Property(tries = 5_000, seed = "1")
+  void continuesAfterInvalidLineWhoseWordEndsWithName(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    int fieldCount = 1 + random.nextInt(3);
+    List<String> names = generateNames(random, fieldCount);
+    String word = pickText(random, "superuser", "Hauser", "power user", "db_user", "Carole");
+    boolean hasExtraCell = random.nextBoolean();
+    List<String> cells = new ArrayList<>();
+    if (hasExtraCell) {
+      cells.add("Smith, " + word);
+    } else if (names.size() == 2) {
+      cells.add("\"Robert \\\"Bob\\\" " + word + "\"");
+    } else {
+      cells.add(pickText(random, "\"Robert \\\"Bob\\\" Roe\"", "\"Bob\" Roe", "\"open"));
+      cells.add(word);
+    }
+    // With too many cells, one whole name that is half of the fields halts the job by itself.
+    if (names.size() > 3)
+      cells.add(fieldCount == 1 || (fieldCount == 2 && hasExtraCell) ? "note" : "role");
+    while (cells.size() < names.size()) {
+      String text = hasExtraCell || names.size() > 2 ? "NULL" : "N/A";
+      cells.add(pickText(random, "2", "A17", "b@x", "", text));
+    }
+    Collections.shuffle(cells, random);
+    String content = generateExport(random, names, fieldCount, 0).text() + String.join(",", cells);
+    List<String> records = new ArrayList<>();
+    readRecords((content + "\n").getBytes(UTF_8), fieldCount, records);
+    assertThat(records).as("%s", content).containsExactly(INVALID);
+  }
+
   /** A search of all names for each cell would read 2,000 names per cell. */
   @ParameterizedTest
   @CsvSource({
