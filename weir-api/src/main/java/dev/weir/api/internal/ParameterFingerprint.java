@@ -62,14 +62,17 @@ public final class ParameterFingerprint {
 
   /** A record whose {@code toString} omits a component counts as an unknown class. */
   private static Stream<String> streamComponents(Record record) {
-    String text = record.toString();
+    String text = formatWithoutIdentity(record);
     List<String> fingerprints = new ArrayList<>();
     for (RecordComponent component : record.getClass().getRecordComponents()) {
       Method accessor = component.getAccessor();
       if (!accessor.trySetAccessible()) return streamSortedWords(record);
       try {
         Object value = accessor.invoke(record);
-        if (!text.contains(component.getName() + "=" + value)) return streamSortedWords(record);
+        // An accessor may return a copy of a set, in another order than text has.
+        if (!text.contains(component.getName() + "=")
+            || !streamSortedWords(String.valueOf(value)).allMatch(text::contains))
+          return streamSortedWords(record);
         fingerprints.add(computeFingerprint(value));
       } catch (ReflectiveOperationException _) {
         return streamSortedWords(record);
