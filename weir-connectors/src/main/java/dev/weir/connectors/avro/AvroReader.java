@@ -100,8 +100,23 @@ final class AvroReader {
     readToEnd(
         () -> {
           if (schema.getType() == Schema.Type.RECORD) readFields(schema, writerSchema, fields);
-          else readField(schema, fields, fields.getNames().size() == 1 ? 0 : NOT_READ);
+          else readOnlyField(schema, fields);
         });
+  }
+
+  /** A null in a union with a record replaces that record, so it is no field's value. */
+  private void readOnlyField(Schema schema, AvroFields fields)
+      throws IOException, InvalidRecordException {
+    boolean isNullRecord =
+        schema.getType() == Schema.Type.NULL
+            && writerSchema.isUnion()
+            && writerSchema.getTypes().stream()
+                .anyMatch(branch -> branch.getType() == Schema.Type.RECORD);
+    if (isNullRecord || fields.getNames().size() > 1) {
+      throw new InvalidRecordException(
+          "the data has the Avro type %s; expected a record".formatted(schema.getType().getName()));
+    }
+    readField(schema, fields, fields.getNames().isEmpty() ? NOT_READ : 0);
   }
 
   AvroFields readRecord(

@@ -170,6 +170,42 @@ final class AvroSelectionTest {
     assertThat(decoder.decodeRecord(new byte[] {2, 2, 0}, 0, 3)).isEqualTo("Charge[cents=1]");
   }
 
+  record Note(@Nullable Long cents, @Nullable Long reason) {}
+
+  record Amount(@Nullable Long cents) {}
+
+  /** The data is a null, a long, and an empty array. */
+  @ParameterizedTest
+  @CsvSource({"00, false", "0202, false", "0400, false", "00, true"})
+  void rejectsNonRecordDataAlthoughAllFieldsAreNullable(String hex, boolean hasOneField)
+      throws Exception {
+    Schema schema =
+        Schema.createUnion(
+            Schema.create(Schema.Type.NULL),
+            Schema.create(Schema.Type.LONG),
+            SchemaBuilder.array().items().longType(),
+            createSchema(hasOneField ? "Amount" : "Note", List.of("cents")));
+    InputFormat<?> format =
+        hasOneField ? InputFormat.forRecord(Amount.class) : InputFormat.forRecord(Note.class);
+    AvroRecordDecoder<?> decoder = new AvroRecordDecoder<>(format, schema);
+    assertThat(decoder.decodeRecord(new byte[] {6, 0}, 0, 2))
+        .isEqualTo(hasOneField ? new Amount(null) : new Note(null, null));
+    byte[] bytes = HexFormat.of().parseHex(hex);
+    assertThatThrownBy(() -> decoder.decodeRecord(bytes, 0, bytes.length))
+        .isInstanceOf(InvalidRecordException.class)
+        .hasMessageContaining("expected a record");
+  }
+
+  @Test
+  void fillsOnlyFieldWithNullableScalar() throws Exception {
+    var decoder =
+        new AvroRecordDecoder<>(
+            InputFormat.forRecord(Amount.class),
+            SchemaBuilder.unionOf().nullType().and().longType().endUnion());
+    assertThat(decoder.decodeRecord(new byte[] {0}, 0, 1)).isEqualTo(new Amount(null));
+    assertThat(decoder.decodeRecord(new byte[] {2, 2}, 0, 2)).isEqualTo(new Amount(1L));
+  }
+
   private static Schema createSchema(String name, List<String> fieldNames) {
     var fields = SchemaBuilder.record("acme." + name).fields();
     for (String fieldName : fieldNames) fields = fields.optionalLong(fieldName.replace("-", ""));
