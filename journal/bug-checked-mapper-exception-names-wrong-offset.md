@@ -10,6 +10,8 @@ With an `IOException`, the job was still restarting after 80 s, and its status b
 **Fix.** The file and Kafka readers wrap a checked exception where they call the format (`FormatResults.wrapCheckedException`).
 An `IOException` then halts the job after as many tries as [that of a function](bug-checked-io-exception-never-halts.md).
 
+**Attempts.** The first fix caught only `Exception`, so a plain `Throwable` still named offset 699. Both tests now throw one too.
+
 **Cost.** None was measured.
 
 **Tests.** `FileSourceTest.namesTheRecordWhoseMapperThrowsCheckedException` and `KafkaInputOptionsTest.failsAtTheOffsetOfACheckedExceptionFromTheMapper`.

@@ -8,12 +8,15 @@ import java.util.List;
 public final class CheckedExceptions {
   private CheckedExceptions() {}
 
-  public static List<Exception> createExceptions() {
-    return List.of(new IOException("from mapper"), new ParseException("from mapper", 0));
+  public static List<Throwable> createExceptions() {
+    return List.of(
+        new IOException("from mapper"),
+        new ParseException("from mapper", 0),
+        new Throwable("from mapper"));
   }
 
   @SuppressWarnings("unchecked")
-  public static <E extends Exception> void throwUndeclared(Exception exception) throws E {
+  public static <E extends Throwable> void throwUndeclared(Throwable exception) throws E {
     throw (E) exception;
   }
 }

@@ -14,10 +14,11 @@ public final class FormatResults {
   }
 
   /**
-   * Returns {@code exception}, wrapped if it is checked. A format in another JVM language may throw
-   * one, and its {@link IOException} must not count as an outage of the input.
+   * Returns {@code exception}, which must be no {@link Error}, wrapped if it is checked. A format
+   * in another JVM language may throw one, and its {@link IOException} must not count as an outage
+   * of the input.
    */
-  public static RuntimeException wrapCheckedException(Exception exception) {
+  public static RuntimeException wrapCheckedException(Throwable exception) {
     return switch (exception) {
       case RuntimeException unchecked -> unchecked;
       case IOException cause -> new UncheckedIOException(cause);

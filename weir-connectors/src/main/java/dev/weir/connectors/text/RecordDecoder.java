@@ -27,9 +27,9 @@ public interface RecordDecoder<T> {
       throws InvalidRecordException {
     try {
       return format.decodeFields(fields);
-    } catch (InvalidRecordException exception) {
+    } catch (InvalidRecordException | Error exception) {
       throw exception;
-    } catch (Exception exception) {
+    } catch (Throwable exception) {
       throw FormatResults.wrapCheckedException(exception);
     }
   }

@@ -87,7 +87,7 @@ class FileSourceTest {
     Path file =
         Files.writeString(
             directory.resolve(content.startsWith("{") ? "input.jsonl" : "input.csv"), content);
-    for (Exception exception : CheckedExceptions.createExceptions()) {
+    for (Throwable exception : CheckedExceptions.createExceptions()) {
       Source<String> source =
           new FileSource<>(
               file,

@@ -151,9 +151,8 @@ final class RecordGroup<T> {
       } catch (SchemaPendingException pending) {
         awaitedLookup = pending;
         return index;
-      } catch (Exception | Error failure) {
-        decoderFailure =
-            failure instanceof Exception exception ? wrapCheckedException(exception) : failure;
+      } catch (Throwable failure) {
+        decoderFailure = failure instanceof Error ? failure : wrapCheckedException(failure);
         return index;
       }
     }

@@ -365,7 +365,7 @@ final class KafkaInputOptionsTest {
   @Test
   void failsAtTheOffsetOfACheckedExceptionFromTheMapper() throws Exception {
     topic.createTopic(1).appendValues(0, List.of("a", "b", "error"));
-    for (Exception exception : CheckedExceptions.createExceptions()) {
+    for (Throwable exception : CheckedExceptions.createExceptions()) {
       InputFormat<String> format =
           new TextFormat()
               .mapMessages(
