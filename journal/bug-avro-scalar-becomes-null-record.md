@@ -8,6 +8,6 @@
 
 **Fix.** Such data is invalid for a format of several fields. A null in a top-level union with a record is invalid for any format, because it replaces the record and is no field's value.
 
-**Cost.** A job that took such a record of nulls for a signal now gets an invalid record. For other jobs, the invalid record's detail names the Avro type instead of a missing field.
+**Cost.** A job that took such a record of nulls for a signal now gets an invalid record, and halts unless it consumes those. For other jobs, the invalid record's detail names the Avro type instead of a missing field.
 
 **Tests.** `AvroSelectionTest.rejectsNonRecordDataAlthoughAllFieldsAreNullable`. `fillsOnlyFieldWithNullableScalar` checks that a nullable scalar still fills a format of one field.
