@@ -12,6 +12,16 @@ A slow function in the same task had the same effect. `combineRecords` and windo
 But with a few more keys than that limit, almost no record found its group. Its independent test summed 400 keys before a function of 1 ms: 35,300 records in 30 s, where 6e56040 finishes 5 million.
 A windowed count over a link of 3 MB/s fell behind too. A lag without a bound is worse than a late checkpoint, so the commit was undone.
 
-**Open.** Untried: a limit of one checkpoint interval of work, beyond which the table keeps its groups and passes only the records of new ones on.
+**A second attempt that failed.** A full table kept its groups, and passed the records of new ones on. The limit was set by hand to one interval of work, 2,000 groups.
+With 3,000 keys in turn, the job read 43,087 records in 20 s instead of 2.9 million.
+
+**A third attempt, which is not merged.** The table grew only after five overflows in 1 s, or if a sixteenth of its groups had been in an earlier table, judged by fingerprints of their hashes.
+Publications of distinct keys were then at most 2 s apart, and the 400 keys finished. With a cheap function, five key distributions gave between 16% fewer and 17% more sums, in one run each.
+But 20,000 keys in turn still stretched checkpoints to 10 s, and 287,067 records were published in 45 s instead of 707,654. The meter job was not measured.
+
+The windowed count over the slow link fell behind with both attempts, and also without either: a median lag of 21 to 24 s, where 6e56040 has 1.3 s.
+With a heap of 1 GiB instead of 512 MiB it keeps up, with and without the third attempt. The likely cause is the [heap limit of the table](bug-window-combiner-ignores-key-size.md), which holds fewer than its 40,000 keys.
+
+**Open.** If one record for each recurring key takes longer than an interval, each design so far either stretches checkpoints or stops merging.
 
 **Test.** The expected failure `files/combiner-flush-stretches-checkpoints`.

@@ -1,6 +1,6 @@
 # A second keyed function gets a partition's records out of log order
 
-**Open.** A prototype restores the order, but stretches checkpoints far beyond their interval. That does not show that no fix is possible.
+**Open.** A second prototype, with [rounds](#sorting-within-rounds), keeps both the order and the checkpoint interval in one process. It is unfinished.
 
 **Found by** comparing [P3](../docs/guarantees.md#core-guarantees) with the narrower [orders of the job guide](../docs/writing-jobs.md#which-jobs-are-deterministic).
 
@@ -50,9 +50,23 @@ It failed with a slow second function. This is the longest time between two publ
 The likely cause is that the send windows, which bound a queue by time, see only a fast buffer, and that all work of both functions follows the barrier, one after the other.
 So the prototype trades P3 for P5, and takes three times as long, in every job with such a chain, even one that needs no order. It was not tested on a cluster or under real faults.
 
-## Left to try
+## Sorting within rounds
 
-Sort within short numbered rounds instead of checkpoints. Sources would mark the end of each round, also while idle, and start no round until the last function has applied an earlier one.
-That bounds the buffers by time, but needs new messages through every junction, and flow control across stages.
+The second prototype adds a round number to each progress message, which junctions merge like a watermark. A keyed task sorts and applies its buffer at the end of a round, or at a barrier.
+Sources start a round when the last function has applied the previous one. Its size starts at four records, at most doubles, and aims at 200 ms.
+
+It passed the known issue's script. These are single runs as above, but with a 512 MiB heap and one key in the second function. No record left the log's or its sender's order.
+
+| Input | Longest time between publications | Total time |
+| --- | --- | --- |
+| 8,000 records of 1 ms | 1.2 s | 11.6 s |
+| 1,200 records of 10 ms | 1.0 s | 15.9 s |
+| 8 million cheap records | 1.1 s | 22.2 s; without sorting 5.3 s, with 2,274 out of log order |
+
+## Left to do
+
+- The feedback to the sources is static shared memory, and assumes one chain that sorts. The build's run for the startup cache hung, probably for that reason. A cluster needs messages, and a round number in its frames.
+- Branches, tables, combiners between functions, recovery and faults are untested, as are a large fan-out in a small heap and a function that suddenly slows down.
+- Cheap chains take four times as long. Only one round is in flight, so the stages never overlap.
 
 **Test.** The known issue `files/order-lost-after-second-shuffle`.
