@@ -10,4 +10,4 @@
 
 **Cost.** A new input partition no longer updates the shard counts; a submission does.
 
-**Test.** `JobPreparerTest.runningJobIgnoresEntriesAddedToBoundedInputOrOutput`.
+**Test.** `JobPreparerTest.runningJobIgnoresEntriesAddedToBoundedInputOrOutput` and the script `kafka/old-job-halts-at-added-file`.

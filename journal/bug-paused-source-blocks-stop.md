@@ -10,4 +10,4 @@
 
 **Cost.** An idle source task also lists its end offsets twice a second.
 
-**Test.** `AddedPartitionTest.publishesRecordsThatArrivedWhileNothingWasRead`.
+**Test.** `AddedPartitionTest.publishesRecordsThatArrivedWhileNothingWasRead` and the script `kafka/paused-source-blocks-stop`.

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A link on which one large batch takes longer than the timeout of any request. */
 class SlowLinkOutputTest extends TransactionLogFixture {
+  private static final int MAX_PROTOCOL_OVERHEAD_BYTES = 4096;
   private static final List<Row> ROWS =
       List.of(
           new Row(0, TestOutput.generateText(new Random(1), 2 * RequestProxy.LARGE_FRAME_BYTES)));
@@ -45,11 +46,15 @@ class SlowLinkOutputTest extends TransactionLogFixture {
     try (SinkSession session = output.openSession(1)) {
       output.writeRows(session, 1, ROWS).commitTransaction();
     }
-    KafkaLocation location = KafkaLocation.parseLocation("kafka://" + proxy.getAddress() + "/read");
+    assertThat(readFirstBatchSize("read")).isGreaterThan(RequestProxy.LARGE_FRAME_BYTES);
+  }
+
+  private static int readFirstBatchSize(String outputName) throws IOException {
+    KafkaLocation location =
+        KafkaLocation.parseLocation("kafka://" + proxy.getAddress() + "/" + outputName);
     try (RetryingClient client = new RetryingClient(location, KafkaClientConfig.EMPTY)) {
-      TopicPartition partition = new TopicPartition("read.rows", 0);
-      assertThat(new CommittedRecordReader(client).readUncommittedBatch(partition, 0).sizeInBytes())
-          .isGreaterThan(RequestProxy.LARGE_FRAME_BYTES);
+      TopicPartition partition = new TopicPartition(outputName + ".rows", 0);
+      return new CommittedRecordReader(client).readUncommittedBatch(partition, 0).sizeInBytes();
     }
   }
 
@@ -57,11 +62,14 @@ class SlowLinkOutputTest extends TransactionLogFixture {
   void directWriterPublishesInFirstAttemptWhileRequestIsTransmitted() throws Exception {
     TestOutput output = createProxiedOutput(createOutput("transmitted", "direct"));
     Row row = new Row(0, TestOutput.generateText(new Random(1), 256 << 10));
+    long deliveredBytes;
     try (SinkSession session = output.openSession(1)) {
       var transaction = output.writeRows(session, 1, List.of(row));
-      assertThat(transaction.countDeliveredBytes()).isPresent();
+      deliveredBytes = transaction.countDeliveredBytes().orElseThrow();
       transaction.commitTransaction();
     }
+    long batchBytes = readFirstBatchSize("transmitted");
+    assertThat(deliveredBytes).isBetween(batchBytes, batchBytes + MAX_PROTOCOL_OVERHEAD_BYTES);
     assertThat(output.readTopic("rows"))
         .containsExactly(TestOutput.createExpectedRecord(0, row, 1));
   }
