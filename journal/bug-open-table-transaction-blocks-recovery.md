@@ -10,7 +10,7 @@
 
 **Rejected.** The high watermark only for the first load: a resumed job would miss rows that were committed while it was stopped.
 
-**Cost.** The batches before the first committed one are fetched at each load, and again each second while the load waits. A committed row behind an open transaction still makes the load wait.
+**Cost.** The batches before the first committed one are fetched at each load, and again each second while the load waits, [unless they belong to one transaction](bug-transaction-scan-delays-recovery.md). A committed row behind an open transaction still makes the load wait.
 A transaction counts as committed once its marker is in the partition, as it does for any consumer.
 
 **Test.** `KafkaSourceTest.tableLoadAwaitsOpenTransactionOnlyBeforeCommittedRow`.

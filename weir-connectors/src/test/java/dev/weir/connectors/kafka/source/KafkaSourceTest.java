@@ -206,6 +206,30 @@ final class KafkaSourceTest {
     }
   }
 
+  @Test
+  void tableLoadAwaitsRowBetweenBatchesOfOneOpenTransaction() throws Exception {
+    topic.createTopic(1);
+    var table = TestTopic.createTable(topic.getLocation(), "direct", "bounded", "false");
+    try (var openProducer = createTransactionalProducer("open");
+        var producer = topic.createProducer(Map.of())) {
+      openProducer.beginTransaction();
+      // The first fetch ends before the committed row.
+      for (int index = 0; index < 3; index++)
+        topic.appendValues(openProducer, 0, List.of("x".repeat(600_000)));
+      topic.appendValues(producer, 0, List.of("committed"));
+      topic.appendValues(openProducer, 0, List.of("open"));
+      try (ReaderDriver driver = new ReaderDriver(table)) {
+        ReaderDriver.waitUntil(
+            "the reader has observed the transaction",
+            () -> driver.reader.listEndOffsets().stream().anyMatch(EndOffset::awaitsTransaction));
+        assertThat(driver.reader.readRecords(0, 1_000, driver.getCollector(0)))
+            .isEqualTo(ReadStatus.FETCHING);
+        openProducer.abortTransaction();
+        assertThat(driver.readToOffset(0, 6)).containsExactly("3=committed");
+      }
+    }
+  }
+
   /** The consumer's own fetch uses the principal's quota up before a marker is fetched again. */
   @Test
   void passesTransactionMarkerUnderQuota() throws Exception {
