@@ -12,15 +12,14 @@ the rejected partition joins the others, and if none is behind it, the rejection
 A position after a transaction marker or an invalid record looks like one after two valid records. So `FirstRecordSearch` reads the partition again, up to its second clock value, if at most 10,000 offsets were read.
 
 That read starts at the position from `Source.findStartPositions`, which Kafka derives from the saved start offset.
-A partition that cannot be read again, as after retention, counts as having one record if its clock leads the lowest of its source by more than a jump. A halt then names its start offset.
 
-**An attempt that failed.** The start positions of a new job differ from the saved ones with `start=latest`, so the clock was trusted and both alarms were missing.
+**Attempts that failed.** The start positions of a new job differ from the saved ones with `start=latest`, so the clock was trusted and both alarms were missing.
+Assuming a single record in an unreadable partition whose clock leads by more than a jump [rejected valid readings](bug-old-range-rejects-valid-readings.md) and [halted correct jobs](bug-old-job-halts-at-late-reading.md).
 
-**Still open.** If the records cannot be read and no other partition has an earlier clock, the stray clock is trusted; see the expected failure `kafka/old-stray-clock-without-reference`.
+**Still open.** If the records cannot be read, the stray clock is trusted; see the expected failures `kafka/old-stray-clock-without-reference` and `kafka/old-stray-record-deleted`.
 The checkpoint then equals one with several valid records. Marking all such partitions was rejected: `SavedClocks` may take the job watermark back if all have only one record, which would reopen closed windows.
 
 **Cost.** A job that 6e56040 saved with nothing but a stray record must start anew to reject it. The first resume of a job with clock limits discovers its input twice, if a partition has so few offsets.
-An unreadable partition may be marked although it had several valid records. Until its next record, checkpoints after a restart then wait until it can be fetched, and the job halts if that record is more than a jump earlier.
 
-**Test.** `JobPreparerTest.marksOldFirstRecordButKeepsTheWatermarkAtWhichStateHasExpired`, `readsOldPartitionAgainToFindItsOnlyClockValue` and `marksUnreadableOldPartitionWhoseClockLeadsByAJump`;
-the scripts `kafka/old-stray-record-with-latest-start` and `kafka/old-stray-record-deleted`.
+**Test.** `JobPreparerTest.marksOldFirstRecordButKeepsTheWatermarkAtWhichStateHasExpired`, `readsOldPartitionAgainToFindItsOnlyClockValue` and `marksLeadingOldPartitionOnlyIfItsSingleRecordIsRead`;
+the script `kafka/old-stray-record-with-latest-start`.

@@ -8,6 +8,6 @@
 
 **Fix.** The first input check requests a preparation if a source may hide such a record.
 
-**Cost.** Such a job restarts once, and its history gives a new partition as the cause. The search may read all files of a file input once more, to find their start positions.
+**Cost.** Such a job restarts once, and its history gives a new partition as the cause.
 
 **Test.** `SavedClocksTest.findsOldFirstRecordInARecovery`.

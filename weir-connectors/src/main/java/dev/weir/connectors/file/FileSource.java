@@ -67,6 +67,27 @@ public final class FileSource<T> implements Source<T> {
     return savedPositions;
   }
 
+  /** Does not list the directory, which may have entries that a running job ignores. */
+  @Override
+  public List<PartitionPosition> findStartPositions(List<PartitionPosition> savedPositions)
+      throws IOException {
+    List<PartitionPosition> positions = new ArrayList<>();
+    for (PartitionPosition position : savedPositions) {
+      FilePosition savedFile = FilePosition.parseDetails(position);
+      InputFile file = verifyFile(savedFile);
+      ByteSource bytes = file.openBytes();
+      try {
+        long dataPosition = file.openText(bytes, format).getDataPosition();
+        FilePosition start =
+            new FilePosition(savedFile.fileName(), file.fingerprint(), dataPosition, 0);
+        positions.add(new PartitionPosition(position.partition(), 0, false, start.formatDetails()));
+      } finally {
+        bytes.releaseResources();
+      }
+    }
+    return positions;
+  }
+
   /** A running job ignores a file that was added. */
   @Override
   public void checkReachable(List<PartitionPosition> savedPositions) throws IOException {

@@ -121,6 +121,27 @@ class FileSourceTest {
     SourceDriver.assertRefused(directory, List.of(), "the encoding of the worker's locale");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"README.txt", "a.jsonl"})
+  void findsStartPositionsOfSavedFilesDespiteAddedEntry(String addedName) throws IOException {
+    writeFile(directory.resolve("b.csv"), "Title\nid,amount\n1,5\n2,6\n");
+    writeFile(directory.resolve("c.csv.gz"), "id,amount\n3,7\n4,8\n");
+    writeFile(directory.resolve("d.jsonl"), "\ufeff{\"id\":5}\n{\"id\":6}\n");
+    Source<String> source = createSource(directory);
+    List<PartitionPosition> startPositions = source.discoverPartitions(List.of());
+    List<PartitionPosition> savedPositions = new ArrayList<>();
+    try (SourceReader<String> reader = source.openReader(startPositions, () -> {})) {
+      for (PartitionPosition start : startPositions) {
+        reader.readRecords(start.partition(), 1, new RecordList(() -> true));
+        savedPositions.add(reader.getPosition(start.partition()));
+      }
+    }
+    writeFile(directory.resolve(addedName), "{\"id\":9}\n");
+
+    assertThat(createSource(directory).findStartPositions(savedPositions))
+        .isEqualTo(startPositions);
+  }
+
   @Test
   void numbersPartitionsInFileNameOrder() throws IOException {
     Files.writeString(directory.resolve("b c.CSV"), "Title\namount;id\n\n5;2\n;\n6;3");

@@ -62,9 +62,8 @@ final class FirstRecordSearch<T> implements RecordConsumer<T> {
   }
 
   /**
-   * Returns the offset of that record for each such partition of {@code source}. A partition that
-   * cannot be read again gets its start offset unless its clock is within a jump of the lowest, so
-   * that its next record is compared with that clock.
+   * Returns the offset of that record for each such partition of {@code source}. A partition with
+   * several offsets that cannot be read again has no entry, so its clock is trusted.
    */
   static <T> Map<Integer, Long> findFirstOffsets(
       SourceNode<T> node, SourceSnapshot source, Scheduler scheduler) throws IOException {
@@ -78,32 +77,25 @@ final class FirstRecordSearch<T> implements RecordConsumer<T> {
       else candidates.put(position.partition(), partition);
     }
     if (candidates.isEmpty() || !hasJumpLimit(node)) return offsetsByPartition;
-    long lowestClock =
-        new SourceSnapshot(
-                source.name(),
-                source.partitions().stream()
-                    .filter(partition -> partition.clock() != EventTime.NO_CLOCK)
-                    .toList())
-            .computeLowestClock();
-    long maxJumpMillis = node.eventTime().maxClockJump().toMillis();
-    for (PartitionState partition : candidates.values()) {
-      if (!SavedClocks.isClockTrusted(partition.clock(), lowestClock, maxJumpMillis))
-        offsetsByPartition.put(
-            partition.position().partition(), partition.position().startOffset());
-    }
     try {
       readCandidates(node, candidates, scheduler, offsetsByPartition);
     } catch (IOException | RuntimeException exception) {
-      if (exception instanceof IOException) node.source().checkReachable(source.listPositions());
+      if (exception instanceof IOException) checkOutage(node, source);
       // An upgraded job need not be able to read the records before its saved positions.
       LOG.warn("Cannot read the first records of source={} again", node.name(), exception);
     }
     return offsetsByPartition;
   }
 
-  /**
-   * Replaces or removes the entry in {@code offsetsByPartition} of each partition that it reads.
-   */
+  /** Throws only an outage. A source's probe may refuse an input that its readers accept. */
+  private static void checkOutage(SourceNode<?> node, SourceSnapshot source) throws IOException {
+    try {
+      node.source().checkReachable(source.listPositions());
+    } catch (RuntimeException exception) {
+      LOG.warn("Cannot probe source={}", node.name(), exception);
+    }
+  }
+
   private static <T> void readCandidates(
       SourceNode<T> node,
       Map<Integer, PartitionState> candidates,
@@ -161,9 +153,7 @@ final class FirstRecordSearch<T> implements RecordConsumer<T> {
   }
 
   private void storeResult(Map<Integer, Long> offsetsByPartition) {
-    int partition = saved.position().partition();
-    if (firstOffset == null) offsetsByPartition.remove(partition);
-    else offsetsByPartition.put(partition, firstOffset);
+    if (firstOffset != null) offsetsByPartition.put(saved.position().partition(), firstOffset);
   }
 
   private boolean acceptOffset(long offset) {

@@ -134,7 +134,7 @@ final class SavedClocks {
     return new SourceSnapshot(source.name(), partitions);
   }
 
-  static boolean isClockTrusted(long clock, long lowestClock, long maxJumpMillis) {
+  private static boolean isClockTrusted(long clock, long lowestClock, long maxJumpMillis) {
     return lowestClock != EventTime.NO_CLOCK
         && (clock <= lowestClock || Long.compareUnsigned(clock - lowestClock, maxJumpMillis) <= 0);
   }

@@ -80,6 +80,7 @@ final class JobPreparerTest {
   private boolean hasForeignOutput;
   private int readerCount;
   private final List<Integer> readPartitions = new ArrayList<>();
+  private final List<Exception> sourceFailures = new ArrayList<>();
   private long nowNanos;
   private long outageEndNanos;
 
@@ -292,12 +293,13 @@ final class JobPreparerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "expired, 3600010, 0",
+    "expired, 3600010,",
+    "unreadable, 3600010,",
     "expired, 3600009,",
     "9 3600010, 3600010,",
     "invalid 3600010, 3600010, 1"
   })
-  void marksUnreadableOldPartitionWhoseClockLeadsByAJump(
+  void marksLeadingOldPartitionOnlyIfItsSingleRecordIsRead(
       String log, long clock, Long expectedOffset) throws IOException {
     logEntries = List.of(log.split(" "));
     savePartitionsWithTwoOffsets(clock);
@@ -305,6 +307,20 @@ final class JobPreparerTest {
     assertThat(listPreparedPartitions())
         .extracting(PartitionState::firstOffset)
         .containsExactly(null, expectedOffset, expectedOffset);
+  }
+
+  @Test
+  void failedSearchDoesNotHaltRunningJobWhoseSourceRefusesDiscovery() throws IOException {
+    savePartitionsWithTwoOffsets(9);
+    isSubmission = false;
+    isBounded = true;
+    sourceFailures.add(new IOException("The added file is unreadable"));
+    sourceFailures.add(new JobHaltedException("A file was added"));
+
+    assertThat(listPreparedPartitions())
+        .extracting(PartitionState::firstOffset)
+        .containsOnlyNulls();
+    assertThat(sourceFailures).isEmpty();
   }
 
   private void savePartitionsWithTwoOffsets(long otherClock) throws IOException {
@@ -508,6 +524,7 @@ final class JobPreparerTest {
           if (method.getName().equals("isBounded")) return isBounded;
           if (method.getName().equals("describeLocation")) return "input";
           if (nowNanos < outageEndNanos) throw new IOException("The broker is down");
+          if (!sourceFailures.isEmpty()) throw sourceFailures.removeFirst();
           if (method.getName().equals("openReader")) return new LogReader();
           return IntStream.range(0, partitionCount)
               .mapToObj(partition -> new PartitionPosition(partition, 0, false, ""))
