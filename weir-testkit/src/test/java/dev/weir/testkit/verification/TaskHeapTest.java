@@ -11,6 +11,7 @@ import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.testkit.simulation.SimulatedSink;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -214,6 +215,55 @@ final class TaskHeapTest {
           assertThat(listTaskCounts()).containsExactly(12, 0);
           run.cluster.restartNode("worker1", Duration.ofSeconds(1));
           assertRunningJobs("first", "added");
+
+          run.sendRequest(control -> control.cancelJob("added"));
+          submitJob("waiting", 24, 1);
+          assertRunningJobs("first");
+          run.sendRequest(control -> control.drainWorker("worker1"));
+          assertRunningJobs("first");
+          assertThat(listTaskCounts()).containsExactly(12, 0);
+        });
+  }
+
+  @Test
+  void usesQuarantinedWorkerForLaterJob() {
+    limitHeaps();
+    run.runScript(
+        () -> {
+          addInput();
+          submitJob("first", 10, 1);
+          submitJob("second", 22, 1);
+          assertRunningJobs("first", "second");
+          for (int index = 0; index < 4; index++) {
+            run.cluster.resetConnections("worker0", "worker1");
+            run.sleepFor(Duration.ofSeconds(3));
+          }
+          assertRunningJobs("first", "second");
+        });
+  }
+
+  @Test
+  void displacesNoJobByCorrectedRescale() {
+    limitHeaps();
+    run.runScript(
+        () -> {
+          startTwoJobs();
+          run.sendRequest(control -> control.rescaleJob("first", 40));
+          run.sendRequest(control -> control.rescaleJob("first", 32));
+          assertRunningJobs("second");
+        });
+  }
+
+  @Test
+  void displacesNoJobByRescaleDuringWorkerRestart() {
+    limitHeaps();
+    run.runScript(
+        () -> {
+          startTwoJobs();
+          run.cluster.restartNode("worker1", Duration.ofSeconds(30));
+          assertRunningJobs("first", "second");
+          run.sendRequest(control -> control.rescaleJob("first", 32));
+          assertRunningJobs("second");
         });
   }
 
@@ -286,8 +336,25 @@ final class TaskHeapTest {
     run.sendRequest(control -> control.submitJob(submission));
   }
 
+  private void startTwoJobs() {
+    addInput();
+    submitJob("first", 8, 1);
+    submitJob("second", 8, 1);
+    assertRunningJobs("first", "second");
+  }
+
+  private long getPublishedCheckpoint(String name) {
+    return run.client.findJobStatus(name).orElseThrow().publishedCheckpoint();
+  }
+
   private void assertRunningJobs(String... names) {
-    run.sleepFor(Duration.ofSeconds(25));
+    run.sleepFor(Duration.ofSeconds(22));
+    Map<String, Long> checkpointsByName = new HashMap<>();
+    for (String name : names) checkpointsByName.put(name, getPublishedCheckpoint(name));
+    run.sleepFor(Duration.ofSeconds(3));
+    checkpointsByName.forEach(
+        (name, checkpoint) ->
+            assertThat(getPublishedCheckpoint(name)).as(name).isGreaterThan(checkpoint));
     assertThat(run.client.findStatus().orElseThrow().jobs())
         .filteredOn(status -> status.state() == JobState.RUNNING)
         .extracting(JobStatus::name)

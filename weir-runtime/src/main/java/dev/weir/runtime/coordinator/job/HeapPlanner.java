@@ -70,18 +70,46 @@ public final class HeapPlanner {
     }
   }
 
+  /**
+   * If a job gets no shares, tries all workers that are not drained, and then the omission of each
+   * single worker. Such a plan is used only if it adds a job and loses none.
+   */
   private Allocation computePlan(
       Function<PlacementPolicy, HeapDemand> demandFinder, Predicate<WorkerSession> workerFilter) {
+    Allocation result = allocateShares(demandFinder, workerFilter, false);
+    if (result.sharesByJob.size() == listActiveJobs().size()) return result;
+    result = selectPlan(result, allocateShares(demandFinder, workerFilter, true));
+    for (WorkerSession omitted : workers.listResponsive())
+      result =
+          selectPlan(
+              result,
+              allocateShares(
+                  demandFinder, workerFilter.and(worker -> !worker.equals(omitted)), false));
+    return result;
+  }
+
+  private static Allocation selectPlan(Allocation current, Allocation alternative) {
+    return alternative.sharesByJob.size() > current.sharesByJob.size()
+            && alternative.sharesByJob.keySet().containsAll(current.sharesByJob.keySet())
+        ? alternative
+        : current;
+  }
+
+  private Allocation allocateShares(
+      Function<PlacementPolicy, HeapDemand> demandFinder,
+      Predicate<WorkerSession> workerFilter,
+      boolean usesAllWorkers) {
     Allocation result = new Allocation();
     for (JobController controller : listActiveJobs()) {
       PlacementPolicy job = controller.getPlacements();
       HeapDemand demand = demandFinder.apply(job);
       ToLongFunction<WorkerSession> availableBytes =
           worker -> result.computeAvailableBytes(job, worker);
+      // With no available bytes, listUsable adds every quarantined or impaired worker.
+      List<WorkerSession> usable =
+          demand.listUsable(workers, usesAllWorkers ? _ -> 0 : availableBytes);
       List<WorkerSession> selected =
-          demand.filterWorkers(
-              demand.listUsable(workers, availableBytes).stream().filter(workerFilter).toList(),
-              availableBytes);
+          demand.filterWorkers(usable.stream().filter(workerFilter).toList(), availableBytes);
       if (selected.size() < demand.settings().minWorkerCount()) continue;
       long shareBytes = demand.computeShareBytes(selected.size());
       result.addJob(
@@ -126,8 +154,15 @@ public final class HeapPlanner {
 
   /** Returns the jobs that would lose their shares if {@code changedJob} had {@code demand}. */
   List<JobController> listDisplacedByChange(PlacementPolicy changedJob, HeapDemand demand) {
-    return listDisplacedJobs(
-        computePlan(job -> job.equals(changedJob) ? demand : job.getDemand(), _ -> true));
+    return listDisplacedJobs(computeChangedPlan(changedJob, demand));
+  }
+
+  boolean hasSharesAfterChange(PlacementPolicy changedJob, HeapDemand demand) {
+    return !computeChangedPlan(changedJob, demand).getShares(changedJob).isEmpty();
+  }
+
+  private Allocation computeChangedPlan(PlacementPolicy changedJob, HeapDemand demand) {
+    return computePlan(job -> job.equals(changedJob) ? demand : job.getDemand(), _ -> true);
   }
 
   private List<JobController> listDisplacedJobs(Allocation nextPlan) {

@@ -461,11 +461,13 @@ public record JobOperations(JobController controller) {
     checkNoUpgrade();
     Optional<String> refusal = controller.getPlacements().findRescaleRefusal(settings);
     if (refusal.isPresent()) throw refuseRequest(refusal.get());
+    long submissionNumber = controller.getPlacements().computeRescaledSubmissionNumber(settings);
     return controller
         .trackRescale(
             updateRecord(
                 record ->
                     record
+                        .withSubmissionNumber(Math.max(submissionNumber, record.submissionNumber()))
                         .withRequestId(requestId)
                         .withConfiguration(
                             new JobRecord.Configuration(

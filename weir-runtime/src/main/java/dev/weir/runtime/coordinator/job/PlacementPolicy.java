@@ -157,6 +157,14 @@ final class PlacementPolicy {
         : Optional.empty();
   }
 
+  /** A job that must wait at a higher parallelism goes last, or it could displace another later. */
+  long computeRescaledSubmissionNumber(JobSettings settings) {
+    return settings.parallelism() > getParallelism()
+            && !heapPlanner.hasSharesAfterChange(this, estimateDemand(settings))
+        ? heapPlanner.computeNextSubmissionNumber()
+        : job.getRecord().submissionNumber();
+  }
+
   private Optional<String> findDisplacement(HeapDemand demand) {
     return heapPlanner.listDisplacedByChange(this, demand).stream()
         .filter(other -> !other.getPlacements().equals(this))
