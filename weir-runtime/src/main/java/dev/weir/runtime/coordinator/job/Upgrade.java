@@ -135,9 +135,10 @@ final class Upgrade {
   void handlePrepared(Report.Prepared report) {
     if (step != Step.CHECKING || !trial.hasRequestId(report.requestId())) return;
     step = Step.LOADING;
+    taskBytes = report.taskBytes();
     controller
         .getPlacements()
-        .findUpgradeRefusal(configuration.settings(), report.taskBytes())
+        .findUpgradeRefusal(configuration.settings(), taskBytes)
         .ifPresent(this::refuseRequest);
   }
 
