@@ -368,8 +368,16 @@ public final class BrokerClient implements AutoCloseable {
     preferredBroker = broker;
     if (response instanceof MetadataResponse metadata && !metadata.brokers().isEmpty()) {
       knownBrokers = List.copyOf(metadata.brokers());
-      location.discoveredBrokers().set(knownBrokers);
+      location.discoveredBrokers().accumulateAndGet(knownBrokers, BrokerClient::mergeBrokers);
     }
+  }
+
+  /** A broker that {@code current} omits keeps its last address, because it may be restarting. */
+  private static List<Node> mergeBrokers(List<Node> previous, List<Node> current) {
+    Map<Integer, Node> brokersById = new LinkedHashMap<>();
+    current.forEach(broker -> brokersById.put(broker.id(), broker));
+    previous.forEach(broker -> brokersById.putIfAbsent(broker.id(), broker));
+    return List.copyOf(brokersById.values());
   }
 
   private Connection getConnection(Node broker) {

@@ -15,8 +15,9 @@ import org.apache.kafka.common.Node;
  *
  * @param servers the unresolved bootstrap addresses
  * @param name the topic of an input, or the topic prefix of an output
- * @param discoveredBrokers the brokers in the last metadata of any client of this instance, which
- *     its other clients ask if {@code servers} are down. Each source and sink has its own instance.
+ * @param discoveredBrokers each broker that a client of this instance has seen, at its last
+ *     address, which its other clients ask if {@code servers} are down. Each source and sink has
+ *     its own instance.
  */
 public record KafkaLocation(
     List<InetSocketAddress> servers, String name, AtomicReference<List<Node>> discoveredBrokers) {
