@@ -16,6 +16,9 @@ public final class LoginFailures {
   private static final Pattern PERMANENT_LOGIN_FAILURE =
       Pattern.compile("The response code 40[013] and|No LoginModule found");
 
+  private static final Pattern DECRYPTION_FAILURE =
+      Pattern.compile("bad_record_mac|Invalid Alert message");
+
   /**
    * Returns whether a refused client's credentials were replaced, and makes it use the new ones.
    */
@@ -39,11 +42,12 @@ public final class LoginFailures {
 
   /**
    * A broker that closes a connection directly after a TLS 1.3 handshake can send a record that
-   * fails its integrity check. A refused certificate has a different alert.
+   * fails its integrity check. With TLS 1.2, it can send an alert that the client cannot parse. A
+   * refused certificate has a different alert.
    */
   private static boolean isDecryptionFailure(AuthenticationException failure) {
     return failure.getCause() instanceof SSLException cause
-        && String.valueOf(cause.getMessage()).contains("bad_record_mac");
+        && DECRYPTION_FAILURE.matcher(String.valueOf(cause.getMessage())).find();
   }
 
   static boolean isTokenRefused(AuthenticationException failure) {
