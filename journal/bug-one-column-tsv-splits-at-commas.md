@@ -1,4 +1,4 @@
-# A `.tsv` file of one column was split at commas
+# A `.tsv` file of one column is split at commas
 
 **Found by** the independent test of the connectors.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A header of one column matches every separator, and got the comma.
 
-**Fix.** It gets the tab if the file's name ends in `.tsv`.
+**An attempt that failed.** ffe5b796 chose the tab if the file's name ends in `.tsv`. Its independent test found that a value with a trailing tab became invalid, a title with a comma was refused, and a second header `id,name` was published as a row. It was undone.
 
-**Cost.** None.
+**Open.** Quote such values.
 
-**Test.** `FileMisreadTest.keepsCommasInTsvFileOfOneColumn`.
+**Test.** The expected failure `files/one-column-tsv-splits-at-commas`.

@@ -69,6 +69,8 @@ final class LeaderClient implements AutoCloseable {
     /** The attempts that may have reached a leader, and whose outcome is unknown. */
     int unansweredCount;
 
+    int badGatewayCount;
+
     AttemptHistory(@Nullable String requestId) {
       this.requestId = requestId;
     }
@@ -204,11 +206,14 @@ final class LeaderClient implements AutoCloseable {
         HttpResponse<byte[]> answer = response.get(PROBE_TIMEOUT.toMillis(), MILLISECONDS);
         if (answer.statusCode() == HttpURLConnection.HTTP_OK) return Optional.of(answer.body());
         // A repetition would exceed the proxy's timeout again.
-        if (isProxyTimeout(answer))
+        // Some proxies report that timeout as 502, so only one 502 is followed by a repetition.
+        if (isProxyTimeout(answer)
+            || (answer.statusCode() == HttpURLConnection.HTTP_BAD_GATEWAY
+                && ++history.badGatewayCount > 1))
           throw new CommandException(
               ExitCode.UNAVAILABLE,
-              "A proxy at %s answered with HTTP status 504; the request may have taken effect"
-                  .formatted(url));
+              "A proxy at %s answered with HTTP status %d; the request may have taken effect"
+                  .formatted(url, answer.statusCode()));
         if (parseFailure(answer).map(Failure::requestId).isPresent()) history.unansweredCount = 0;
         else if (!isOutcomeUnknown(answer)) history.unansweredCount--;
         return checkResponse(url, answer);

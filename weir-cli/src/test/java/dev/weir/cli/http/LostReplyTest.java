@@ -45,8 +45,19 @@ final class LostReplyTest {
   /** The status with which a proxy replaces the lost reply, or 0 to close the connection. */
   private volatile int gatewayStatus;
 
+  private volatile boolean losesAllReplies;
   private volatile Object gatewayBody = "The upstream server has failed";
   private final AtomicBoolean failsProbe = new AtomicBoolean();
+
+  @Test
+  void reportsUnknownOutcomeAfterSecondBadGateway() throws IOException {
+    ClusterCredentials.createCredentials(directory.resolve("credentials"));
+    gatewayStatus = 502;
+    losesAllReplies = true;
+    assertThatThrownBy(() -> sendRequest("upgrade", true))
+        .hasMessageContainingAll("status 502", "may have taken effect");
+    assertThat(attemptCount).hasValue(2);
+  }
 
   @Test
   void repeatsProbeAndChangeAfterBadGateway() throws IOException {
@@ -177,7 +188,7 @@ final class LostReplyTest {
             announcements.get(losesReply.get() ? 0 : 1)
                 ? Map.of("leader", true, "term", 1, "leader_url", "", "deduplicates_requests", true)
                 : Map.of("leader", true, "term", 1, "leader_url", ""));
-      } else if (losesReply.getAndSet(false)) {
+      } else if (losesReply.getAndSet(losesAllReplies)) {
         if (isAccepted) acceptedQuery = query;
         if (gatewayStatus != 0) sendReply(exchange, gatewayStatus, gatewayBody);
       } else if (query != null && query.equals(acceptedQuery)) {

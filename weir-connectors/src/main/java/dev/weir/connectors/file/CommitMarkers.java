@@ -3,6 +3,7 @@ package dev.weir.connectors.file;
 import static dev.weir.connectors.file.OutputDirectory.COMMIT_FILE_NAME;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import dev.weir.api.JobHaltedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -68,12 +69,25 @@ record CommitMarkers(Path root, Path outputDirectory) {
     try {
       if (Files.mismatch(content.resolve(COMMIT_FILE_NAME), exposed.resolve(COMMIT_FILE_NAME)) >= 0)
         return;
+      checkComplete(exposed, content);
       // Unlike an interrupted deletion, a rename leaves no partial content to expose.
       Path duplicate = marker.resolve("duplicate");
       DurableFiles.deleteRecursively(duplicate);
       Files.move(content, duplicate, ATOMIC_MOVE);
     } catch (NoSuchFileException _) {
       // The checkpoint exists at most once.
+    }
+  }
+
+  /** Halts unless {@code copy} has each file of {@code original} with the same bytes. */
+  private static void checkComplete(Path copy, Path original) throws IOException {
+    if (Files.isDirectory(original)) {
+      for (Path entry : DurableFiles.listEntries(original))
+        checkComplete(copy.resolve(entry.getFileName()), entry);
+    } else if (!Files.exists(copy) || Files.mismatch(copy, original) >= 0) {
+      throw new JobHaltedException(
+          "The output file %s is missing or differs from %s, as after an incomplete restore. Copy the complete file to both paths, then resume the job."
+              .formatted(copy, original));
     }
   }
 }

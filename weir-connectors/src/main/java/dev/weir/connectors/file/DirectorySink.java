@@ -16,11 +16,11 @@ import java.io.IOException;
 import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Publishes each checkpoint as one directory of JSON Lines files, which appears in one rename. */
 public final class DirectorySink implements Sink {
@@ -92,8 +92,15 @@ public final class DirectorySink implements Sink {
     } catch (IOException exception) {
       throw DurableFiles.describeWriteFailure(output.path(), exception);
     }
-    Path lastMarker = output.getMarkers().findLastMarker().orElse(null);
-    return new Session(output, directory, output.readLastCommit(), lastMarker);
+    Optional<CommitRecord> lastCommit = output.readLastCommit();
+    // In a repaired output, the last marker may be older than the last checkpoint directory.
+    List<Path> lastEntries = new ArrayList<>();
+    output.getMarkers().findLastMarker().ifPresent(lastEntries::add);
+    lastCommit
+        .map(commit -> OutputDirectory.formatCheckpointName(commit.checkpoint()))
+        .map(output.path()::resolve)
+        .ifPresent(lastEntries::add);
+    return new Session(output, directory, lastCommit, lastEntries);
   }
 
   private static void checkStreamName(String name) {
@@ -110,17 +117,17 @@ public final class DirectorySink implements Sink {
     private final OutputDirectory output;
     private final SessionDirectory directory;
     private final Optional<CommitRecord> lastCommit;
-    private @Nullable Path lastMarker;
+    private List<Path> lastEntries;
 
     Session(
         OutputDirectory output,
         SessionDirectory directory,
         Optional<CommitRecord> lastCommit,
-        @Nullable Path lastMarker) {
+        List<Path> lastEntries) {
       this.output = output;
       this.directory = directory;
       this.lastCommit = lastCommit;
-      this.lastMarker = lastMarker;
+      this.lastEntries = lastEntries;
     }
 
     @Override
@@ -132,7 +139,12 @@ public final class DirectorySink implements Sink {
     public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
         throws IOException {
       return new DirectoryTransaction(
-          output, directory, commit, rowCounts.keySet(), lastMarker, marker -> lastMarker = marker);
+          output,
+          directory,
+          commit,
+          rowCounts.keySet(),
+          lastEntries,
+          entries -> lastEntries = entries);
     }
 
     @Override

@@ -17,7 +17,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one checkpoint directory within the session's directory.
@@ -31,8 +30,8 @@ final class DirectoryTransaction implements SinkTransaction {
   private final OutputDirectory output;
   private final SessionDirectory session;
   private final CommitRecord commit;
-  private final @Nullable Path previousMarker;
-  private final Consumer<Path> markerListener;
+  private final List<Path> previousEntries;
+  private final Consumer<List<Path>> entryListener;
   private final String checkpointName;
   private final Path stagedMarker;
   private final Path stagedDirectory;
@@ -44,14 +43,14 @@ final class DirectoryTransaction implements SinkTransaction {
       SessionDirectory session,
       CommitRecord commit,
       Set<Shard> shards,
-      @Nullable Path previousMarker,
-      Consumer<Path> markerListener)
+      List<Path> previousEntries,
+      Consumer<List<Path>> entryListener)
       throws IOException {
     this.output = output;
     this.session = session;
     this.commit = commit;
-    this.previousMarker = previousMarker;
-    this.markerListener = markerListener;
+    this.previousEntries = previousEntries;
+    this.entryListener = entryListener;
     checkpointName = OutputDirectory.formatCheckpointName(commit.checkpoint());
     stagedMarker = session.resolveEntry(checkpointName);
     stagedDirectory = CommitMarkers.resolveContent(stagedMarker);
@@ -108,9 +107,14 @@ final class DirectoryTransaction implements SinkTransaction {
       DurableFiles.syncDirectory(stagedMarker);
       CommitMarkers markers = output.getMarkers();
       Path marker = markers.root().resolve(checkpointName);
-      if (previousMarker != null) output.checkNotRestored(previousMarker);
+      for (Path entry : previousEntries) {
+        // The engine compares the next session's last commit with the job's state.
+        if (!Files.exists(entry))
+          throw new IOException(
+              "the directory %s of the previous commit is missing".formatted(entry));
+      }
       session.publishEntry(stagedMarker, marker);
-      markerListener.accept(marker);
+      entryListener.accept(List.of(marker, output.path().resolve(checkpointName)));
       markers.exposeCheckpoint(marker);
     } catch (IOException exception) {
       throw session.convertWriteFailure(output.path(), exception);

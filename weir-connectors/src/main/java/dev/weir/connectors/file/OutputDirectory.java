@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
@@ -60,18 +59,6 @@ record OutputDirectory(Path path) {
       }
     }
     return Optional.empty();
-  }
-
-  /**
-   * Throws if the output has lost the commit of {@code marker}, as in a restore from a backup. The
-   * engine then compares the next session's last commit with the job's state.
-   */
-  void checkNotRestored(Path marker) throws IOException {
-    for (Path entry : List.of(marker, path.resolve(marker.getFileName()))) {
-      if (!Files.exists(entry))
-        throw new IOException(
-            "the directory %s of the previous commit is missing".formatted(entry));
-    }
   }
 
   void checkNoForeignEntries() throws IOException {

@@ -352,7 +352,7 @@ final class CsvFile<T> extends TextFile<T> {
   /** A header of one column shows no separator, so only the file's name tells it. */
   private boolean mayLackQuoting() {
     return columnNames.size() == 1
-        ? CsvHeader.hasTsvExtension(fileName)
+        ? fileName.matches("(?is).*\\.tsv(\\.gz)?")
         : UNQUOTED_SEPARATORS.indexOf(header.separator()) >= 0;
   }
 

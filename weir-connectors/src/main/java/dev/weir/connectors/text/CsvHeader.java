@@ -21,15 +21,10 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
   private static final Pattern SEPARATOR_LINE =
       Pattern.compile("\"?sep=([\\p{Punct}\\t&&[^\"-]])\"?[\\s,;]*+", Pattern.CASE_INSENSITIVE);
 
-  static boolean hasTsvExtension(String fileName) {
-    return fileName.matches("(?is).*\\.tsv(\\.gz)?");
-  }
-
   /** Advances {@code lines} to the header, or throws {@link ConfigurationException}. */
   static CsvHeader readHeader(String fileName, LineReader lines, List<String> fieldNames)
       throws IOException {
-    // A header of one column gets the first separator.
-    String separators = hasTsvExtension(fileName) ? "\t" + SEPARATORS : SEPARATORS;
+    String separators = SEPARATORS;
     String closestLine = "";
     List<String> fewestMissingNames = fieldNames;
     int lineCount = 0;

@@ -241,6 +241,40 @@ class DirectorySinkTest extends FencingContract {
   }
 
   @Test
+  void haltsIfOnlyTheMarkerHasAllFilesOfACheckpoint() throws IOException {
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      publishCheckpoint(session, 1);
+    }
+    Path exposed = output.resolve("checkpoint-000000000001");
+    Path content =
+        Files.move(exposed, output.resolve("_commits-v1/checkpoint-000000000001/content"));
+    Files.copy(
+        content.resolve("commit.json"), Files.createDirectory(exposed).resolve("commit.json"));
+    assertThatThrownBy(() -> sink.openSession(createContext(2)))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("incomplete restore");
+
+    DurableFiles.deleteRecursively(exposed);
+    sink.openSession(createContext(3)).close();
+    assertThat(content).doesNotExist();
+    assertThat(sink.readLastCommit()).contains(createCommit(1));
+  }
+
+  @Test
+  void continuesFromDirectoryThatIsLaterThanTheLastMarker() throws IOException {
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      publishCheckpoint(session, 2);
+    }
+    Files.move(
+        output.resolve("_commits-v1/checkpoint-000000000002"),
+        output.resolve("_commits-v1/checkpoint-000000000001"));
+    try (SinkSession session = sink.openSession(createContext(2))) {
+      publishCheckpoint(session, 3);
+    }
+    assertThat(sink.readLastCommit()).contains(createCommit(3));
+  }
+
+  @Test
   void refusesForeignContent() throws IOException {
     Files.writeString(output.resolve(".hidden"), "");
     sink.prepareStreams(STREAMS, 1);

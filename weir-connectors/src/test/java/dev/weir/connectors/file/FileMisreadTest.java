@@ -272,9 +272,8 @@ class FileMisreadTest {
   }
 
   @Test
-  void keepsCommasInTsvFileOfOneColumn() throws IOException {
-    assertThat(readRecords(Text.class, "a.tsv", "text\nSmith, Ann\n"))
-        .containsExactly(new Text("Smith, Ann"));
+  void ignoresTabAfterValueInTsvFileOfOneColumn() throws IOException {
+    assertThat(readRecords(Text.class, "a.tsv", "text\nAnn\t\n")).containsExactly(new Text("Ann"));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.TableChange;
 import dev.weir.api.internal.table.TableFormats;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
@@ -30,6 +31,16 @@ final class NullRecordTest {
 
   static final List<InputFormat<?>> TABLE_FORMATS =
       List.of(NULL_FORMAT, TableFormats.createFieldFormat("id", String.class, NULL_FORMAT));
+
+  @Test
+  void acceptsDeletionThatAMapperDerivesFromAValueOrFromNull() throws Exception {
+    for (InputFormat<?> valueFormat : List.of(InputFormat.forRecord(Row.class), NULL_FORMAT)) {
+      InputFormat<TableChange<String, Row>> format =
+          valueFormat.mapMessages(
+              message -> TableChange.createDeletion("key=" + message.getValue()));
+      assertThat(CsvTable.parseRows("a.csv", "id\na\n".getBytes(UTF_8), format)).hasSize(1);
+    }
+  }
 
   @Test
   void passesNullBetweenMappers() throws Exception {
