@@ -63,6 +63,7 @@ public final class ParameterFingerprint {
   /** A record whose {@code toString} omits a component counts as an unknown class. */
   private static Stream<String> streamComponents(Record record) {
     String text = formatWithoutIdentity(record);
+    Set<String> words = Set.copyOf(streamSortedWords(text).toList());
     List<String> fingerprints = new ArrayList<>();
     for (RecordComponent component : record.getClass().getRecordComponents()) {
       Method accessor = component.getAccessor();
@@ -71,7 +72,7 @@ public final class ParameterFingerprint {
         Object value = accessor.invoke(record);
         // An accessor may return a copy of a set, in another order than text has.
         if (!text.contains(component.getName() + "=")
-            || !streamSortedWords(String.valueOf(value)).allMatch(text::contains))
+            || !streamSortedWords(String.valueOf(value)).allMatch(words::contains))
           return streamSortedWords(record);
         fingerprints.add(computeFingerprint(value));
       } catch (ReflectiveOperationException _) {

@@ -18,6 +18,18 @@ final class ParameterFingerprintTest {
   }
 
   @Test
+  void omitsHiddenComponentWhoseValueIsPartOfAnotherWord() {
+    record Login(String password) {
+      @Override
+      public String toString() {
+        return "Login[password=***]";
+      }
+    }
+    assertThat(ParameterFingerprint.computeFingerprint(new Login("pass")))
+        .isEqualTo(ParameterFingerprint.computeFingerprint(new Login("other")));
+  }
+
+  @Test
   void ignoresOrderOfSetThatAccessorCopies() {
     assertThat(computeFingerprint(new Regions(new LinkedHashSet<>(List.of("eu", "us")))))
         .isEqualTo(computeFingerprint(new Regions(new LinkedHashSet<>(List.of("us", "eu")))))

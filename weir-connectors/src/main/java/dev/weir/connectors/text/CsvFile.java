@@ -26,6 +26,9 @@ final class CsvFile<T> extends TextFile<T> {
   /** Excludes numbers, dates, addresses and most identifiers. */
   private static final Pattern NEW_COLUMN_NAME = Pattern.compile("\\p{L}[\\p{L}_ -]*+");
 
+  /** A new name beside two known ones may also have digits and punctuation. */
+  private static final Pattern FURTHER_COLUMN_NAME = Pattern.compile("\\p{L}[^@]*+");
+
   /** A name's string and array, at an object alignment of 64 bytes, and the column's indexes. */
   private static final int COLUMN_HEAP_BYTES = 160;
 
@@ -229,7 +232,10 @@ final class CsvFile<T> extends TextFile<T> {
     if (prefix == null) return null;
     List<String> names = new ArrayList<>(cells.subList(startIndex, cells.size()));
     names.set(0, fieldName);
-    boolean isWholeName = prefix.isBlank() || containsExportBoundary(prefix, prefix.length() - 1);
+    boolean isWholeName =
+        prefix.isBlank()
+            || cells.get(startIndex).endsWith("\"")
+            || containsExportBoundary(prefix, prefix.length() - 1);
     return isPossibleHeader(names) && (isWholeName || resemblesFirstHeader(names)) ? names : null;
   }
 
@@ -244,7 +250,8 @@ final class CsvFile<T> extends TextFile<T> {
     if (missingCount > 1) return false;
     Set<String> newNames = collectNames(names);
     columnNames.forEach(newNames::remove);
-    return newNames.stream().allMatch(NEW_COLUMN_NAME.asMatchPredicate());
+    return newNames.stream()
+        .allMatch((nameCount > 1 ? FURTHER_COLUMN_NAME : NEW_COLUMN_NAME).asMatchPredicate());
   }
 
   private boolean isPossibleHeader(List<String> cells) {
@@ -300,12 +307,15 @@ final class CsvFile<T> extends TextFile<T> {
     return false;
   }
 
-  /** In {@code Smith, David,dsmith}, a space follows only the separator within the text. */
+  /**
+   * In {@code Smith, David,dsmith} and {@code 2,Kansas City, MO}, a space follows only the
+   * separator within the text.
+   */
   private boolean isTextAfterUnquotedSeparator(String cell, List<String> names, LineReader lines) {
     if (countColumnNames(names) > 1 || containsExportBoundary(cell, 0)) return false;
     List<String> unstrippedCells = header.splitWithoutQuotes(lines.getLineText());
     return unstrippedCells.get(unstrippedCells.size() - names.size()).startsWith(" ")
-        && !unstrippedCells.getLast().startsWith(" ");
+        != unstrippedCells.getLast().startsWith(" ");
   }
 
   /**

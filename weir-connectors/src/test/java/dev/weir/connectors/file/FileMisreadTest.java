@@ -219,6 +219,15 @@ class FileMisreadTest {
   record Identifier(String id) {}
 
   @ParameterizedTest
+  @ValueSource(strings = {"B,20,xid,store,sales_2026", "\"B\",\"x\",20\"id\",\"2026\",\"store\""})
+  void haltsAtAppendedHeaderWithDigitsInNewName(String line) {
+    assertThatThrownBy(
+            () -> readRecords(Identifier.class, "a.csv", "store,sales_2025,id\n" + line + "\n"))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("second CSV header");
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =
@@ -228,6 +237,7 @@ class FileMisreadTest {
           id,email,name,status,channel | 2,b@x,"Robert \\"Bob\\" Roe",paid,email | false | invalid
           name,id                      | Smith, David,2                          | true  | invalid
           name,id                      | Smith, David,dsmith                     | true  | invalid
+          name,id                      | 2,Madrid, Spain                         | true  | invalid
           name\tid                     | Billy the "Kid"\t2                      | true  | 2
           name\tid                     | Billy the "Kid"\tbilly                  | true  | billy
           """)

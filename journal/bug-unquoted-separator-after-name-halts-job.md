@@ -1,0 +1,13 @@
+# `2,Kansas City, MO` below `id,city` halted the job
+
+**Found by** the independent test of the fixes to formats.
+
+**How it showed.** A job of one field took that row for a second header. 6e56040 reports an invalid record.
+
+**Cause.** Only a space before the matching word marked it as text.
+
+**Fix.** A space after exactly one of the two separators does.
+
+**Cost.** None.
+
+**Test.** `FileMisreadTest.continuesAfterWordThatEndsWithFieldName`.
