@@ -113,3 +113,15 @@ The independent tests of these fixes reviewed their tests too.
 | `KafkaInputOptionsTest` expects a halt at an unlisted Avro id | As strict |
 | `NullRecordTest` covers the engine's table formats instead of a job's mapper | Less strict; no job reaches those checks. The lost case is [a known issue](bug-null-from-row-format-deletes-row.md) |
 | `FileMisreadTest` lacked a header after a footer of text | Less strict. The case is back, unchanged |
+
+## The changes after 66d5fbef
+
+| Change | Result |
+| --- | --- |
+| `StatusTest`, `SavepointShareTest`, `CsvHeaderRestoreTest`, `FileMisreadTest`, `JobVersionTest`, `DirectorySinkTest`, `JarStoreTest`, `OffsetReporterTest` | As strict or stricter |
+| Regular tests replace the scripts of fixed bugs | The reviews ran 21 of those scripts again, and they pass |
+| The successors of `timer-halt-leaves-output-unpublished`, `paused-source-blocks-stop` and `old-job-halts-at-added-file` | Less strict, so the scripts are back as tests that must pass |
+| The successors of `raised-delay-serializes-replay`, `old-job-searches-partitions-serially` and `sparse-csv-rows-stall-reads` | Narrower: they have no limit on the time |
+| `TaskHeapTest` checked states instead of publications, and drained before a job waited | Less strict, and corrected |
+| `NullRecordTest` lost its cases of [an undone fix](bug-null-from-row-format-deletes-row.md) | The expected failure covers one of the two. The test of a deliberate deletion is back |
+| `old-stray-record-deleted` is an expected failure again | Its fix was undone |
