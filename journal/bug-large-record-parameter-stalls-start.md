@@ -6,7 +6,7 @@
 
 **Cause.** Each word of a component was searched in the record's whole text.
 
-**Fix.** The words of that text are collected in a set.
+**Fix.** The words of that text are collected in a `HashSet`. `Set.copyOf` was still quadratic for consecutive codes, as a further test found.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A space after exactly one of the two separators does.
 
-**Cost.** None.
+**Cost.** An appended header of two columns with a space after its separator is missed, unless [it follows a digit](bug-spaced-header-swaps-columns.md).
 
 **Test.** `FileMisreadTest.continuesAfterWordThatEndsWithFieldName`.

@@ -6,6 +6,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,7 +64,7 @@ public final class ParameterFingerprint {
   /** A record whose {@code toString} omits a component counts as an unknown class. */
   private static Stream<String> streamComponents(Record record) {
     String text = formatWithoutIdentity(record);
-    Set<String> words = Set.copyOf(streamSortedWords(text).toList());
+    Set<String> words = new HashSet<>(streamSortedWords(text).toList());
     List<String> fingerprints = new ArrayList<>();
     for (RecordComponent component : record.getClass().getRecordComponents()) {
       Method accessor = component.getAccessor();

@@ -313,9 +313,13 @@ final class CsvFile<T> extends TextFile<T> {
    */
   private boolean isTextAfterUnquotedSeparator(String cell, List<String> names, LineReader lines) {
     if (countColumnNames(names) > 1 || containsExportBoundary(cell, 0)) return false;
+    // No word of a text is a number followed by a name, as in "2id".
+    boolean followsDigit = cell.matches("(?is).*\\d" + Pattern.quote(names.getFirst()));
     List<String> unstrippedCells = header.splitWithoutQuotes(lines.getLineText());
+    boolean hasSpaceInLastCell = unstrippedCells.getLast().startsWith(" ");
     return unstrippedCells.get(unstrippedCells.size() - names.size()).startsWith(" ")
-        != unstrippedCells.getLast().startsWith(" ");
+        ? !hasSpaceInLastCell
+        : hasSpaceInLastCell && !followsDigit;
   }
 
   /**

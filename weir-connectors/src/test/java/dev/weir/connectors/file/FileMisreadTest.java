@@ -218,6 +218,14 @@ class FileMisreadTest {
 
   record Identifier(String id) {}
 
+  @Test
+  void haltsAtAppendedHeaderWithSpaceAfterSeparator() {
+    assertThatThrownBy(
+            () -> readRecords(Identifier.class, "a.csv", "name,id\nBob,2id, full_name\n"))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("second CSV header");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"B,20,xid,store,sales_2026", "\"B\",\"x\",20\"id\",\"2026\",\"store\""})
   void haltsAtAppendedHeaderWithDigitsInNewName(String line) {

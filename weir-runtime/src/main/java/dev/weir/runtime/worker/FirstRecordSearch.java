@@ -30,6 +30,10 @@ import org.slf4j.LoggerFactory;
 final class FirstRecordSearch<T> implements RecordConsumer<T> {
   private static final long MAX_OFFSET_COUNT = 10_000;
   private static final int MAX_PARTITIONS_PER_READER = 256;
+
+  /** An I/O failure at a reachable source may be one closed connection, or a deleted record. */
+  private static final int MAX_TRY_COUNT = 3;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
   private static final Logger LOG = LoggerFactory.getLogger(FirstRecordSearch.class);
 
@@ -77,12 +81,16 @@ final class FirstRecordSearch<T> implements RecordConsumer<T> {
       else candidates.put(position.partition(), partition);
     }
     if (candidates.isEmpty() || !hasJumpLimit(node)) return offsetsByPartition;
-    try {
-      readCandidates(node, candidates, scheduler, offsetsByPartition);
-    } catch (IOException | RuntimeException exception) {
-      if (exception instanceof IOException) checkOutage(node, source);
-      // An upgraded job need not be able to read the records before its saved positions.
-      LOG.warn("Cannot read the first records of source={} again", node.name(), exception);
+    for (int tryCount = 0; tryCount < MAX_TRY_COUNT; tryCount++) {
+      try {
+        readCandidates(node, candidates, scheduler, offsetsByPartition);
+        break;
+      } catch (IOException | RuntimeException exception) {
+        if (exception instanceof IOException) checkOutage(node, source);
+        // An upgraded job need not be able to read the records before its saved positions.
+        LOG.warn("Cannot read the first records of source={} again", node.name(), exception);
+        if (!(exception instanceof IOException)) break;
+      }
     }
     return offsetsByPartition;
   }
