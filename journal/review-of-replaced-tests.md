@@ -125,3 +125,4 @@ The independent tests of these fixes reviewed their tests too.
 | `TaskHeapTest` checked states instead of publications, and drained before a job waited | Less strict, and corrected |
 | `NullRecordTest` lost its cases of [an undone fix](bug-null-from-row-format-deletes-row.md) | The expected failure covers one of the two. The test of a deliberate deletion is back |
 | `old-stray-record-deleted` is an expected failure again | Its fix was undone |
+| The test of a comma in a `.tsv` file of one column is an expected failure | Its fix was undone |
