@@ -1,0 +1,75 @@
+package dev.weir.api.internal;
+
+import dev.weir.api.ConfigurationException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The rule by which names in the input match the fields of a format, for all encodings: case,
+ * spaces and underscores are ignored, and two names that match one field are refused. Fields whose
+ * own names differ only in those ways, such as {@code e} and {@code E}, each match their exact
+ * name. Immutable.
+ */
+public final class FieldNames {
+  /** The index for a name that matches no field. */
+  public static final int UNKNOWN = -1;
+
+  private final List<String> names;
+  private final Map<String, Integer> indexByExactName = new HashMap<>();
+  private final Map<String, Integer> indexByNormalizedName = new HashMap<>();
+
+  public FieldNames(List<String> names) {
+    this.names = List.copyOf(names);
+    for (int index = 0; index < names.size(); index++) {
+      indexByExactName.putIfAbsent(names.get(index), index);
+      indexByNormalizedName.merge(normalizeName(names.get(index)), index, (_, _) -> UNKNOWN);
+    }
+  }
+
+  /** Returns {@code name} in lower case, without white space and underscores. */
+  public static String normalizeName(String name) {
+    StringBuilder normalized = new StringBuilder(name.length());
+    for (int index = 0; index < name.length(); index++) {
+      char character = name.charAt(index);
+      if (character != '_'
+          && !Character.isWhitespace(character)
+          && !Character.isSpaceChar(character))
+        normalized.append(Character.toLowerCase(Character.toUpperCase(character)));
+    }
+    return normalized.toString();
+  }
+
+  public List<String> getNames() {
+    return names;
+  }
+
+  /** Returns the index of the field that {@code inputName} matches, or {@link #UNKNOWN}. */
+  public int findIndex(String inputName) {
+    Integer index = indexByExactName.get(inputName);
+    return index != null
+        ? index
+        : indexByNormalizedName.getOrDefault(normalizeName(inputName), UNKNOWN);
+  }
+
+  /**
+   * Returns {@link #findIndex} of each of {@code inputNames}, the names of a header or a schema.
+   *
+   * @param location starts the error message, such as {@code "a.csv: the CSV header"}
+   * @throws ConfigurationException if two names match one field
+   */
+  public int[] matchNames(List<String> inputNames, String location) {
+    int[] fieldIndexes = inputNames.stream().mapToInt(this::findIndex).toArray();
+    Map<Integer, String> inputNameByField = new HashMap<>();
+    for (int index = 0; index < fieldIndexes.length; index++) {
+      if (fieldIndexes[index] == UNKNOWN) continue;
+      String earlierName = inputNameByField.put(fieldIndexes[index], inputNames.get(index));
+      if (earlierName != null)
+        throw new ConfigurationException(
+            "%s repeats the field %s, as '%s' and '%s'; remove or rename one"
+                .formatted(
+                    location, names.get(fieldIndexes[index]), earlierName, inputNames.get(index)));
+    }
+    return fieldIndexes;
+  }
+}
