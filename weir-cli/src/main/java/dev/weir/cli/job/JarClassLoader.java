@@ -1,11 +1,14 @@
 package dev.weir.cli.job;
 
+import dev.weir.api.Job;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Enumeration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class JarClassLoader extends URLClassLoader {
   private static final List<String> SHARED_PREFIXES =
       List.of("java.", "javax.", "dev.weir.api.", "org.slf4j.");
+
+  private static final String JOB_LIST_NAME = "META-INF/services/" + Job.class.getName();
 
   static {
     registerAsParallelCapable();
@@ -67,5 +72,14 @@ final class JarClassLoader extends URLClassLoader {
   public @Nullable URL getResource(String name) {
     URL resource = findResource(name);
     return resource != null ? resource : super.getResource(name);
+  }
+
+  /** Returns the jar's resources first. Only the jar lists jobs, although it may contain others. */
+  @Override
+  public Enumeration<URL> getResources(String name) throws IOException {
+    List<URL> resources = Collections.list(findResources(name));
+    if (!name.equals(JOB_LIST_NAME))
+      resources.addAll(Collections.list(getParent().getResources(name)));
+    return Collections.enumeration(resources);
   }
 }

@@ -135,11 +135,19 @@ public final class JarJobLoader implements JobLoader {
 
   private static Job findJob(String jobType, ClassLoader loader) {
     Set<String> knownNames = new TreeSet<>();
+    Job foundJob = null;
     for (Job job : ServiceLoader.load(Job.class, loader)) {
       if (!loader.equals(job.getClass().getClassLoader())) continue;
-      if (job.getName().equals(jobType)) return job;
       knownNames.add(job.getName());
+      if (!job.getName().equals(jobType)) continue;
+      if (foundJob != null) {
+        throw new ConfigurationException(
+            "META-INF/services/dev.weir.api.Job lists two jobs named '%s': %s and %s. Remove or rename one."
+                .formatted(jobType, foundJob.getClass().getName(), job.getClass().getName()));
+      }
+      foundJob = job;
     }
+    if (foundJob != null) return foundJob;
     throw new ConfigurationException(
         (loader instanceof JarClassLoader
                 ? "Unknown job '%s': META-INF/services/dev.weir.api.Job in the jar lists %s"

@@ -1,15 +1,19 @@
 package dev.weir.cli.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.api.Job;
 import dev.weir.cli.testing.CountingJob;
 import dev.weir.cli.testing.CountingJobFiles;
 import dev.weir.cli.testing.CountingLibraryJob;
+import dev.weir.cli.testing.ForkedMeterJob;
 import dev.weir.cli.testing.Weir;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.meter.MeterJob;
 import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.storage.DirectoryObjectStore;
@@ -17,6 +21,7 @@ import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.nio.file.FileSystem;
@@ -28,6 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.metrics.JmxReporter;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +57,43 @@ class JarJobLoaderTest {
     assertThat(loadClass(loader)).isNotEqualTo(CountingJob.class).isEqualTo(loadClass(loader));
     assertThatThrownBy(() -> loader.applyToJob("meter", jar.getObjectName(), Job::getName))
         .hasMessageContaining("lists [counting]");
+  }
+
+  @Test
+  void loadsListedJobInsteadOfBuiltInJobOfSameName() throws IOException {
+    assertThat(loadMeterJob(ForkedMeterJob.class)).isEqualTo(ForkedMeterJob.class.getName());
+    assertThat(loadMeterJob(MeterJob.class)).isEqualTo(MeterJob.class.getName());
+  }
+
+  @Test
+  void refusesBuiltInJobThatJarContainsButDoesNotList() {
+    assertThatThrownBy(() -> loadMeterJob()).hasMessageContaining("in the jar lists []");
+  }
+
+  @Test
+  void refusesTwoListedJobsOfOneName() {
+    assertThatThrownBy(() -> loadMeterJob(MeterJob.class, ForkedMeterJob.class))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContainingAll(MeterJob.class.getName(), ForkedMeterJob.class.getName());
+  }
+
+  /** Returns the class name of the job in a jar that contains both jobs named {@code meter}. */
+  private String loadMeterJob(Class<?>... listedJobs) throws IOException {
+    Path jarFile = directory.resolve("fork.jar");
+    try (JarOutputStream content = new JarOutputStream(Files.newOutputStream(jarFile))) {
+      content.putNextEntry(new JarEntry("META-INF/services/" + Job.class.getName()));
+      for (Class<?> job : listedJobs) content.write((job.getName() + "\n").getBytes(UTF_8));
+      for (Class<?> job : List.of(MeterJob.class, ForkedMeterJob.class)) {
+        String fileName = job.getName().replace('.', '/') + ".class";
+        content.putNextEntry(new JarEntry(fileName));
+        try (InputStream input = job.getResourceAsStream("/" + fileName)) {
+          input.transferTo(content);
+        }
+      }
+    }
+    jar = JobJar.readJar(jarFile);
+    return createLoader(jar.getContent())
+        .applyToJob("meter", jar.getObjectName(), job -> job.getClass().getName());
   }
 
   @Test
