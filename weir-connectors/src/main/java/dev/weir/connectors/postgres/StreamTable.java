@@ -41,6 +41,11 @@ final class StreamTable {
   private final String keyList;
   private final TimeColumns timeColumns;
 
+  /** Returns the last row of each key in the temporary table, in key order. */
+  private final String upsertQuery;
+
+  private final UpsertCheck upsertCheck;
+
   /** Set by {@link #checkDefinition}. */
   private @Nullable String primaryKeyName;
 
@@ -58,6 +63,10 @@ final class StreamTable {
         stream.isUpsert() ? stream.keyColumns().stream().map(Column::name).toList() : List.of();
     columnList = typesByColumn.keySet().stream().map(Identifiers::quoteName).collect(joining(", "));
     keyList = keyColumns.stream().map(Identifiers::quoteName).collect(joining(", "));
+    upsertQuery =
+        "SELECT DISTINCT ON (%1$s) %2$s FROM %3$s ORDER BY %1$s, weir_row_index DESC"
+            .formatted(keyList, columnList, temporaryTable);
+    upsertCheck = new UpsertCheck(table, upsertQuery, typesByColumn.keySet(), keyColumns);
   }
 
   boolean isUpsert() {
@@ -164,19 +173,15 @@ final class StreamTable {
             .map(name -> quoteName(name) + " = EXCLUDED." + quoteName(name))
             .collect(joining(", "));
     database.executeStatement(
-        """
-        INSERT INTO %1$s AS weir_target (%2$s)
-        SELECT DISTINCT ON (%3$s) %2$s FROM %4$s ORDER BY %3$s, weir_row_index DESC
-        ON CONFLICT ON CONSTRAINT %6$s DO UPDATE SET %5$s;
-        TRUNCATE %4$s
-        """
+        "INSERT INTO %s AS weir_target (%s) %s ON CONFLICT ON CONSTRAINT %s DO UPDATE SET %s"
             .formatted(
                 table,
                 columnList,
-                keyList,
-                temporaryTable,
-                assignments,
-                quoteName(Objects.requireNonNull(primaryKeyName))));
+                upsertQuery,
+                quoteName(Objects.requireNonNull(primaryKeyName)),
+                assignments));
+    upsertCheck.checkBatch(database);
+    database.executeStatement("TRUNCATE " + temporaryTable);
   }
 
   /** Returns the name and the type of each column. */
@@ -281,7 +286,7 @@ final class StreamTable {
    * Returns a query for the OIDs of {@code tableQuery} and of their partitions at every level.
    * Unlike {@code pg_partition_tree}, it locks no partition.
    */
-  private static String formatPartitionQuery(String tableQuery) {
+  static String formatPartitionQuery(String tableQuery) {
     return """
         WITH RECURSIVE tree(relid) AS (
           %s UNION ALL

@@ -95,6 +95,86 @@ class PostgresTableChangeTest {
     assertThat(database.queryValues("SELECT count(*) FROM events")).containsExactly("10");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          BEFORE INSERT ON totals | INSERT INTO $.child VALUES (NEW.*); RETURN NULL
+          BEFORE INSERT ON totals | RETURN NULL
+          BEFORE INSERT ON totals | NEW.id = NEW.id + 100; RETURN NEW
+          BEFORE UPDATE ON totals | RETURN OLD
+          BEFORE UPDATE ON totals | NEW.text = OLD.text; RETURN NEW
+          AFTER UPDATE ON totals  | DELETE FROM $.totals WHERE id = 7; RETURN NULL
+          """)
+  void haltsAtUpsertThatTriggerAlters(String event, String body) throws Exception {
+    assertUpsertHalts(
+        (body.contains("child") ? "CREATE TABLE child () INHERITS (totals);" : "")
+            + formatTrigger(event, body),
+        "trigger alter_row");
+  }
+
+  @Test
+  void haltsAtUpsertThatTriggerOfPartitionAlters() throws Exception {
+    assertUpsertHalts(
+        """
+        ALTER TABLE totals RENAME TO part;
+        CREATE TABLE totals (LIKE part, PRIMARY KEY (id)) PARTITION BY RANGE (id);
+        ALTER TABLE totals ATTACH PARTITION part DEFAULT;
+        """
+            + formatTrigger("BEFORE UPDATE ON part", "RETURN NULL"),
+        "trigger alter_row");
+  }
+
+  @Test
+  void haltsAtUpsertWhoseKeyIsAlsoInChildTable() throws Exception {
+    assertUpsertHalts(
+        "CREATE TABLE child () INHERITS (totals); INSERT INTO child VALUES (3, '1', 1)",
+        "inheriting table");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NOTHING", "INSERT INTO events VALUES (NEW.*)"})
+  void haltsAtUpsertThatRuleReplaces(String action) throws Exception {
+    assertUpsertHalts("CREATE RULE divert AS ON INSERT TO totals DO INSTEAD " + action, "rule");
+  }
+
+  @Test
+  void upsertsThroughTriggerThatKeepsStreamColumns() throws Exception {
+    database.executeStatement(
+        "ALTER TABLE totals ADD note text; CREATE TABLE child () INHERITS (totals);"
+            + formatTrigger(
+                "BEFORE INSERT OR UPDATE ON totals", "NEW.note = NEW.text; RETURN NEW"));
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      stageRows(sink, session, 1, createRows(1, 2)).commitTransaction();
+      stageRows(sink, session, 2, List.of(new Row(1, "a"), new Row(1, "b"))).commitTransaction();
+    }
+    assertThat(database.queryValues("SELECT note FROM totals ORDER BY id"))
+        .containsExactly("1", "b");
+  }
+
+  private String formatTrigger(String event, String body) {
+    return """
+        CREATE FUNCTION alter_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN %s; END';
+        CREATE TRIGGER alter_row %s FOR EACH ROW EXECUTE FUNCTION alter_row()
+        """
+        .formatted(body.replace("$", location.schema()), event);
+  }
+
+  /** Runs {@code statement} between two checkpoints that have the same keys. */
+  private void assertUpsertHalts(String statement, String expectedCause) throws Exception {
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      stageRows(sink, session, 1, createRows(1, 10)).commitTransaction();
+      database.executeStatement(statement);
+      assertThatThrownBy(() -> stageRows(sink, session, 2, createRows(2, 10)).commitTransaction())
+          .isInstanceOf(JobHaltedException.class)
+          .message()
+          .containsIgnoringCase(expectedCause);
+    }
+    assertThat(sink.readLastCommit()).contains(createCommit(1));
+    assertThat(database.queryValues("SELECT DISTINCT text FROM totals")).containsExactly("1");
+  }
+
   @Test
   void blocksChangeBetweenCheckAndWrite() throws Exception {
     try (SinkSession session = sink.openSession(createContext(1))) {
