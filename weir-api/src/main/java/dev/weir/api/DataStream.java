@@ -9,6 +9,8 @@ import dev.weir.api.graph.OutputNode;
 import dev.weir.api.graph.Partitioning;
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SummationNode;
+import dev.weir.api.internal.ColumnValues;
+import dev.weir.api.internal.UpsertShuffle;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.window.Windows;
@@ -143,16 +145,58 @@ public sealed class DataStream<T> permits FunctionStream, SourceStream, WindowRe
 
   /**
    * Writes, at each checkpoint, the last record of each key that had one since the previous
-   * checkpoint. The stream must come from one keyed function, whose key the {@code keyColumns}
-   * determine.
+   * checkpoint. If the stream comes from one keyed function, the {@code keyColumns} must hold that
+   * function's key, or the job halts. Any other stream is written as by {@link
+   * #writeShuffledUpserts}.
    */
   public void writeUpserts(String name, RowFormat<T> format, String... keyColumns) {
+    if (pipeline.hasOneKeyedOrigin(ports))
+      pipeline.addNode(
+          new OutputNode<>(
+              ports, createUpsertSchema(name, format, keyColumns), /* checksKey= */ true));
+    else writeShuffledUpserts(name, format, keyColumns);
+  }
+
+  /** Like {@link #writeUpserts}, for any {@code keyColumns}, at the cost of a shuffle by them. */
+  public void writeShuffledUpserts(String name, RowFormat<T> format, String... keyColumns) {
+    UpsertShuffle<T> shuffle = new UpsertShuffle<>(createUpsertSchema(name, format, keyColumns));
+    DataStream<ColumnValues> rows =
+        this.<ColumnValues>applyFunction(
+                UpsertShuffle.createNodeName(name),
+                (record, context) -> context.emitRecord(shuffle.extractValues(record)))
+            .partitionByLongKey(shuffle::hashKey, shuffle.createCodec())
+            .applyFunction(UpsertShuffle.createNodeName(name), _ -> new UpsertShuffle.Forwarder());
+    pipeline.addNode(new OutputNode<>(rows.ports, shuffle.createOutputSchema()));
+  }
+
+  /** Writes shuffled upserts in the format of {@link RowFormat#forRecord}. */
+  public void writeShuffledUpserts(String name, Class<T> recordType, String... keyColumns) {
+    writeShuffledUpserts(name, deriveRowFormat(recordType), keyColumns);
+  }
+
+  /**
+   * Like {@link #writeUpserts}, with no check and no shuffle. The caller declares that the {@code
+   * keyColumns} determine the key of the one keyed function that the stream comes from.
+   */
+  public void writeUpsertsByDerivedKey(String name, RowFormat<T> format, String... keyColumns) {
+    if (!pipeline.hasOneKeyedOrigin(ports)) {
+      throw new ConfigurationException(
+          "The upsert stream %s does not come from one keyed function; call writeUpserts instead of writeUpsertsByDerivedKey"
+              .formatted(name));
+    }
+    pipeline.addNode(new OutputNode<>(ports, createUpsertSchema(name, format, keyColumns)));
+  }
+
+  /** Writes upserts by a derived key in the format of {@link RowFormat#forRecord}. */
+  public void writeUpsertsByDerivedKey(String name, Class<T> recordType, String... keyColumns) {
+    writeUpsertsByDerivedKey(name, deriveRowFormat(recordType), keyColumns);
+  }
+
+  private OutputSchema<T> createUpsertSchema(
+      String name, RowFormat<T> format, String... keyColumns) {
     if (keyColumns.length == 0)
       throw new ConfigurationException("The upsert stream " + name + " needs a key column");
-    pipeline.addNode(
-        new OutputNode<>(
-            ports,
-            new OutputSchema<>(name, format, format.findColumns(List.of(keyColumns)), true)));
+    return new OutputSchema<>(name, format, format.findColumns(List.of(keyColumns)), true);
   }
 
   /** Writes upserts in the format of {@link RowFormat#forRecord}. */

@@ -2,11 +2,13 @@ package dev.weir.api;
 
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.graph.FunctionNode;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.internal.UpsertShuffle;
 import dev.weir.api.internal.table.TableSchema;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.EventTime;
@@ -22,6 +24,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Builds the graph of a job. Source, function and state names identify saved state, so they must
@@ -141,7 +144,10 @@ public final class Pipeline {
           names.stream().filter(untimedSourceNames::contains).findFirst();
       Optional<String> timedName =
           names.stream().filter(name -> !untimedSourceNames.contains(name)).findFirst();
-      if (node instanceof KeyedNode<?, ?, ?> && untimedName.isPresent() && timedName.isPresent()) {
+      if (node instanceof KeyedNode<?, ?, ?>
+          && !UpsertShuffle.isShuffleName(node.name())
+          && untimedName.isPresent()
+          && timedName.isPresent()) {
         throw new ConfigurationException(
             "The function \"%s\" reads the source \"%s\", which has event time, and \"%s\", which has none and would keep all its timers from firing. Pass an EventTime to readSource for both."
                 .formatted(node.name(), timedName.get(), untimedName.get()));
@@ -151,7 +157,7 @@ public final class Pipeline {
 
   /** Adds {@code node} and returns its index. */
   int addNode(Node node) {
-    if (!NAME_PATTERN.matcher(node.name()).matches()) {
+    if (!NAME_PATTERN.matcher(UpsertShuffle.removeNameSuffix(node.name())).matches()) {
       throw new ConfigurationException(
           "Invalid name \"%s\": expected 1 to 63 letters, digits, '-' or '_', starting with a letter or digit"
               .formatted(node.name()));
@@ -164,6 +170,19 @@ public final class Pipeline {
     }
     nodes.add(node);
     return nodes.size() - 1;
+  }
+
+  /** Returns whether one keyed function emits all records of {@code ports} under a current key. */
+  boolean hasOneKeyedOrigin(List<Port> ports) {
+    List<Integer> origins = ports.stream().flatMap(this::listOrigins).distinct().toList();
+    return origins.size() == 1 && nodes.get(origins.getFirst()) instanceof KeyedNode<?, ?, ?>;
+  }
+
+  /** Returns the indexes of the last nodes before {@code port} that are no stateless functions. */
+  private Stream<Integer> listOrigins(Port port) {
+    return nodes.get(port.nodeIndex()) instanceof FunctionNode<?, ?> function
+        ? function.inputs().stream().flatMap(this::listOrigins)
+        : Stream.of(port.nodeIndex());
   }
 
   /** Returns a name for an operator that has no state. */

@@ -38,7 +38,7 @@ final class InstantColumnTest {
                           .<Long>applyFunction(
                               "copy", _ -> (time, context) -> context.emitRecord(time));
                   times.writeAppends("appends", format);
-                  times.writeUpserts("upserts", format, "time");
+                  times.writeUpsertsByDerivedKey("upserts", format, "time");
                   return pipeline;
                 })
             .runJob();

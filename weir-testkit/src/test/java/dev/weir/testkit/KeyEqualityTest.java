@@ -188,7 +188,7 @@ final class KeyEqualityTest {
                 context.emitRecord(new Count<>(context.getKey(), count));
               };
             })
-        .writeUpserts("value-state", format, "key");
+        .writeUpsertsByDerivedKey("value-state", format, "key");
     keys.partitionByLongKey(_ -> 0, type.codec())
         .<Count<K>>applyFunction(
             "map-state",
@@ -202,7 +202,7 @@ final class KeyEqualityTest {
                 context.emitRecord(new Count<>(key, count));
               };
             })
-        .writeUpserts("map-state", format, "key");
+        .writeUpsertsByDerivedKey("map-state", format, "key");
     keys.windowByKey(key -> key, type.codec(), _ -> 0, Windows.ofTumbling(Duration.ofMinutes(1)))
         .aggregateRecords(
             "window", Aggregates.countRecords(), (key, _, count) -> new Count<K>(key, count))

@@ -3,6 +3,7 @@ package dev.weir.api.state;
 import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.internal.IterationGuard;
 import dev.weir.api.internal.SortableMapState;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -15,14 +16,17 @@ final class IndexedListState<V> implements ListState<V> {
 
   private final MapState<Long, V> elements;
   private final ValueState<Long> size;
+  private final IterationGuard guard;
 
   IndexedListState(StateRegistry registry, String name, Codec<V> codec) {
     elements = registry.declareMapState(name, INDEX_CODEC, codec);
     size = registry.declareValueState(name + SIZE_SUFFIX, Codecs.LONG);
+    guard = new IterationGuard(name, "forEachValue");
   }
 
   @Override
   public void addValue(V value) {
+    guard.checkChangeAllowed();
     long index = getSize();
     elements.putValue(index, value);
     size.setValue(index + 1);
@@ -35,6 +39,10 @@ final class IndexedListState<V> implements ListState<V> {
 
   @Override
   public void forEachValue(Consumer<? super V> action) {
+    guard.runIteration(() -> visitValues(action));
+  }
+
+  private void visitValues(Consumer<? super V> action) {
     long elementCount = getSize();
     long visitedCount =
         elementCount > 0 && elements instanceof SortableMapState<Long, V> sortableElements
@@ -47,6 +55,7 @@ final class IndexedListState<V> implements ListState<V> {
 
   @Override
   public void clearValues() {
+    guard.checkChangeAllowed();
     if (getSize() == 0) return;
     elements.clearEntries();
     size.clearValue();

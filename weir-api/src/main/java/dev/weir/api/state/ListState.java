@@ -18,7 +18,8 @@ public interface ListState<V> {
   long getSize();
 
   /**
-   * Visits the elements in the order of their addition. {@code action} must not change the list.
+   * Visits the elements in the order of their addition. A change of the list by {@code action}
+   * halts the job.
    */
   void forEachValue(Consumer<? super V> action);
 

@@ -11,7 +11,10 @@ public interface MapState<K, V> {
 
   void removeValue(K key);
 
-  /** Visits all entries in an unspecified order. {@code action} must not change this map. */
+  /**
+   * Visits all entries in an unspecified order. A change of this map by {@code action} halts the
+   * job.
+   */
   void forEachEntry(BiConsumer<? super K, ? super V> action);
 
   void clearEntries();

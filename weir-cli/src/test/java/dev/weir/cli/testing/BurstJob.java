@@ -77,7 +77,7 @@ public final class BurstJob implements Job {
                 .applyFunction("emit", _ -> new EmitFunction(emitter, target));
     switch (target) {
       case APPENDS -> rows.writeAppends("rows", Row.class);
-      case UPSERTS -> rows.writeUpserts("rows", Row.class, "id");
+      case UPSERTS -> rows.writeUpsertsByDerivedKey("rows", Row.class, "id");
       case SHUFFLE -> writeThroughShuffle(rows);
       case MANY_SHUFFLES -> writeThroughManyShuffles(rows);
       case COMBINER -> writeThroughShuffle(rows.combineRecords(new RowCombiner()));

@@ -59,6 +59,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     super(chain, nodeIndex);
     this.store = store;
     this.deferred = deferred;
+    chain.setKeyedContext(this);
     try {
       function = node.factory().apply(new LatchedStateRegistry(store, latch));
     } catch (Exception exception) {
@@ -115,7 +116,9 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
       store.selectKey(key.array(), key.arrayOffset(), key.limit());
       runDueCallback();
       if (!isLoaded) {
+        setInPrefetch(true);
         function.prefetchState(entry.record(), this);
+        setInPrefetch(false);
         CompletableFuture<?> load = store.takePendingLoad();
         if (load != null) {
           deferred.awaitLoad(key, load);
@@ -222,6 +225,12 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     meter.countCall();
     setInCallback(false);
     position.moveTo(partition, offset, watermark);
+  }
+
+  /** {@code prefetchState} runs once or twice for a record, so it may have no effect. */
+  final void setInPrefetch(boolean isInPrefetch) {
+    this.isInPrefetch = isInPrefetch;
+    store.setReadOnly(isInPrefetch);
   }
 
   private void setInCallback(boolean isInCallback) {

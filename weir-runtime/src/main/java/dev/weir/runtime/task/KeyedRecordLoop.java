@@ -38,7 +38,9 @@ final class KeyedRecordLoop<K, T, R> extends KeyedOperator<K, T, R> {
               reader.getKey(index), record, reader.getLength(index), position)) continue;
       store.selectPrefetchedKey(index);
       runDueCallback();
+      setInPrefetch(true);
       function.prefetchState(record, this);
+      setInPrefetch(false);
       CompletableFuture<?> load = store.takePendingLoad();
       if (load == null) {
         store.migrateSelectedKey();

@@ -3,6 +3,7 @@ package dev.weir.runtime.task;
 import dev.weir.api.AggregateFunction;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.internal.ClassCopies;
+import dev.weir.api.internal.IterationGuard;
 import dev.weir.api.internal.SortableMapState;
 import dev.weir.api.state.AggregatingState;
 import dev.weir.api.state.MapState;
@@ -31,7 +32,10 @@ record LatchedStateRegistry(StateRegistry store, FailureLatch latch) implements 
   @Override
   public <K, V> MapState<K, V> declareMapState(
       String name, Codec<K> keyCodec, Codec<V> valueCodec) {
-    return new LatchedMap<>(store.declareMapState(name, keyCodec, valueCodec), latch);
+    return new LatchedMap<>(
+        store.declareMapState(name, keyCodec, valueCodec),
+        latch,
+        new IterationGuard(name, "forEachEntry"));
   }
 
   @Override
@@ -104,7 +108,7 @@ record LatchedStateRegistry(StateRegistry store, FailureLatch latch) implements 
     }
   }
 
-  private record LatchedMap<K, V>(MapState<K, V> state, FailureLatch latch)
+  private record LatchedMap<K, V>(MapState<K, V> state, FailureLatch latch, IterationGuard guard)
       implements SortableMapState<K, V> {
     @Override
     public @Nullable V getValue(K key) {
@@ -113,16 +117,19 @@ record LatchedStateRegistry(StateRegistry store, FailureLatch latch) implements 
 
     @Override
     public void putValue(K key, V value) {
+      latch.runCall(guard::checkChangeAllowed);
       latch.runCall(() -> state.putValue(key, value));
     }
 
     @Override
     public void removeValue(K key) {
+      latch.runCall(guard::checkChangeAllowed);
       latch.runCall(() -> state.removeValue(key));
     }
 
     @Override
     public void clearEntries() {
+      latch.runCall(guard::checkChangeAllowed);
       latch.runCall(state::clearEntries);
     }
 
@@ -135,8 +142,10 @@ record LatchedStateRegistry(StateRegistry store, FailureLatch latch) implements 
     public void forEachEntry(BiConsumer<? super K, ? super V> action) {
       latch.runCall(
           () ->
-              state.forEachEntry(
-                  (key, value) -> latch.runVisitor(() -> action.accept(key, value))));
+              guard.runIteration(
+                  () ->
+                      state.forEachEntry(
+                          (key, value) -> latch.runVisitor(() -> action.accept(key, value)))));
     }
 
     @Override

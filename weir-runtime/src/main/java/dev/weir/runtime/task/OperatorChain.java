@@ -1,5 +1,6 @@
 package dev.weir.runtime.task;
 
+import dev.weir.api.KeyedContext;
 import dev.weir.api.OutputTag;
 import dev.weir.api.RecordFunction;
 import dev.weir.api.graph.CombinerNode;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -50,11 +52,17 @@ public final class OperatorChain {
   private final List<ShuffleWriter<?>> writers = new ArrayList<>();
   private final List<OutputStager<?>> stagers = new ArrayList<>();
   private long appliedLimitBytes;
+  private @Nullable KeyedContext<?, ?> keyedContext;
 
   OperatorChain(TaskEnvironment environment, int stage, int task) {
     this.environment = environment;
     this.stage = stage;
     this.task = task;
+  }
+
+  /** Names the head of a keyed stage, whose current key the upsert rows must hold. */
+  void setKeyedContext(KeyedContext<?, ?> context) {
+    keyedContext = context;
   }
 
   RecordPosition getPosition() {
@@ -239,6 +247,11 @@ public final class OperatorChain {
     OutputStager<T> stager =
         new OutputStager<>(environment.createStagingContext(), node.schema(), task, position);
     stagers.add(stager);
-    return stager;
+    if (!node.checksKey()) return stager;
+    UpsertKeyCheck<T> keyCheck = new UpsertKeyCheck<>(node.schema());
+    return row -> {
+      stager.processRecord(row);
+      keyCheck.checkRow(Objects.requireNonNull(keyedContext).getKey(), row);
+    };
   }
 }

@@ -16,6 +16,7 @@ public class OperatorOutputs<R> implements RecordContext<R> {
   final FailureLatch latch;
   final TaskMeter meter;
   final Operator<Object> mainConsumer;
+  boolean isInPrefetch;
   private final OutputTag<?>[] tags;
   private final List<Operator<Object>> tagConsumers = new ArrayList<>();
 
@@ -87,7 +88,8 @@ public class OperatorOutputs<R> implements RecordContext<R> {
     latch.recordFailure(thrown);
   }
 
-  static Object checkRecord(Object record) {
+  final Object checkRecord(Object record) {
+    if (isInPrefetch) throw new IllegalStateException("prefetchState must not emit a record");
     return Objects.requireNonNull(record, "A function emitted null");
   }
 

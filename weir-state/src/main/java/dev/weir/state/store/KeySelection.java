@@ -170,7 +170,7 @@ final class KeySelection {
   void checkWritable() {
     if (isReadOnly)
       throw new IllegalStateException(
-          "A read-only checkpoint callback must not change state or timers");
+          "A read-only checkpoint callback must not change state or timers, and neither must prefetchState");
   }
 
   <K> K decodeKey(Codec<K> codec) {

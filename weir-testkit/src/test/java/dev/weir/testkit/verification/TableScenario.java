@@ -91,8 +91,9 @@ final class TableScenario {
             key % partitionCount != partition
                 ? new LogEntry.Gap<>()
                 : new LogEntry.Valid<>(
-                    new TableChange<>(
-                        key, random.drawChance(0.2) ? null : random.nextLong(1L << 40))));
+                    random.drawChance(0.2)
+                        ? TableChange.<Long, Long>createDeletion(key)
+                        : new TableChange<>(key, random.nextLong(1L << 40))));
       }
       source.addPartition(entries, settings.duration().toNanos(), random.nextInt(2, maxBurstCount));
     }

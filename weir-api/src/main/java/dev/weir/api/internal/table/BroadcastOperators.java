@@ -179,7 +179,9 @@ public final class BroadcastOperators {
 
     private void sendChange(
         K key, StoredRow<V> stored, KeyedContext<Long, Delivery<K, V>> context) {
-      TableChange<K, V> change = new TableChange<>(key, stored.row());
+      V row = stored.row();
+      TableChange<K, V> change =
+          row == null ? TableChange.createDeletion(key) : new TableChange<>(key, row);
       if (change.row() != null) byteCount += schema.measureEntry(change.key(), change.row());
       if (byteCount > maxBytes) {
         throw new JobHaltedException(

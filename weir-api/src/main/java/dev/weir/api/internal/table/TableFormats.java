@@ -84,7 +84,9 @@ public final class TableFormats {
     public TableChange<K, V> mapMessage(Message<V> message) throws InvalidRecordException {
       K key =
           isKeyText ? parseKey(message.getKeyText()) : message.decodeKey(new KeyFormat<>(keyType));
-      return new TableChange<>(key, message.hasValue() ? checkRecord(message.getValue()) : null);
+      return message.hasValue()
+          ? new TableChange<>(key, checkRecord(message.getValue()))
+          : TableChange.createDeletion(key);
     }
 
     private K parseKey(String text) throws InvalidRecordException {

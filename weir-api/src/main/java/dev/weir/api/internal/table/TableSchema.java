@@ -171,7 +171,9 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
 
   TableChange<K, V> readChange(BinaryInput input) {
     K key = keyCodec.readValue(input);
-    return new TableChange<>(key, input.readByte() == 0 ? null : rowCodec.readValue(input));
+    return input.readByte() == 0
+        ? TableChange.createDeletion(key)
+        : new TableChange<>(key, rowCodec.readValue(input));
   }
 
   /** Returns the size that counts toward a memory limit. */

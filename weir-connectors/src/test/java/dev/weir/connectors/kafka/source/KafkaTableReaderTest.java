@@ -205,8 +205,9 @@ final class KafkaTableReaderTest {
         new TextFormat()
             .mapMessages(
                 message ->
-                    new TableChange<>(
-                        message.getKeyText(), message.hasValue() ? message.getValue() : null));
+                    message.hasValue()
+                        ? new TableChange<>(message.getKeyText(), message.getValue())
+                        : TableChange.createDeletion(message.getKeyText()));
     var rereadFormat =
         (MessageFormat<String, TableChange<String, ?>>) (Object) RereadFormat.createFormat(format);
     byte[] bytes =
