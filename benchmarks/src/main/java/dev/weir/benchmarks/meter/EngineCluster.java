@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -79,6 +80,14 @@ final class EngineCluster implements AutoCloseable, LiveEngine.Instance {
     } catch (IOException | UncheckedIOException _) {
       return 0; // A file was deleted during the scan.
     }
+  }
+
+  long findPid(String processName) throws IOException {
+    return Objects.requireNonNull(directory.findProcesses().get(processName), processName).pid();
+  }
+
+  void resumeJob(String jobName) throws IOException, InterruptedException {
+    testbed.runClientCommand(launcher, List.of("resume", jobName, "--cluster=" + directory.root()));
   }
 
   ApiClient getClient() {

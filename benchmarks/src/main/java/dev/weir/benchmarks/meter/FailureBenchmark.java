@@ -4,7 +4,6 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.benchmarks.meter.FaultInjector.Fault;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
-import dev.weir.runtime.control.JobStatus.CheckpointStatus;
 import dev.weir.runtime.control.JobStatus.RecoveryStatus;
 import dev.weir.tools.DurationConverter;
 import dev.weir.tools.io.KafkaLocation;
@@ -361,7 +360,8 @@ final class FailureBenchmark extends PacedScenario {
         job.recoveries().stream()
             .filter(recovery -> measurement.toSeconds(recovery.epochMillis()) > 0)
             .toList();
-    job.checkpoints().forEach(checkpoint -> printCheckpoint(measurement, checkpoint));
+    job.checkpoints()
+        .forEach(checkpoint -> Report.printCheckpoint(checkpoint, measurement.startEpochMillis()));
     recoveries.forEach(System.out::println);
     // Between two faults, a planned restart gives the restarted worker its tasks back.
     long plannedCount = recoveries.stream().filter(RecoveryStatus::isPlanned).count();
@@ -394,19 +394,5 @@ final class FailureBenchmark extends PacedScenario {
                   measurement.selectSamples(fromSeconds, measurement.getFaultSeconds(index + 1)))
               .max());
     }
-  }
-
-  private static void printCheckpoint(Measurement measurement, CheckpointStatus checkpoint) {
-    System.out.printf(
-        Locale.ROOT,
-        "trigger=%.1f checkpoint=%d alignment=%d pause=%d upload=%d save=%d publish=%d mb=%d%n",
-        measurement.toSeconds(checkpoint.triggerEpochMillis()),
-        checkpoint.checkpoint(),
-        checkpoint.alignmentMillis(),
-        checkpoint.pauseMillis(),
-        checkpoint.uploadMillis(),
-        checkpoint.triggerToSaveMillis(),
-        checkpoint.publishMillis(),
-        checkpoint.uploadedByteCount() / 1_000_000);
   }
 }

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       DrainBenchmark.class,
       LiveBenchmark.class,
       FailureBenchmark.class,
+      HeadroomBenchmark.class,
       OrderBenchmark.class,
       PathBenchmark.class
     },

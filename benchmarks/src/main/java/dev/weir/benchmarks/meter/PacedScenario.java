@@ -70,7 +70,7 @@ abstract class PacedScenario extends Scenario {
     return load;
   }
 
-  private long countRounds(Duration duration) {
+  final long countRounds(Duration duration) {
     return Math.ceilDiv(duration.toSeconds() * rate, meterCount);
   }
 

@@ -4,6 +4,7 @@ import dev.weir.cli.http.ApiJson;
 import dev.weir.runtime.control.JobStatus.CheckpointStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 
@@ -38,6 +39,22 @@ final class Report {
     addDistribution("uploaded_bytes", checkpoints, CheckpointStatus::uploadedByteCount);
     addDistribution("changed_bytes", checkpoints, CheckpointStatus::changedByteCount);
     return addValue("state_bytes", checkpoints.getLast().stateByteCount());
+  }
+
+  static void printCheckpoint(CheckpointStatus checkpoint, long startEpochMillis) {
+    System.out.printf(
+        Locale.ROOT,
+        "trigger=%.1f checkpoint=%d start=%d alignment=%d pause=%d upload=%d save=%d publish=%d mb=%d rows=%d%n",
+        (checkpoint.triggerEpochMillis() - startEpochMillis) / 1e3,
+        checkpoint.checkpoint(),
+        checkpoint.startDelayMillis(),
+        checkpoint.alignmentMillis(),
+        checkpoint.pauseMillis(),
+        checkpoint.uploadMillis(),
+        checkpoint.triggerToSaveMillis(),
+        checkpoint.publishMillis(),
+        checkpoint.uploadedByteCount() / 1_000_000,
+        checkpoint.rowCount());
   }
 
   String formatJson() {

@@ -71,6 +71,11 @@ abstract class Scenario implements Callable<Integer> {
     return new Testbed(keptDirectory, cores);
   }
 
+  /** Starts the brokers, and returns their addresses. */
+  String startKafka(Testbed testbed) throws IOException, InterruptedException {
+    return testbed.startKafka(brokerCount);
+  }
+
   /** Runs the job and verifies its output. {@code kafka} has an empty topic name. */
   abstract void runScenario(Testbed testbed, KafkaLocation kafka, Report report) throws Exception;
 
@@ -87,8 +92,7 @@ abstract class Scenario implements Callable<Integer> {
         .addValue("dirty", dirtyFraction)
         .addValue("engine_flags", engineFlags);
     try (Testbed testbed = createTestbed(cores)) {
-      String servers =
-          bootstrapServers == null ? testbed.startKafka(brokerCount) : bootstrapServers;
+      String servers = bootstrapServers == null ? startKafka(testbed) : bootstrapServers;
       KafkaLocation kafka = new KafkaLocation(servers, "", Map.of());
       if (!testbed.keepsData())
         testbed.addResource(() -> deleteTopics(kafka, testbed.getRunName()));

@@ -209,10 +209,15 @@ final class Testbed implements AutoCloseable {
   /** Runs {@code weir verify}, and then {@code secondChecker} if it is not empty, on all cores. */
   void verifyOutput(List<String> arguments, String secondChecker)
       throws IOException, InterruptedException {
+    verifyOutput(LAUNCHER, arguments, secondChecker);
+  }
+
+  void verifyOutput(Path launcher, List<String> arguments, String secondChecker)
+      throws IOException, InterruptedException {
     String threads = "--threads=" + Math.min(16, cores.all().size());
     runCommand(
         cores.all(),
-        Stream.concat(Stream.of(LAUNCHER.toString(), "verify", threads), arguments.stream())
+        Stream.concat(Stream.of(launcher.toString(), "verify", threads), arguments.stream())
             .toList());
     runChecker(secondChecker, arguments);
   }

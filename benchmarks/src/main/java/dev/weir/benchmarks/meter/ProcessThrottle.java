@@ -1,0 +1,60 @@
+package dev.weir.benchmarks.meter;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Pauses processes for a third of the time, as a host does that withholds their CPU time. */
+final class ProcessThrottle implements AutoCloseable {
+  /** Its built-in {@code kill} sends a signal without starting a process. */
+  private final Process shell = new ProcessBuilder("sh").start();
+
+  private final Writer commands = shell.outputWriter();
+  private final List<Thread> threads = new ArrayList<>();
+
+  ProcessThrottle() throws IOException {}
+
+  /** Pauses {@code pid} for {@code pause} at a time, at random intervals. */
+  void addProcess(long pid, Duration pause) {
+    if (pause.isZero()) return;
+    SplittableRandom random = new SplittableRandom(threads.size());
+    threads.add(Thread.ofPlatform().daemon().start(() -> repeatPauses(pid, pause, random)));
+  }
+
+  private void repeatPauses(long pid, Duration pause, SplittableRandom random) {
+    try {
+      while (true) {
+        Thread.sleep(random.nextLong(pause.toMillis(), 3 * pause.toMillis()));
+        sendSignal("STOP", pid);
+        Thread.sleep(pause);
+        sendSignal("CONT", pid);
+      }
+    } catch (InterruptedException _) {
+      sendSignal("CONT", pid);
+    }
+  }
+
+  synchronized void sendSignal(String signalName, long pid) {
+    try {
+      commands.write("kill -%s %d 2>/dev/null\n".formatted(signalName, pid));
+      commands.flush();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    threads.forEach(Thread::interrupt);
+    try {
+      for (Thread thread : threads) thread.join();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    commands.close();
+  }
+}
