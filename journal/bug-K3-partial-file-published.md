@@ -14,4 +14,4 @@ Found by the review of the file input, and reproduced by the independent test of
 
 **Cost.** A scan of `/proc` at the first start, only if a file is unterminated.
 
-**Test.** `FileMisreadTest.refusesUnterminatedLineOnlyWhileFileIsBeingWritten`. The known issue `files/unseen-writer-completes-line` shows the rest.
+**Test.** `FileMisreadTest.refusesUnterminatedLineOnlyWhileFileIsBeingWritten`. An invisible writer is now an assumption in `docs/guarantees.md`.

@@ -1,4 +1,4 @@
-# A CSV line that may be a record or an appended header was misjudged (partly open)
+# A CSV line that may be a record or an appended header was misjudged
 
 Found while fixing the finds of the independent test of the fixes to formats.
 
@@ -36,4 +36,4 @@ A record of six cells took 895 ns of CPU time instead of 951 for a job of four f
 
 **Tests.** `CsvAppendedHeaderTest` truncates generated exports at every byte, appends another, and compares the rows with the generated ones. It omits the joins of the first four forms.
 It also reads malformed lines without a possible header. Of 3,000 seeds, the old code failed 659 and 559, and the new code none. `FileMisreadTest` has the lines that were found.
-The open part is the expected failure `files/header-in-valid-record-swaps-columns`.
+[One rule](csv-appended-headers.md) has since replaced these scores.

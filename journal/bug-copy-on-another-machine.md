@@ -16,7 +16,7 @@ and of `/etc/machine-id`. A start with another hash is refused before any proces
 ## Still open
 
 These copies are not recognized while the original has published nothing since: one of an external ZooKeeper's data, a disk image with the same machine id, and one made before the directory's first start with this fix.
-The same holds for a copy of a running job whose latest checkpoint is a savepoint, given a copy of its output. `stores/copied-zookeeper-shares-store` is expected to fail.
+The same holds for a copy of a running job whose latest checkpoint is a savepoint, given a copy of its output. `docs/guarantees.md` states this as an assumption.
 
 **No complete fix exists.** Stop a cluster, and start it again, either on its own ZooKeeper data or on an exact copy. The processes read the same bytes from both stores in either case, so they act alike.
 In the first case they must delete old checkpoints and a deleted savepoint; in the second, those are the original's. An owner object or a lease in the store does not help, because the stopped original writes nothing.

@@ -8,4 +8,4 @@
 
 **Open.** Untried: exempting a quoted name that follows a space.
 
-**Test.** The expected failure `files/extra-cell-with-name-halts-job`.
+**Outcome.** The halt is now [the rule](csv-appended-headers.md), and a flag rejects such lines.

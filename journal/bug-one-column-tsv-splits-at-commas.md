@@ -10,4 +10,4 @@
 
 **Open.** Quote such values.
 
-**Test.** The expected failure `files/one-column-tsv-splits-at-commas`.
+**Since fixed:** such a file has the tab as its separator. `FileMisreadTest.splitsTsvFileOfOneColumnOnlyAtTabs` tests it.

@@ -16,4 +16,4 @@ or lack at most one and have only letters, spaces, `_` and `-` in any new name. 
 
 **Cost.** A header that starts within a word is missed if it does not resemble the first one and its other cells name too few fields. The rows below it are then read in the old column order.
 
-**Tests.** `CsvAppendedHeaderTest.continuesAfterInvalidLineWhoseWordEndsWithName` and `FileMisreadTest.continuesAfterWordThatEndsWithFieldName`. `files/two-column-row-resembles-header` is expected to fail.
+[One rule](csv-appended-headers.md) has since replaced these scores and their tests.

@@ -38,6 +38,12 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "For Kafka: protobuf (default), json, confluent-protobuf or confluent-json.")
   String inputFormat = "protobuf";
 
+  @Option(
+      names = "--on-appended-header",
+      paramLabel = "halt|reject",
+      description = "For CSV files: the job's flag. Default: halt.")
+  String appendedHeaderAction = "halt";
+
   @Mixin RuleOptions rules;
 
   @Option(
@@ -85,6 +91,11 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private void checkOptions() {
     parallelism.checkOptions();
+    if (!List.of("halt", "reject").contains(appendedHeaderAction)) {
+      throw new ConfigurationException(
+          "Invalid --on-appended-header=%s: expected halt or reject"
+              .formatted(appendedHeaderAction));
+    }
     if (parallelism.shardCount > 1 && digestFile == null) {
       throw new ConfigurationException(
           "--shards needs --digest FILE; give the files of all shards to --merge");
@@ -97,7 +108,8 @@ public final class VerifyCommand implements Callable<Integer> {
         InputReader.openInput(
             locations.input,
             ValueFormat.selectFormat(locations.input, inputFormat),
-            locations.kafkaConfigFile);
+            locations.kafkaConfigFile,
+            appendedHeaderAction.equals("reject"));
     if (inputReader.countPartitions() == 0)
       throw new ConfigurationException(
           "--input=%s does not exist or has no partition".formatted(locations.input));

@@ -59,7 +59,8 @@ class GenerateCommandTest {
     generateLoad("load", "--rounds", 1, "--default-partitioner");
 
     InputReader input =
-        InputReader.openInput(directory.resolve("load").toString(), ValueFormat.PROTOBUF, null);
+        InputReader.openInput(
+            directory.resolve("load").toString(), ValueFormat.PROTOBUF, null, false);
     for (int partition = 0; partition < input.countPartitions(); partition++) {
       List<Integer> chosenPartitions = new ArrayList<>();
       input.scanPartition(
@@ -110,7 +111,8 @@ class GenerateCommandTest {
 
   private List<Reading> readRecords(String name) throws IOException {
     InputReader input =
-        InputReader.openInput(directory.resolve(name).toString(), ValueFormat.PROTOBUF, null);
+        InputReader.openInput(
+            directory.resolve(name).toString(), ValueFormat.PROTOBUF, null, false);
     List<Reading> readings = new ArrayList<>();
     for (int partition = 0; partition < input.countPartitions(); partition++) {
       input.scanPartition(partition, (reading, _) -> readings.add(reading));

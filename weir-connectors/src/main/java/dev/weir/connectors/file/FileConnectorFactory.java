@@ -32,7 +32,18 @@ public final class FileConnectorFactory implements ConnectorFactory {
     if (!arguments.findSetting("bounded").orElse("true").equals("true")) {
       throw new ConfigurationException("File input is always bounded; --bounded must be true");
     }
-    return new FileSource<>(resolveLocation(location, arguments), format);
+    // It changes no row before a halt, so it is a setting too, which a halted job may change.
+    boolean rejectsAppendedHeaders =
+        arguments.getSetting("on-appended-header", "halt", FileConnectorFactory::parseIsRejected);
+    return new FileSource<>(resolveLocation(location, arguments), format, rejectsAppendedHeaders);
+  }
+
+  private static boolean parseIsRejected(String action) {
+    return switch (action) {
+      case "halt" -> false;
+      case "reject" -> true;
+      default -> throw new IllegalArgumentException("expected halt or reject");
+    };
   }
 
   @Override

@@ -34,6 +34,7 @@ public final class FileSource<T> implements Source<T> {
 
   private final Path inputPath;
   private final InputFormat<T> format;
+  private final boolean rejectsAppendedHeaders;
 
   /** Saves computing the checksum of a copied or touched file again at each checkpoint. */
   private final Map<String, FileFingerprint> verifiedFingerprints = new ConcurrentHashMap<>();
@@ -42,6 +43,15 @@ public final class FileSource<T> implements Source<T> {
   private final Set<String> checkedFileNames = ConcurrentHashMap.newKeySet();
 
   public FileSource(Path inputPath, InputFormat<T> format) {
+    this(inputPath, format, /* rejectsAppendedHeaders= */ false);
+  }
+
+  /**
+   * @param rejectsAppendedHeaders whether a CSV line that may end with a header is an invalid
+   *     record, instead of halting the job
+   */
+  FileSource(Path inputPath, InputFormat<T> format, boolean rejectsAppendedHeaders) {
+    this.rejectsAppendedHeaders = rejectsAppendedHeaders;
     this.inputPath = inputPath;
     this.format = format;
   }
@@ -239,7 +249,8 @@ public final class FileSource<T> implements Source<T> {
 
   private PartitionPosition createStartPosition(int partition, Path path) {
     try {
-      InputFile file = new InputFile(path, FileFingerprint.computeFingerprint(path));
+      InputFile file =
+          new InputFile(path, FileFingerprint.computeFingerprint(path), rejectsAppendedHeaders);
       FilePosition position =
           new FilePosition(getFileName(path), file.fingerprint(), file.findDataPosition(format), 0);
       return new PartitionPosition(partition, 0, false, position.formatDetails());
@@ -289,7 +300,7 @@ public final class FileSource<T> implements Source<T> {
       FileFingerprint known = verifiedFingerprints.getOrDefault(savedFile.fileName(), saved);
       FileFingerprint current = (known.hasSameContent(saved) ? known : saved).verifyFile(path);
       if (!current.equals(saved)) verifiedFingerprints.put(savedFile.fileName(), current);
-      return new InputFile(path, current);
+      return new InputFile(path, current, rejectsAppendedHeaders);
     } catch (IOException exception) {
       throw InputFile.convertReadFailure(path, exception);
     }

@@ -22,7 +22,8 @@ import java.util.Optional;
  *
  * <p>Invariant: every byte that it returns belongs to {@code fingerprint}.
  */
-record InputFile(Path path, FileFingerprint fingerprint) implements ByteSource {
+record InputFile(Path path, FileFingerprint fingerprint, boolean rejectsAppendedHeaders)
+    implements ByteSource {
   static final String KNOWN_EXTENSIONS =
       ".jsonl, .ndjson, .json, .csv or .tsv, alone or before .gz";
 
@@ -79,7 +80,12 @@ record InputFile(Path path, FileFingerprint fingerprint) implements ByteSource {
 
   <T> TextFile<T> openText(ByteSource bytes, InputFormat<T> format) throws IOException {
     try {
-      return TextFile.openText("Input file " + path, findSyntax(path).orElseThrow(), bytes, format);
+      return TextFile.openText(
+          "Input file " + path,
+          findSyntax(path).orElseThrow(),
+          bytes,
+          format,
+          rejectsAppendedHeaders);
     } catch (ConfigurationException exception) {
       throw convertLayoutFailure(exception);
     }

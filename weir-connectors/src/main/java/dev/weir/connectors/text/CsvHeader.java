@@ -2,9 +2,10 @@ package dev.weir.connectors.text;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.internal.FieldNames;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,14 +18,18 @@ import org.jspecify.annotations.Nullable;
  */
 record CsvHeader(char separator, List<Integer> fieldIndexes) {
   private static final String SEPARATORS = ",;\t|";
+  private static final String TSV_SEPARATORS = "\t,;|";
+  private static final Pattern TSV_NAME = Pattern.compile("(?is).*\\.tsv(\\.gz)?");
   private static final int MAX_SEARCHED_LINES = 100;
   private static final Pattern SEPARATOR_LINE =
       Pattern.compile("\"?sep=([\\p{Punct}\\t&&[^\"-]])\"?[\\s,;]*+", Pattern.CASE_INSENSITIVE);
 
   /** Advances {@code lines} to the header, or throws {@link ConfigurationException}. */
-  static CsvHeader readHeader(String fileName, LineReader lines, List<String> fieldNames)
+  static CsvHeader readHeader(String fileName, LineReader lines, FieldNames fields)
       throws IOException {
-    String separators = SEPARATORS;
+    List<String> fieldNames = fields.getNames();
+    // A header of one column shows no separator, so it gets the first.
+    String separators = TSV_NAME.matcher(fileName).matches() ? TSV_SEPARATORS : SEPARATORS;
     String closestLine = "";
     List<String> fewestMissingNames = fieldNames;
     int lineCount = 0;
@@ -39,23 +44,25 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
       }
       CsvHeader widestHeader = null;
       for (int index = 0; index < separators.length(); index++) {
-        CsvHeader header = parseHeader(lines, separators.charAt(index), fieldNames);
-        List<String> missingNames = header.findMissingNames(fieldNames);
+        char separator = separators.charAt(index);
+        CsvHeader header = matchCells(peekCells(lines, separator), separator, fields);
+        List<String> missingNames = header.findMissingNames(fields);
         // A tab beside the only name is also white space around it.
         if (missingNames.isEmpty()
             && (widestHeader == null
                 || header.fieldIndexes.size() > widestHeader.fieldIndexes.size()))
           widestHeader = header;
-        lines.seekTo(lines.getLinePosition());
-        lines.readLine();
         if (closestLine.isEmpty() || missingNames.size() < fewestMissingNames.size()) {
           closestLine = line;
           fewestMissingNames = missingNames;
         }
       }
-      if (widestHeader != null)
-        return parseHeader(lines, widestHeader.separator, fieldNames)
-            .checkUniqueColumns(fileName, fieldNames);
+      if (widestHeader != null) {
+        char separator = widestHeader.separator;
+        List<String> cells = peekCells(lines, separator);
+        lines.joinQuotedLines(CsvQuoteScanner.createHeaderScanner(separator));
+        return createHeader(fileName, cells, separator, fields);
+      }
     }
     throw new ConfigurationException(
         "%s: the CSV header %s lacks the column %s; expected the columns %s, separated by commas, semicolons or tabs"
@@ -70,12 +77,12 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
    * Returns the header that {@code cells} form below this one, or null if they are a record. Throws
    * {@link ConfigurationException} if they are neither, because the columns below are then unknown.
    */
-  @Nullable CsvHeader findRecurrence(String fileName, List<String> cells, List<String> fieldNames) {
-    CsvHeader candidate = matchCells(cells, separator, fieldNames);
-    int nameCount = countFields(cells, fieldNames);
+  @Nullable CsvHeader findRecurrence(String fileName, List<String> cells, CsvNames names) {
+    List<String> fieldNames = names.fields().getNames();
+    int nameCount = names.countFields(cells);
     boolean hasSameCount = cells.size() == fieldIndexes.size();
     if (nameCount == fieldNames.size() && hasSameCount) {
-      return candidate.checkUniqueColumns(fileName, fieldNames);
+      return createHeader(fileName, cells, separator, names.fields());
     }
     if (2 * nameCount < fieldNames.size() || nameCount <= (hasSameCount ? 1 : 0)) return null;
     throw new ConfigurationException(
@@ -91,21 +98,6 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
                 String.join(", ", fieldNames)));
   }
 
-  /** Counts the distinct fields that {@code cells} name. */
-  static int countFields(List<String> cells, List<String> fieldNames) {
-    BitSet namedFields = new BitSet();
-    for (String cell : cells) {
-      int index = findField(cell, fieldNames);
-      if (index >= 0) namedFields.set(index);
-    }
-    return namedFields.cardinality();
-  }
-
-  /** Returns whether {@code cells} name each field in the column that it has in this header. */
-  boolean hasSameColumns(List<String> cells, List<String> fieldNames) {
-    return equals(matchCells(cells, separator, fieldNames));
-  }
-
   /** Removes quotes and byte order marks from {@code line}, and splits it at each separator. */
   List<String> splitWithoutQuotes(String line) {
     return List.of(
@@ -115,13 +107,13 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
   }
 
   /** Returns the current record, if it has several cells that name at least half of the fields. */
-  static @Nullable CsvHeader findPartialHeader(LineReader lines, List<String> fieldNames)
+  static @Nullable CsvHeader findPartialHeader(LineReader lines, FieldNames fields)
       throws IOException {
     for (int index = 0; index < SEPARATORS.length(); index++) {
       char separator = SEPARATORS.charAt(index);
       List<String> cells = peekCells(lines, separator);
-      CsvHeader header = matchCells(cells, separator, fieldNames);
-      if (2 * header.findMissingNames(fieldNames).size() <= fieldNames.size()
+      CsvHeader header = matchCells(cells, separator, fields);
+      if (2 * header.findMissingNames(fields).size() <= fields.getNames().size()
           && cells.stream().filter(cell -> !cell.isBlank()).count() > 1) return header;
     }
     return null;
@@ -138,14 +130,12 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
    * Returns whether the current record, which is this header, is a header above rows if quotes are
    * text.
    */
-  boolean isReadableWithoutQuoting(LineReader lines, List<String> fieldNames) {
+  boolean isReadableWithoutQuoting(LineReader lines, FieldNames fields) {
     List<List<String>> rows =
         lines.getLineText().replace("\"", "").lines().map(this::splitWithoutQuotes).toList();
     return rows.size() > 1
         && rows.getFirst().size() == rows.getLast().size()
-        && matchCells(rows.getFirst(), separator, fieldNames)
-            .findMissingNames(fieldNames)
-            .isEmpty();
+        && matchCells(rows.getFirst(), separator, fields).findMissingNames(fields).isEmpty();
   }
 
   /**
@@ -168,55 +158,22 @@ record CsvHeader(char separator, List<Integer> fieldIndexes) {
     return SEPARATOR_LINE.matcher(line).matches();
   }
 
-  /** Extends the current line over the line breaks in its quoted cells. */
-  private static CsvHeader parseHeader(LineReader lines, char separator, List<String> fieldNames)
-      throws IOException {
-    lines.joinQuotedLines(CsvQuoteScanner.createHeaderScanner(separator));
-    try {
-      return matchCells(
-          new CsvSplitter(separator).splitLine(lines.getLineText()), separator, fieldNames);
-    } catch (CsvParseException _) {
-      return new CsvHeader(separator, List.of());
-    }
+  private static CsvHeader matchCells(List<String> cells, char separator, FieldNames fields) {
+    return new CsvHeader(separator, cells.stream().map(fields::findIndex).toList());
   }
 
-  private static CsvHeader matchCells(List<String> cells, char separator, List<String> fieldNames) {
-    return new CsvHeader(
-        separator, cells.stream().map(cell -> findField(cell, fieldNames)).toList());
+  /** Like {@link #matchCells}, but refuses two cells that name one field. */
+  private static CsvHeader createHeader(
+      String fileName, List<String> cells, char separator, FieldNames fields) {
+    int[] fieldIndexes = fields.matchNames(cells, fileName + ": the CSV header");
+    return new CsvHeader(separator, Arrays.stream(fieldIndexes).boxed().toList());
   }
 
-  /** Returns the index of {@code cell} in {@code fieldNames}, in any case, or -1. */
-  static int findField(String cell, List<String> fieldNames) {
-    String name = cell.strip();
-    for (int index = 0; index < fieldNames.size(); index++) {
-      if (name.equalsIgnoreCase(fieldNames.get(index))) return index;
-    }
-    return -1;
-  }
-
-  static boolean containsFieldName(List<String> cells, List<String> fieldNames) {
-    for (String cell : cells) {
-      if (findField(cell, fieldNames) >= 0) return true;
-    }
-    return false;
-  }
-
-  private List<String> findMissingNames(List<String> fieldNames) {
+  private List<String> findMissingNames(FieldNames fields) {
     List<String> missingNames = new ArrayList<>();
-    for (int index = 0; index < fieldNames.size(); index++) {
-      if (!fieldIndexes.contains(index)) missingNames.add(fieldNames.get(index));
+    for (int index = 0; index < fields.getNames().size(); index++) {
+      if (!fieldIndexes.contains(index)) missingNames.add(fields.getNames().get(index));
     }
     return missingNames;
-  }
-
-  private CsvHeader checkUniqueColumns(String fileName, List<String> fieldNames) {
-    for (int index = 0; index < fieldNames.size(); index++) {
-      if (fieldIndexes.indexOf(index) != fieldIndexes.lastIndexOf(index)) {
-        throw new ConfigurationException(
-            "%s: the CSV header repeats the column %s; remove or rename one"
-                .formatted(fileName, fieldNames.get(index)));
-      }
-    }
-    return this;
   }
 }

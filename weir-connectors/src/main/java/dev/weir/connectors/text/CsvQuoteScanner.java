@@ -25,8 +25,10 @@ final class CsvQuoteScanner {
   private final int expectedCellCount;
   private long remainingBytes = Long.MAX_VALUE;
   private State state = State.CELL_START;
-  private int cellCount = 1;
+  private long cellCount = 1;
   private boolean hasLineBreak;
+  private long byteCount;
+  private long lastLineOffset;
 
   /** The cells of the first and of the current line, if quotes are taken as text. */
   private long firstLineCellCount;
@@ -50,7 +52,7 @@ final class CsvQuoteScanner {
 
   /** Continues the scan. Returns the index of the record's terminator, or {@code end}. */
   int findRecordEnd(byte[] bytes, int start, int end) {
-    for (int index = start; index < end; index++) {
+    for (int index = start; index < end; index++, byteCount++) {
       int value = bytes[index] & 0xff;
       if (markLength >= 0 && skipByteOrderMark(value)) continue;
       if (value == '\n' || value == '\r') {
@@ -58,6 +60,7 @@ final class CsvQuoteScanner {
         if (!hasLineBreak) firstLineCellCount = lineCellCount;
         hasLineBreak = true;
         lineCellCount = 1;
+        lastLineOffset = byteCount + 1;
       }
       if (value == separator) lineCellCount++;
       state = --remainingBytes < 0 ? State.MALFORMED : findNextState(value);
@@ -67,6 +70,26 @@ final class CsvQuoteScanner {
 
   boolean hasLineBreak() {
     return hasLineBreak;
+  }
+
+  /** Returns the length of the scanned text. */
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns where the last line starts in the scanned text. */
+  long getLastLineOffset() {
+    return lastLineOffset;
+  }
+
+  /** Counts the separators outside quoted cells, and all of those after a misplaced quote. */
+  boolean hasExtraCell() {
+    return cellCount > expectedCellCount;
+  }
+
+  /** Counts all separators of the first line. */
+  boolean hasExtraCellInFirstLine() {
+    return (hasLineBreak ? firstLineCellCount : lineCellCount) > expectedCellCount;
   }
 
   /** Returns whether all quoted cells closed, and the cell count is the expected one. */
@@ -91,8 +114,10 @@ final class CsvQuoteScanner {
   }
 
   private State findNextState(int value) {
-    if (value == separator && state != State.QUOTED && state != State.MALFORMED) {
-      return ++cellCount > expectedCellCount ? State.MALFORMED : State.CELL_START;
+    if (value == separator && state != State.QUOTED) {
+      return ++cellCount > expectedCellCount || state == State.MALFORMED
+          ? State.MALFORMED
+          : State.CELL_START;
     }
     boolean isQuote = value == '"';
     boolean isSpace = value <= ' ';

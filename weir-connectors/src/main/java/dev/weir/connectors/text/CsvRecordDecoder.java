@@ -93,7 +93,9 @@ final class CsvRecordDecoder<T> implements RecordDecoder<T> {
   List<String> splitRecord(byte[] bytes, int offset, int length) throws InvalidRecordException {
     String line = new String(bytes, offset, length, UTF_8);
     try {
-      return splitter.splitLine(line);
+      // With one column, a tab beside the value is also white space around it.
+      boolean isPadded = separator == '\t' && fieldIndexes.length == 1 && !line.isBlank();
+      return splitter.splitLine(isPadded ? line.strip() : line);
     } catch (CsvParseException _) {
       throw new InvalidRecordException(
           "malformed CSV in %s: a quoted cell must close just before a separator, and a record has at most 16384 cells"

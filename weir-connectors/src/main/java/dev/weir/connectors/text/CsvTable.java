@@ -28,7 +28,8 @@ public final class CsvTable {
           return count;
         };
     try {
-      TextFile<T> file = CsvFile.openFile(fileName, source, format);
+      TextFile<T> file =
+          CsvFile.openFile(fileName, source, format, /* rejectsAppendedHeaders= */ true);
       LineReader lines = new LineReader(source, file.getDataPosition());
       List<T> rows = new ArrayList<>();
       long fieldCount = Math.max(2, format.getFieldNames().size()); // A row is an object too.

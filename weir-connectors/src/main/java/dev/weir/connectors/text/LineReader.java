@@ -57,6 +57,20 @@ public final class LineReader {
     }
   }
 
+  /**
+   * Returns the line from {@code startPosition} to {@code endPosition}, or as much of its end as a
+   * record may have. The current line, which must be a single one, stays.
+   */
+  String peekLineEnd(long startPosition, long endPosition) throws IOException {
+    long currentPosition = linePosition;
+    seekTo(Math.max(startPosition, endPosition - MAX_RECORD_BYTES));
+    readLine();
+    String text = getLineText();
+    seekTo(currentPosition);
+    readLine();
+    return text;
+  }
+
   /** Makes the next line start at {@code position}. */
   public void seekTo(long position) {
     if (position < bufferPosition || position > bufferPosition + bufferLimit) {

@@ -47,11 +47,17 @@ public abstract sealed class TextFile<T> permits CsvFile, JsonLinesFile {
 
   /** A file that has only blank lines needs no header. */
   public static <T> TextFile<T> openText(
-      String fileName, Syntax syntax, ByteSource source, InputFormat<T> format) throws IOException {
+      String fileName,
+      Syntax syntax,
+      ByteSource source,
+      InputFormat<T> format,
+      boolean rejectsAppendedHeaders)
+      throws IOException {
     long textPosition = findTextStart(fileName, source);
     LineReader lines = new LineReader(source, textPosition);
     if (syntax != Syntax.JSON_LINES && skipBlankLines(lines, NO_SEPARATOR)) {
-      if (syntax == Syntax.CSV) return CsvFile.openFile(fileName, source, format);
+      if (syntax == Syntax.CSV)
+        return CsvFile.openFile(fileName, source, format, rejectsAppendedHeaders);
       JsonLinesFile.checkFirstLine(fileName, lines);
     }
     return new JsonLinesFile<>(format, textPosition);

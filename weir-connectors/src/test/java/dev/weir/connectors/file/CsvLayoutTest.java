@@ -79,7 +79,8 @@ class CsvLayoutTest {
           1,"2~3,4~5"~7,8     | 0:invalid 1:7/8
           1,2"~3,4~5,6"~      | 0:invalid 1:3/4 2:invalid
           1,"2"x"~3,4~"~      | 0:invalid 1:3/4 2:invalid
-          id,5~3,4            | 0:invalid 1:3/4
+          1,2,x~3,4           | 0:invalid 1:3/4
+          1,"2~"amount",id~4,3 | 0:invalid 1:3/4
           """)
   void rejectsOnlyFirstLineUnlessCellClosesWithHeaderCount(String rows, String expectedRecords)
       throws IOException {
@@ -102,12 +103,13 @@ class CsvLayoutTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1,2amount,id", "1,2\ufeffamount,id", "amount,id,note", "amount"})
+  @ValueSource(
+      strings = {"1,2amount,id", "1,2\ufeffamount,id", "amount,id,note", "amount", "price,id"})
   void haltsAtHeaderWithOtherColumns(String line) throws IOException {
     Files.writeString(directory.resolve("a.csv"), "id,amount\n" + line + "\n3,4\n");
     assertThatThrownBy(() -> readPartitions(directory))
         .isInstanceOf(JobHaltedException.class)
-        .hasMessageContainingAll("a.csv: the line", "is a second CSV header with other columns");
+        .hasMessageContainingAll("a.csv: the line", "second CSV header");
   }
 
   @Test

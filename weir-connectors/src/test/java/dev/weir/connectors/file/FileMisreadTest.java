@@ -137,7 +137,7 @@ class FileMisreadTest {
     writeFile(directory.resolve("a.csv"), "id,amount,note\n" + line + "\n4,3,x\n");
     assertThatThrownBy(() -> readPartitions(directory))
         .isInstanceOf(JobHaltedException.class)
-        .hasMessageContaining("contains a second CSV header");
+        .hasMessageContaining("a second CSV header may have been appended");
   }
 
   @ParameterizedTest
@@ -145,7 +145,7 @@ class FileMisreadTest {
   void haltsAtAppendedHeaderThatStartsWithOnlyField(String line) {
     assertThatThrownBy(() -> readRecords(Text.class, "a.csv", "id,text\n" + line + "\ny,2\n"))
         .isInstanceOf(JobHaltedException.class)
-        .hasMessageContaining("contains a second CSV header");
+        .hasMessageContaining("a second CSV header may have been appended");
   }
 
   @ParameterizedTest
@@ -153,17 +153,42 @@ class FileMisreadTest {
       strings = {
         "1,2,\"id",
         "1,2,\"form \"B\" too, ID, photo\"",
-        "1,2,\"form \"B\" paid, ID, photo\"",
-        "1,2,\"bring \"form, ID, photo\" too\"",
-        "1,\"form \"B\", too\",ID",
-        "1,keynote,\"form \"B\" too, ID, photo\"",
         "1,\"Smith, Bob\" Jr,ID",
-        "\"Smith, Bob\" Jr,2,ID",
-        "1,2,\"the \"id\", and the \"amount\" differ\""
+        "1,2,\"the \"id\", and the \"amount\" differ\"",
+        "Smith,David,2,x",
+        "1,2,xid,amount,note"
       })
-  void rejectsMalformedRecordThatMentionsFields(String line) throws IOException {
+  void resumesWithOptionThatRejectsLineWithFieldName(String line) throws IOException {
     writeFile(directory.resolve("a.csv"), "id,amount,note\n" + line + "\n3,4,x\n");
-    assertThat(readPartitions(directory).getFirst()).containsExactly("0:invalid", "1:3/4");
+    PartitionPosition start = createSource(directory).discoverPartitions(List.of()).getFirst();
+    assertThatThrownBy(() -> SourceDriver.readRemainder(createSourceWithFlags(Map.of()), start))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContainingAll("at byte 15", "--on-appended-header reject");
+    Source<String> source = createSourceWithFlags(Map.of("on-appended-header", "reject"));
+    assertThat(SourceDriver.readRemainder(source, start)).containsExactly("0:invalid", "1:3/4");
+  }
+
+  private Source<String> createSourceWithFlags(Map<String, String> flags) {
+    return new FileConnectorFactory()
+        .createSource(directory.toString(), TestFormats.ID_AND_AMOUNT, new JobArguments(flags));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.csv, '1,%s'", "a.csv.gz, '1,\"%s\"'", "a.csv.gz, '1,\"%s\nb\"'"})
+  void haltsAtHeaderThatIsAppendedToOversizedRecord(String fileName, String recordTemplate)
+      throws IOException {
+    String record = recordTemplate.formatted("x".repeat(2 << 20));
+    writeFile(directory.resolve(fileName), "id,amount\n" + record + "amount,key\n4,3\n");
+    assertThatThrownBy(() -> readPartitions(directory))
+        .hasMessageContaining("a second CSV header may have been appended");
+  }
+
+  @Test
+  void matchesNamesWhateverTheirSpacesAndUnderscores() throws IOException {
+    assertThat(readRecords(Entry.class, "a.csv", "K_ey,Val ue\n1,2\n_value,KEY\n4,3\n"))
+        .containsExactly(new Entry("1", "2"), new Entry("3", "4"));
+    assertThatThrownBy(() -> readRecords(Entry.class, "b.csv", "key,value,K ey\n"))
+        .hasMessageContaining("repeats the field key");
   }
 
   @ParameterizedTest
@@ -171,17 +196,13 @@ class FileMisreadTest {
       strings = {
         "key,value,note\n1,2,\"a\nb\"value,key,note\n4,3,x\n",
         "key,value,note\n1,2,\"a\nb\"\ufeff\"value\",\"key\",\"note\"\n4,3,x\n",
-        "key,value,note\n(0 rows)key,note,value\n3,x,4\n",
-        "key,value,note\nEnd of reportkey,note,value\n3,x,4\n",
-        "key,value\n(0 rows)value,key\n4,3\n",
-        "key,value\nEnd of report\ufeffvalue,key\n4,3\n",
         "key,value,note\n1,2,\"a\n b\"value,key,note\n4,3,x\n",
         "key,value,note\n1,2,\"a\nb\" value,key,note\n4,3,x\n",
         "key,value\n1,\"a\n b\"value,key\n4,3\n",
         "key,value\n1,\"a\nb\"value,key\n4,3\n",
         "key,value\n1,\"a\nb\"key,value\n3,4\n"
       })
-  void haltsAtHeaderThatIsAppendedToOneCell(String content) throws IOException {
+  void haltsAtHeaderThatFollowsMultilineCell(String content) throws IOException {
     Source<String> source =
         new FileSource<>(
             writeFile(directory.resolve("a.csv"), content),
@@ -190,7 +211,7 @@ class FileMisreadTest {
             () ->
                 SourceDriver.readRemainder(source, source.discoverPartitions(List.of()).getFirst()))
         .isInstanceOf(JobHaltedException.class)
-        .hasMessageContaining("contains a second CSV header");
+        .hasMessageContaining("a second CSV header may have been appended");
   }
 
   @ParameterizedTest
@@ -199,7 +220,6 @@ class FileMisreadTest {
     assertThat(readRecords(Entry.class, "a.csv", "key,value\n" + cell + ",key\n")).hasSize(1);
   }
 
-  /** The halt advises to quote such a record. */
   @ParameterizedTest
   @ValueSource(strings = {"(0 rows)value", "devalue"})
   void readsQuotedFirstCellThatEndsWithAnotherName(String cell) throws IOException {
@@ -211,17 +231,17 @@ class FileMisreadTest {
   void haltsAtReorderedHeaderAfterFooterThatIsNoValidRecord() throws IOException {
     writeFile(directory.resolve("a.csv"), "id,amount\n(0 rows)amount,id\n4,3\n");
     assertThatThrownBy(() -> readPartitions(directory))
-        .hasMessageContaining("contains a second CSV header");
+        .hasMessageContaining("a second CSV header may have been appended");
   }
 
   record Contact(String id, String name, String channel, String email) {}
 
   record Identifier(String id) {}
 
-  @Test
-  void haltsAtAppendedHeaderWithSpaceAfterSeparator() {
-    assertThatThrownBy(
-            () -> readRecords(Identifier.class, "a.csv", "name,id\nBob,2id, full_name\n"))
+  @ParameterizedTest
+  @ValueSource(strings = {"Bob,2id, full_name", "Bob, 2id,full_name", "Bob, \"2\" id,full_name"})
+  void haltsAtAppendedHeaderWithSpaceAfterSeparator(String line) {
+    assertThatThrownBy(() -> readRecords(Identifier.class, "a.csv", "name,id\n" + line + "\n"))
         .isInstanceOf(JobHaltedException.class)
         .hasMessageContaining("second CSV header");
   }
@@ -240,12 +260,9 @@ class FileMisreadTest {
       delimiter = '|',
       textBlock =
           """
-          name,id,channel,email        | Smith, David,2,email,b@x                | false | invalid
           id,name,status,channel,email | 2,"Robert \\"Bob\\" Roe",paid,email,b@x | false | invalid
           id,email,name,status,channel | 2,b@x,"Robert \\"Bob\\" Roe",paid,email | false | invalid
-          name,id                      | Smith, David,2                          | true  | invalid
-          name,id                      | Smith, David,dsmith                     | true  | invalid
-          name,id                      | 2,Madrid, Spain                         | true  | invalid
+          name,id                      | David,                                  | true  | invalid
           name\tid                     | Billy the "Kid"\t2                      | true  | 2
           name\tid                     | Billy the "Kid"\tbilly                  | true  | billy
           """)
@@ -292,6 +309,16 @@ class FileMisreadTest {
   @Test
   void ignoresTabAfterValueInTsvFileOfOneColumn() throws IOException {
     assertThat(readRecords(Text.class, "a.tsv", "text\nAnn\t\n")).containsExactly(new Text("Ann"));
+  }
+
+  @Test
+  void splitsTsvFileOfOneColumnOnlyAtTabs() throws IOException {
+    Source<String> source =
+        new FileSource<>(
+            writeFile(directory.resolve("a.tsv"), "text\nSmith, Ann\na\tb\n"),
+            InputFormat.forRecord(Text.class).mapMessages(message -> message.getValue().text()));
+    assertThat(SourceDriver.readRemainder(source, source.discoverPartitions(List.of()).getFirst()))
+        .containsExactly("0:Smith, Ann", "1:invalid");
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.weir.connectors.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.source.InputFormat;
@@ -58,11 +59,12 @@ class CsvAppendedHeaderTest {
       ByteArrayOutputStream content = new ByteArrayOutputStream();
       content.write(first, 0, length);
       String prefix = content.toString(UTF_8);
-      if ((names.size() == 2 || isRenamed) && isAmbiguousJoin(prefix, second.text())) continue;
+      // Two whole names of three fields still show the header.
+      if (fieldCount < 3 && leavesHeaderCellCount(prefix)) continue;
       content.write(second.text().getBytes(UTF_8));
       List<String> records = new ArrayList<>();
       try {
-        readRecords(content.toByteArray(), fieldCount, records);
+        readRecords(content.toByteArray(), fieldCount, false, records);
         assertThat(records).as("%s", content).endsWith(second.records().toArray(String[]::new));
       } catch (ConfigurationException exception) {
         assertThat(exception).as("%s", content).hasMessageContaining("second CSV header");
@@ -76,69 +78,30 @@ class CsvAppendedHeaderTest {
     }
   }
 
-  /** The rows have no possible header: no suffix has two names, or one and too many cells. */
-  @Property(tries = 5_000, seed = "1")
-  void continuesAfterMalformedLineWithoutPossibleHeader(@ForAll long seed) throws IOException {
+  /** Without a field's name the line is invalid. With one it halts, unless the option is set. */
+  @Property(tries = 2_000, seed = "1")
+  void haltsAtExtraCellOnlyWithFieldName(@ForAll long seed, @ForAll boolean hasName)
+      throws IOException {
     Random random = new Random(seed);
     int fieldCount = 1 + random.nextInt(3);
     List<String> names = generateNames(random, fieldCount);
-    names.add("city");
     List<String> cells = new ArrayList<>();
-    cells.add(
-        pickText(
-            random,
-            "\"Smith, Bob\" Jr",
-            "\"a \"b\", c\"",
-            "\"a \\\"b\\\", c\"",
-            "\"open",
-            "\"a\"b",
-            "\"form \"B\" too, USER, photo\""));
-    cells.add(pickText(random, "user", "\"User\"", "superuser", "x"));
-    while (cells.size() < names.size())
-      cells.add(pickText(random, "x", "", "keynote", "\"a, b\"", "velocity"));
+    cells.add(hasName ? pickText(random, "user", "\"User\"", "Hauser", " 2U_ser") : "x");
+    cells.add(pickText(random, "x", "\"Smith, Bob\" Jr", "\"open", "\"a\"b", "12\" pipe"));
+    while (cells.size() <= names.size()) cells.add(pickText(random, "x", "", " 2", "note"));
     Collections.shuffle(cells, random);
     String lastRow = names.stream().map(name -> name.charAt(0) + "#").collect(joining(","));
-    String content =
-        generateExport(random, names, fieldCount, 0).text()
-            + String.join(",", cells)
-            + "\n"
-            + lastRow;
+    String header = generateExport(random, names, fieldCount, 0).text();
+    byte[] content = (header + String.join(",", cells) + "\n" + lastRow).getBytes(UTF_8);
     List<String> records = new ArrayList<>();
-    readRecords(content.getBytes(UTF_8), fieldCount, records);
+    if (hasName) {
+      assertThatThrownBy(() -> readRecords(content, fieldCount, false, records), "%s", cells)
+          .hasMessageContaining("--on-appended-header reject");
+    }
+    readRecords(content, fieldCount, hasName, records);
     assertThat(records)
-        .as("%s", content)
+        .as("%s", cells)
         .containsExactly(INVALID, formatRecord(names, List.of(lastRow.split(",")), fieldCount));
-  }
-
-  /** One cell ends with a field's name, and with four or more columns another may be a name. */
-  @Property(tries = 5_000, seed = "1")
-  void continuesAfterInvalidLineWhoseWordEndsWithName(@ForAll long seed) throws IOException {
-    Random random = new Random(seed);
-    int fieldCount = 1 + random.nextInt(3);
-    List<String> names = generateNames(random, fieldCount);
-    String word = pickText(random, "superuser", "Hauser", "power user", "db_user", "Carole");
-    boolean hasExtraCell = random.nextBoolean();
-    List<String> cells = new ArrayList<>();
-    if (hasExtraCell) {
-      cells.add("Smith, " + word);
-    } else if (names.size() == 2) {
-      cells.add("\"Robert \\\"Bob\\\" " + word + "\"");
-    } else {
-      cells.add(pickText(random, "\"Robert \\\"Bob\\\" Roe\"", "\"Bob\" Roe", "\"open"));
-      cells.add(word);
-    }
-    // With too many cells, one whole name that is half of the fields halts the job by itself.
-    if (names.size() > 3)
-      cells.add(fieldCount == 1 || (fieldCount == 2 && hasExtraCell) ? "note" : "role");
-    while (cells.size() < names.size()) {
-      String text = hasExtraCell || names.size() > 2 ? "NULL" : "N/A";
-      cells.add(pickText(random, "2", "A17", "b@x", "", text));
-    }
-    Collections.shuffle(cells, random);
-    String content = generateExport(random, names, fieldCount, 0).text() + String.join(",", cells);
-    List<String> records = new ArrayList<>();
-    readRecords((content + "\n").getBytes(UTF_8), fieldCount, records);
-    assertThat(records).as("%s", content).containsExactly(INVALID);
   }
 
   /** A search of all names for each cell would read 2,000 names per cell. */
@@ -177,7 +140,7 @@ class CsvAppendedHeaderTest {
             IntStream.range(0, columnCount)
                 .mapToObj(index -> index < fieldCount ? index : -1)
                 .toList());
-    CsvFile<?> file = new CsvFile<>("a.csv", FORMATS.get(fieldCount - 1), header, names, 0);
+    CsvFile<?> file = new CsvFile<>("a.csv", FORMATS.get(fieldCount - 1), false, header, names, 0);
     readCount[0] = 0;
     String row = firstCell + ("," + otherCell).repeat(columnCount - 2) + ",\n";
     List<String> records = new ArrayList<>();
@@ -187,14 +150,14 @@ class CsvAppendedHeaderTest {
   }
 
   /**
-   * Returns whether the end of {@code prefix} and the first name of {@code export} form an ordinary
-   * first cell. The same bytes are then also a single export, as which docs/files.md reads them.
+   * Returns whether a header that is appended to {@code prefix} adds no cell to its line, which
+   * docs/guarantees.md assumes not to happen. The exports follow RFC 4180, so quotes alternate.
    */
-  private static boolean isAmbiguousJoin(String prefix, String export) {
-    return (prefix.matches("(?s).*\n\"([a-zE]([^\"]|\"\")*|,[^\"\n]*)\"")
-            && export.startsWith("\""))
-        || (prefix.matches("(?s).*[\r\n](?!\")[^,\r\n]*[^,\r\n)\"]")
-            && !export.startsWith("\ufeff"));
+  private static boolean leavesHeaderCellCount(String prefix) {
+    String unquotedText = prefix.replaceAll("\"[^\"]*\"", "Q");
+    return unquotedText.contains("\"")
+        ? prefix.matches("(?s).*[\r\n][^,\r\n]+")
+        : unquotedText.matches("(?s).*[\r\n][^,\r\n]+");
   }
 
   private static List<String> generateNames(Random random, int fieldCount) {
@@ -260,10 +223,14 @@ class CsvAppendedHeaderTest {
     };
   }
 
-  private static void readRecords(byte[] content, int fieldCount, List<String> records)
+  private static void readRecords(
+      byte[] content, int fieldCount, boolean rejectsAppendedHeaders, List<String> records)
       throws IOException {
     ByteSource source = createSource(content);
-    readRecords(CsvFile.openFile("a.csv", source, FORMATS.get(fieldCount - 1)), source, records);
+    readRecords(
+        CsvFile.openFile("a.csv", source, FORMATS.get(fieldCount - 1), rejectsAppendedHeaders),
+        source,
+        records);
   }
 
   private static void readRecords(CsvFile<?> file, ByteSource source, List<String> records)

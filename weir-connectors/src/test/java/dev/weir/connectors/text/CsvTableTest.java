@@ -51,7 +51,7 @@ class CsvTableTest {
         arguments("", "lacks the column id, amount"),
         arguments("1,2\n3,4\n", "header '1,2' lacks the column id, amount"),
         arguments("Title\nid;amuont\n1;2\n", "header 'id;amuont' lacks the column amount;"),
-        arguments("id,amount,ID\n", "repeats the column id"),
+        arguments("id,amount,ID\n", "repeats the field id"),
         arguments("1,2\nid,amount\n3,4\n", "'1,2' above the CSV header is a valid record"),
         arguments("id,amount\r\n\r\n1.23E+12,2\r\n", "line 3: id='1.23E+12' is in scientific"),
         arguments("id;amount\n1,23E+12;2\n", "line 2: id='1,23E+12' is in scientific"),

@@ -1,6 +1,9 @@
 package dev.weir.tools.io;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.internal.FieldNames;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
@@ -9,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
@@ -28,29 +30,36 @@ final class CsvScanner {
 
   private final Path file;
   private final BufferedReader reader;
-  private final List<String> fieldNames;
+  private final FieldNames fields;
+  private final boolean rejectsAppendedHeaders;
 
   /** The lines that were read ahead for a quoted cell which then did not close. */
   private final Deque<String> unreadLines = new ArrayDeque<>();
 
   private String separator = ",";
-  private List<String> header = List.of();
+  private int columnCount;
   private int[] columns = {};
 
-  private CsvScanner(Path file, BufferedReader reader, List<String> fieldNames) {
+  private CsvScanner(
+      Path file, BufferedReader reader, List<String> fieldNames, boolean rejectsAppendedHeaders) {
     this.file = file;
     this.reader = reader;
-    this.fieldNames = fieldNames;
+    fields = new FieldNames(fieldNames);
+    this.rejectsAppendedHeaders = rejectsAppendedHeaders;
   }
 
   /**
    * Passes each record's cells to {@code action} in the order of {@code fieldNames}, or no cells if
    * the record is malformed.
    */
-  static void scanFile(Path file, List<String> fieldNames, Consumer<List<String>> action)
+  static void scanFile(
+      Path file,
+      List<String> fieldNames,
+      boolean rejectsAppendedHeaders,
+      Consumer<List<String>> action)
       throws IOException {
     try (BufferedReader reader = LineFiles.openReader(file)) {
-      CsvScanner scanner = new CsvScanner(file, reader, fieldNames);
+      CsvScanner scanner = new CsvScanner(file, reader, fieldNames, rejectsAppendedHeaders);
       scanner.readFirstHeader();
       scanner.scanRecords(action);
     }
@@ -69,9 +78,8 @@ final class CsvScanner {
       for (int index = 0; index < candidates.length(); index++) {
         separator = candidates.substring(index, index + 1);
         ContinuationReader text = new ContinuationReader(LineFiles.removeByteOrderMark(line));
-        List<String> names = parseNames(text);
-        List<String> missingNames =
-            fieldNames.stream().filter(name -> !names.contains(name)).toList();
+        List<String> names = splitCells(text.lines.getFirst(), text);
+        List<String> missingNames = findMissingNames(names);
         if (missingNames.isEmpty()) {
           setHeader(names);
           return;
@@ -90,63 +98,113 @@ final class CsvScanner {
   private void scanRecords(Consumer<List<String>> action) throws IOException {
     for (String line = readLine(); line != null; line = readLine()) {
       if (LineFiles.isBlank(line) && !line.contains(separator)) continue;
-      String text = LineFiles.removeByteOrderMark(line);
-      List<String> cells = readRecord(text);
-      if (applyRecurringHeader(text, cells)) continue;
-      List<String> fields = new ArrayList<>(columns.length);
-      if (!cells.isEmpty()) for (int column : columns) fields.add(cells.get(column));
-      action.accept(fields);
+      List<String> cells = readRecord(LineFiles.removeByteOrderMark(line));
+      if (applyRecurringHeader(line, cells)) continue;
+      List<String> values = new ArrayList<>(columns.length);
+      if (!cells.isEmpty()) for (int column : columns) values.add(cells.get(column));
+      action.accept(values);
     }
   }
 
   /**
-   * Returns whether {@code line}, or the record with {@code cells} that it starts, is a header,
+   * Returns whether the record with {@code cells}, which starts with {@code line}, is a header,
    * whose column order then applies.
    */
-  private boolean applyRecurringHeader(String line, List<String> cells) throws IOException {
-    if (line.chars().noneMatch(character -> Character.isLetter(character) || character == '"'))
-      return false;
-    List<String> names =
-        convertToNames(cells.isEmpty() ? splitCells(line, new StringReader(line + "\n")) : cells);
-    boolean isMalformed = names.isEmpty();
-    if (isMalformed) {
-      String[] parts = line.replaceAll("[\"\uFEFF]", "").split(Pattern.quote(separator), -1);
-      names = convertToNames(Stream.of(parts).map(String::strip).toList());
-    }
-    long nameCount = fieldNames.stream().filter(names::contains).count();
-    if (nameCount < 2 || 2 * nameCount < fieldNames.size()) return false;
-    if (isMalformed || nameCount < fieldNames.size() || names.size() != header.size()) {
-      throw new ConfigurationException(
-          "%s has a later header whose columns differ from the first one's: %s"
-              .formatted(file, line));
-    }
-    setHeader(names);
+  private boolean applyRecurringHeader(String line, List<String> cells) {
+    if (line.chars().noneMatch(character -> Character.isLetter(character) || character == '"')
+        || !hasHalfOfFields(cells)) return false;
+    if (!findMissingNames(cells).isEmpty()) throw createOtherColumnsException(line);
+    setHeader(cells);
     return true;
   }
 
-  private void setHeader(List<String> names) {
-    for (String name : fieldNames) {
-      if (Collections.frequency(names, name) > 1)
-        throw new ConfigurationException(
-            "A header of %s repeats the column %s".formatted(file, name));
+  /** Refuses a line that is no record and may contain a header. */
+  private void checkInvalidLine(String line) throws IOException {
+    List<String> cells = splitLine(line);
+    if (!cells.isEmpty() && cells.size() < columnCount && hasHalfOfFields(cells))
+      throw createOtherColumnsException(line);
+    if (cells.isEmpty()) cells = splitWithoutQuotes(line);
+    if (cells.size() > columnCount ? containsFieldName(cells) : hasHalfOfFields(cells))
+      refuseAppendedHeader(line);
+  }
+
+  /**
+   * Refuses a header in the last of {@code lines}, if that adds a cell too many to their record.
+   */
+  private void checkLastLine(List<String> lines) throws IOException {
+    String lastLine = lines.getLast();
+    if (countCells(lines) <= columnCount
+        || countCells(lines.subList(0, lines.size() - 1)) > columnCount
+        || !containsFieldName(splitWithoutQuotes(lastLine))) return;
+    List<String> cells = splitLine(LineFiles.removeByteOrderMark(lastLine));
+    if (cells.size() != columnCount || !findMissingNames(cells).isEmpty())
+      refuseAppendedHeader(lastLine);
+  }
+
+  /** A quoted cell that does not close is the last one. */
+  private int countCells(List<String> lines) {
+    String quotedCell =
+        "(?:^|(?<=%s))\\h*+\"(?:[^\"]++|\"\")*+\"?".formatted(Pattern.quote(separator));
+    return splitWithoutQuotes(String.join("\n", lines).replaceAll(quotedCell, "")).size();
+  }
+
+  private void refuseAppendedHeader(String line) {
+    if (rejectsAppendedHeaders) return;
+    throw new ConfigurationException(
+        "%s has a later header that may be appended to the line %s. If the job ran with --on-appended-header reject, pass that flag."
+            .formatted(file, line));
+  }
+
+  private ConfigurationException createOtherColumnsException(String line) {
+    return new ConfigurationException(
+        "%s has a later header whose columns differ from the first one's: %s"
+            .formatted(file, line));
+  }
+
+  private boolean hasHalfOfFields(List<String> cells) {
+    int fieldCount = fields.getNames().size();
+    int nameCount = fieldCount - findMissingNames(cells).size();
+    return nameCount >= 2 && 2 * nameCount >= fieldCount;
+  }
+
+  private boolean containsFieldName(List<String> cells) {
+    String text = cells.stream().map(FieldNames::normalizeName).collect(joining("\n"));
+    return fields.getNames().stream().map(FieldNames::normalizeName).anyMatch(text::contains);
+  }
+
+  private List<String> findMissingNames(List<String> cells) {
+    List<String> missingNames = new ArrayList<>(fields.getNames());
+    for (String cell : cells) {
+      int index = fields.findIndex(cell);
+      if (index >= 0) missingNames.remove(fields.getNames().get(index));
     }
-    header = names;
-    columns = fieldNames.stream().mapToInt(names::indexOf).toArray();
+    return missingNames;
   }
 
-  private List<String> parseNames(ContinuationReader text) throws IOException {
-    return convertToNames(splitCells(text.lines.getFirst(), text));
+  private void setHeader(List<String> names) {
+    int[] fieldIndexes = fields.matchNames(names, "A header of " + file);
+    columnCount = names.size();
+    columns = new int[fields.getNames().size()];
+    for (int column = 0; column < columnCount; column++) {
+      if (fieldIndexes[column] >= 0) columns[fieldIndexes[column]] = column;
+    }
   }
 
-  private static List<String> convertToNames(List<String> cells) {
-    return cells.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
+  private List<String> splitLine(String line) throws IOException {
+    return splitCells(line, new StringReader(line + "\n"));
+  }
+
+  private List<String> splitWithoutQuotes(String line) {
+    return List.of(line.replaceAll("[\"\uFEFF]", "").split(Pattern.quote(separator), -1));
   }
 
   /** Returns the cells of the record that starts with {@code firstLine}, or none. */
   private List<String> readRecord(String firstLine) throws IOException {
     ContinuationReader text = new ContinuationReader(firstLine);
     List<String> cells = splitCells(firstLine, text);
-    if (cells.size() != header.size()) {
+    if (cells.size() != columnCount) {
+      checkInvalidLine(firstLine);
+      if (text.lines.size() > 1) checkLastLine(text.lines);
       text.unreadContinuation();
       return List.of();
     }

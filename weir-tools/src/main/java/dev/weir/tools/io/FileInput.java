@@ -11,16 +11,16 @@ import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
 
 /** JSON Lines and CSV files, plain or compressed with gzip, one for each partition. */
-record FileInput(List<Path> files) implements InputReader {
+record FileInput(List<Path> files, boolean rejectsAppendedHeaders) implements InputReader {
   private static final Pattern CSV_NAME = Pattern.compile("(?is).*\\.[ct]sv(\\.gz)?");
   private static final Pattern JSON_NAME = Pattern.compile("(?is).*\\.(jsonl?|ndjson)(\\.gz)?");
 
   /** Opens one file, or the files under a directory in the order of their paths as strings. */
-  static FileInput openPath(Path path) throws IOException {
+  static FileInput openPath(Path path, boolean rejectsAppendedHeaders) throws IOException {
     List<Path> files = new ArrayList<>();
     collectFiles(path, files);
     files.sort(Comparator.comparing(Path::toString));
-    return new FileInput(files);
+    return new FileInput(files, rejectsAppendedHeaders);
   }
 
   @Override
@@ -36,6 +36,7 @@ record FileInput(List<Path> files) implements InputReader {
       CsvScanner.scanFile(
           file,
           Reading.FIELD_NAMES,
+          rejectsAppendedHeaders,
           cells -> action.accept(ReadingDecoder.decodeCells(cells), offset[0]++));
     } else {
       LineFiles.scanLines(

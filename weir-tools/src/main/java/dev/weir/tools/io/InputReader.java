@@ -27,11 +27,15 @@ public interface InputReader {
 
   /** Opens a Kafka topic, whose values have {@code valueFormat}, or a directory or file. */
   static InputReader openInput(
-      String location, ValueFormat valueFormat, @Nullable Path kafkaConfigFile) throws IOException {
+      String location,
+      ValueFormat valueFormat,
+      @Nullable Path kafkaConfigFile,
+      boolean rejectsAppendedHeaders)
+      throws IOException {
     if (KafkaLocation.isKafkaLocation(location)) {
       return new TopicInput(KafkaLocation.parseLocation(location, kafkaConfigFile), valueFormat);
     }
-    return FileInput.openPath(Path.of(location));
+    return FileInput.openPath(Path.of(location), rejectsAppendedHeaders);
   }
 
   /** A Kafka topic. */

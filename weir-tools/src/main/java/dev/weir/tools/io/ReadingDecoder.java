@@ -114,6 +114,7 @@ public final class ReadingDecoder {
     CsvScanner.scanFile(
         file,
         List.of("feeder_id", "limit_w"),
+        /* rejectsAppendedHeaders= */ true,
         cells -> {
           if (cells.equals(List.of("", ""))) return;
           try {

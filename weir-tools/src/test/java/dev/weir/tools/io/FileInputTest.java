@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each record is identified by its {@code meter_id}. */
 class FileInputTest {
@@ -183,6 +184,38 @@ class FileInputTest {
     assertThatThrownBy(this::readMeterIds).hasMessageContaining("has a later header");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,2,3,4,5" + HEADER,
+        "1, 2, 3, 4, 5Meter Id,a",
+        "1,2,3,4,\"5timestamp,a",
+        "1,2,3,4,\"5\n\"timestamp,a"
+      })
+  void refusesOrRejectsLineWithExtraCellAndFieldName(String line) throws IOException {
+    writeFile("a.csv", HEADER + "\n" + line + "\n2,,,,\n");
+
+    assertThatThrownBy(this::readMeterIds).hasMessageContaining("--on-appended-header reject");
+    assertThat(readMeterIds(/* rejectsAppendedHeaders= */ true).getFirst())
+        .hasSize((int) line.lines().count() + 1)
+        .containsOnly(INVALID, 2L);
+  }
+
+  @Test
+  void joinsNoLinesAfterExtraCell() throws IOException {
+    writeFile("a.csv", HEADER + "\n1,2,3,4,5,\"6\ntimestamp\"\n2,,,,\n");
+
+    assertThat(readMeterIds().getFirst()).containsExactly(INVALID, INVALID, 2L);
+  }
+
+  @Test
+  void continuesAtQuotedHeaderBelowUnclosedQuote() throws IOException {
+    String header = "\"Feeder Id\",\"meterId\",timestamp,received_at,energy_milliwh";
+    writeFile("a.csv", HEADER + "\n1,2,3,4,5,6\n1,2,\"3\n" + header + "\n9,2,,,\n");
+
+    assertThat(readMeterIds().getFirst()).containsExactly(INVALID, INVALID, 2L);
+  }
+
   @Test
   void skipsByteOrderMarkOfEachRecord() throws IOException {
     writeFile("a.csv", HEADER + "\n\uFEFF1,,,,\n\uFEFF\"2\",,,,\n\uFEFF\n");
@@ -222,7 +255,13 @@ class FileInputTest {
   }
 
   private List<List<Long>> readMeterIds() throws IOException {
-    InputReader input = InputReader.openInput(directory.toString(), ValueFormat.PROTOBUF, null);
+    return readMeterIds(/* rejectsAppendedHeaders= */ false);
+  }
+
+  private List<List<Long>> readMeterIds(boolean rejectsAppendedHeaders) throws IOException {
+    InputReader input =
+        InputReader.openInput(
+            directory.toString(), ValueFormat.PROTOBUF, null, rejectsAppendedHeaders);
     List<List<Long>> partitions = new ArrayList<>();
     for (int partition = 0; partition < input.countPartitions(); partition++) {
       List<Long> meterIds = new ArrayList<>();

@@ -37,7 +37,7 @@ class TopicInputTest {
             .all()
             .get();
       }
-      InputReader input = InputReader.openInput(location, ValueFormat.PROTOBUF, null);
+      InputReader input = InputReader.openInput(location, ValueFormat.PROTOBUF, null, false);
       List<Long> offsets = new ArrayList<>();
 
       assertThatThrownBy(() -> input.scanPartition(0, 0, (_, offset) -> offsets.add(offset)))
