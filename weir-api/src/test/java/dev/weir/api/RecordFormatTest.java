@@ -67,7 +67,7 @@ class RecordFormatTest {
   private record Tick(long time) implements Event {}
 
   @Test
-  void choosesTheSmallestRecordWithAllPresentFields() throws InvalidRecordException {
+  void selectsTheOnlyRecordWithAllPresentFields() throws InvalidRecordException {
     InputFormat<Event> format = InputFormat.forSealedInterface(Event.class);
     assertThat(format.getFieldNames()).containsExactly("time", "cents", "coupon", "sale_id");
     assertThat(format.decodeFields(new Cells("1", null, null, null))).isEqualTo(new Tick(1));

@@ -9,7 +9,7 @@ import dev.weir.api.source.ProtobufSchema;
 /** A valid input record. The constructors reject all others (rule 1). */
 sealed interface InputRecord permits Reading, Heartbeat {
   InputFormat<InputRecord> FORMAT =
-      InputFormat.forSealedInterface(InputRecord.class)
+      new StrictHeartbeatFormat(InputFormat.forSealedInterface(InputRecord.class))
           .withProtobufSchema(
               new ProtobufSchema()
                   .withField(INT64, "meter_id", 1)

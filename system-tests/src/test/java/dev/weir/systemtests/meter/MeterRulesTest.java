@@ -99,6 +99,29 @@ class MeterRulesTest extends FileJobFixture {
   }
 
   @Test
+  void matchesJsonNamesAndRejectsHeartbeatThatMayBeReading() throws Exception {
+    String reading = "'Feeder Id':1,'timestamp':%d,'energyMilliwh':5,'meterId':".formatted(START);
+    String heartbeat = "{'receivedAt':" + START;
+    writeInputFile(
+        "0.jsonl",
+        String.join(
+                "\n",
+                heartbeat + ",'note':'a','other':null}",
+                heartbeat + ",'tags':[]," + reading + "1}",
+                heartbeat + ",'payload':{" + reading + "2}}",
+                heartbeat + ",'tags':[]}",
+                heartbeat + ",'meter_id':null,'feeder_id':null}",
+                heartbeat + ",'meter_id':3," + reading + "3}")
+            .replace('\'', '"'));
+
+    runAndVerifyJob();
+
+    assertThat(readValues(RowStream.BILLING)).containsExactly("1 2027-01 5 0 0 1");
+    assertThat(readValues(RowStream.REJECTED))
+        .containsExactlyInAnyOrder("0 2 invalid", "0 3 invalid", "0 4 invalid", "0 5 invalid");
+  }
+
+  @Test
   void rejectsFutureExpiredAndDuplicateReadings() throws Exception {
     long expiry = START + WINDOW + HOUR + 30 * SECOND;
     writeCsvPartition(

@@ -4,6 +4,7 @@ import dev.weir.api.ConfigurationException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The rule by which names in the input match the fields of a format, for all encodings: case,
@@ -14,6 +15,11 @@ import java.util.Map;
 public final class FieldNames {
   /** The index for a name that matches no field. */
   public static final int UNKNOWN = -1;
+
+  /** Bounds the cache for a format that creates its nested names from the input. */
+  private static final int MAX_CACHED_COUNT = 1024;
+
+  private static final Map<List<String>, FieldNames> CACHE = new ConcurrentHashMap<>();
 
   private final List<String> names;
   private final Map<String, Integer> indexByExactName = new HashMap<>();
@@ -27,6 +33,14 @@ public final class FieldNames {
     }
   }
 
+  /** Returns a shared instance, for a caller that meets {@code names} in each record. */
+  public static FieldNames forNames(List<String> names) {
+    FieldNames cached = CACHE.get(names);
+    if (cached != null) return cached;
+    if (CACHE.size() >= MAX_CACHED_COUNT) CACHE.clear();
+    return CACHE.computeIfAbsent(List.copyOf(names), FieldNames::new);
+  }
+
   /** Returns {@code name} in lower case, without white space and underscores. */
   public static String normalizeName(String name) {
     StringBuilder normalized = new StringBuilder(name.length());
@@ -38,6 +52,17 @@ public final class FieldNames {
         normalized.append(Character.toLowerCase(Character.toUpperCase(character)));
     }
     return normalized.toString();
+  }
+
+  /** Returns the hash code of {@link #normalizeName} for printable ASCII, and allocates nothing. */
+  public static int hashAsciiName(byte[] bytes, int start, int end) {
+    int hash = 0;
+    for (int index = start; index < end; index++) {
+      int character = bytes[index];
+      if (character == '_' || character == ' ') continue;
+      hash = 31 * hash + (character >= 'A' && character <= 'Z' ? character | 0x20 : character);
+    }
+    return hash;
   }
 
   public List<String> getNames() {

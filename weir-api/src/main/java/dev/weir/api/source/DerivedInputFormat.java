@@ -8,6 +8,7 @@ import java.lang.invoke.MethodHandles;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -21,8 +22,14 @@ final class DerivedInputFormat<T> implements InputFormat<T> {
   private final List<String> fieldNames;
   private final int[] integerIndexes;
   private final List<Class<?>> records;
+  private final Optional<String> discriminator;
 
-  DerivedInputFormat(List<String> fieldNames, int[] integerIndexes, List<Class<?>> records) {
+  DerivedInputFormat(
+      List<String> fieldNames,
+      int[] integerIndexes,
+      List<Class<?>> records,
+      Optional<String> discriminator) {
+    this.discriminator = discriminator;
     this.fieldNames = fieldNames;
     this.integerIndexes = integerIndexes;
     this.records = records;
@@ -31,6 +38,8 @@ final class DerivedInputFormat<T> implements InputFormat<T> {
   @Override
   public InputFormat<T> withProtobufSchema(ProtobufSchema schema) {
     for (Class<?> record : records) ProtobufTypeCheck.checkRecord(record, schema);
+    if (discriminator.isPresent())
+      ProtobufTypeCheck.checkDiscriminator(discriminator.get(), schema);
     return new ProtobufInputFormat<>(this, schema);
   }
 
@@ -42,7 +51,7 @@ final class DerivedInputFormat<T> implements InputFormat<T> {
   @Override
   @SuppressWarnings("unchecked") // Each record is a subtype of T.
   public Map<String, InputFormat<T>> getPermittedFormats() {
-    if (records.size() == 1) return Map.of();
+    if (records.size() == 1 || discriminator.isPresent()) return Map.of();
     Map<String, InputFormat<T>> formats = new TreeMap<>();
     for (Class<?> record : records) {
       boolean isUnique = Collections.frequency(getTypeNames(), record.getSimpleName()) == 1;

@@ -26,16 +26,33 @@ final class FieldDecoders {
 
   private FieldDecoders() {}
 
-  static boolean isPresent(FieldValues values, int index) {
-    return values.isPresent(index);
+  static boolean mayBeAmbiguous(PermittedRecord record, FieldValues values) {
+    return record.mayBeAmbiguous(values);
   }
 
-  /** Returns whether the value has the name of {@code record}, and if so reports its conflicts. */
-  static boolean isSelectedByName(
-      FieldValues values, PermittedRecord record, List<PermittedRecord> otherRecords) {
-    if (!values.hasTypeName(record.name())) return false;
-    record.reportConflicts(otherRecords, values);
-    return true;
+  static Object decodeOnlyValidRecord(PermittedRecord record, FieldValues values)
+      throws InvalidRecordException {
+    return record.decodeFields(values);
+  }
+
+  static Object decodeByDiscriminator(
+      Map<String, MethodHandle> decodersByValue, FieldValues values, int index, String name)
+      throws InvalidRecordException {
+    MethodHandle decoder = decodersByValue.get(values.getString(index));
+    if (decoder != null) return invokeDecoder(decoder, values);
+    throw new InvalidRecordException(name + " is not one of " + decodersByValue.keySet());
+  }
+
+  /** {@code decoder} has the type {@code (FieldValues) Object}. */
+  static Object invokeDecoder(MethodHandle decoder, FieldValues values)
+      throws InvalidRecordException {
+    try {
+      return (Object) decoder.invokeExact(values);
+    } catch (InvalidRecordException exception) {
+      throw exception;
+    } catch (Throwable thrown) {
+      throw RecordReflection.propagateThrowable(thrown);
+    }
   }
 
   static boolean hasOtherBranch(FieldValues values, String typeName) {
@@ -153,12 +170,10 @@ final class FieldDecoders {
       MethodHandle decoder, FieldValues item, String name, int itemIndex)
       throws InvalidRecordException {
     try {
-      return (Object) decoder.invokeExact(item);
+      return invokeDecoder(decoder, item);
     } catch (InvalidRecordException exception) {
       String location = itemIndex < 0 ? name : name + "[" + itemIndex + "]";
       throw new InvalidRecordException(location + ": " + exception.getMessage());
-    } catch (Throwable thrown) {
-      throw RecordReflection.propagateThrowable(thrown);
     }
   }
 

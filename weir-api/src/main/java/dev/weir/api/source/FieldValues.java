@@ -34,30 +34,23 @@ public interface FieldValues {
     return false;
   }
 
-  /** Returns whether the writer's Avro schema has the field, whose value may be null. */
-  default boolean isDeclared(int index) {
-    return true;
-  }
-
-  /** Returns whether the writer's Avro field matches two of the format's names, as by an alias. */
-  default boolean isShared(int index) {
+  /** Returns whether the field has a value when it is not present, as a Protobuf scalar has. */
+  default boolean hasDefaultValue(int index) {
     return false;
   }
 
   /**
-   * Returns whether the writer's Avro record has the unqualified name {@code typeName}, and the
-   * input selects records by name.
+   * Returns whether a field that the format does not name holds a JSON object or array, or Avro
+   * data that contains one of the format's names.
    */
-  default boolean hasTypeName(String typeName) {
+  default boolean hasUnknownStructure() {
     return false;
   }
 
-  /**
-   * Reports that the Avro record {@code typeName} may be an {@code otherTypeName} by its fields.
-   * Unless the input's options let the name decide, the format's result is discarded and the job
-   * halts.
-   */
-  default void reportAmbiguity(String typeName, String otherTypeName) {}
+  /** Returns whether such a field contains the name of the field {@code index}, at any depth. */
+  default boolean isInUnknownStructure(int index) {
+    return false;
+  }
 
   /** Returns whether only another branch of the record's Avro union has {@code typeName}. */
   default boolean hasOtherBranch(String typeName) {

@@ -7,12 +7,13 @@ import java.util.Optional;
 /** Turns input records into objects. One instance may serve several threads. */
 public interface InputFormat<T> {
   /**
-   * Derives a text format from a record, with field names in snake case. Components may be {@code
-   * long}, {@code int}, {@code double}, {@code boolean}, their boxes, {@code String}, {@code
-   * BigDecimal}, {@code Instant} (a date and a time with an offset), {@code LocalDate}, {@code
-   * UUID}, enums (by name), records, and {@code List}s and {@code Map}s of these. An input record
-   * is invalid if a field that is not {@code @Nullable} is absent or null, or if the constructor
-   * throws {@link IllegalArgumentException}.
+   * Derives a text format from a record, whose components match the input's names whatever their
+   * case, spaces and underscores. Components may be {@code long}, {@code int}, {@code double},
+   * {@code boolean}, their boxes, {@code String}, {@code BigDecimal}, {@code Instant} (a date and a
+   * time with an offset), {@code LocalDate}, {@code UUID}, enums (by name), records, and {@code
+   * List}s and {@code Map}s of these. An input record is invalid if a field that is not
+   * {@code @Nullable} is absent or null, or if the constructor throws {@link
+   * IllegalArgumentException}.
    *
    * @throws dev.weir.api.ConfigurationException if a component has another type
    */
@@ -22,17 +23,28 @@ public interface InputFormat<T> {
 
   /**
    * Derives a text format from the records that a sealed interface permits, each as in {@link
-   * #forRecord}. An input record becomes the one with the fewest components that has a component
-   * for each present field, and among several of those the first in {@code permits}. An Avro record
-   * with the name of one of them becomes that one, and halts the job if its fields suggest another;
-   * see {@link KafkaOptions#withRecordSelection}. Any other value with a schema id becomes the
-   * record that the location's option {@code schema-ids} names.
+   * #forRecord}. A value with a schema id becomes the record that the location's option {@code
+   * schema-ids} or its Avro name selects; see {@link KafkaOptions#withRecordSelection}. Other input
+   * becomes the record that has a component for each non-null field and as which it is valid. The
+   * job halts if there are two, or if an unknown field contains a field of another record.
    *
    * @throws dev.weir.api.ConfigurationException if {@code type} permits anything but records, or
    *     two records with the same field names
    */
   static <T> InputFormat<T> forSealedInterface(Class<T> type) {
     return RecordDerivation.deriveFormat(type);
+  }
+
+  /**
+   * Like {@link #forSealedInterface(Class)}, but only the text of the field {@code discriminator}
+   * selects the record. Input with a text that {@code recordsByValue} lacks is invalid.
+   *
+   * @throws dev.weir.api.ConfigurationException unless {@code recordsByValue} has exactly the
+   *     records that {@code type} permits
+   */
+  static <T> InputFormat<T> forSealedInterface(
+      Class<T> type, String discriminator, Map<String, Class<? extends T>> recordsByValue) {
+    return RecordDerivation.deriveFormat(type, discriminator, recordsByValue);
   }
 
   /**
@@ -75,7 +87,7 @@ public interface InputFormat<T> {
 
   /**
    * Returns, by unqualified name, a format that reads only one of the records of {@link
-   * #forSealedInterface}. The result is empty unless there are several.
+   * #forSealedInterface(Class)}. The result is empty unless there are several.
    */
   default Map<String, InputFormat<T>> getPermittedFormats() {
     return Map.of();

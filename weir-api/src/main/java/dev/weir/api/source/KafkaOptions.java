@@ -66,8 +66,9 @@ public final class KafkaOptions {
   }
 
   /**
-   * Sets whether the {@code name} or the {@code fields} of an Avro value select its record in
-   * {@link InputFormat#forSealedInterface}. By default, the job halts if they conflict.
+   * Sets whether the {@code name} or the {@code fields} of a value with a schema id select its
+   * record in {@link InputFormat#forSealedInterface(Class)}, if {@code schema-ids} does not. By
+   * default the name does, and the job halts if the schema also has the fields of another record.
    */
   public KafkaOptions withRecordSelection(String rule) {
     return withOption("record-selection", rule);

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 record ProtobufInputFormat<T>(InputFormat<T> format, ProtobufSchema schema)
     implements InputFormat<T> {
   ProtobufInputFormat {
-    format.getFieldNames().forEach(schema::findField);
+    var _ = schema.findFields(format.getFieldNames());
   }
 
   @Override

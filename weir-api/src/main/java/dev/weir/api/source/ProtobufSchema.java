@@ -1,6 +1,8 @@
 package dev.weir.api.source;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.internal.FieldNames;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -127,13 +129,26 @@ public record ProtobufSchema(List<Field> fields) {
 
   /** Returns the field {@code name}, or throws {@link ConfigurationException}. */
   public Field findField(String name) {
-    return fields.stream()
-        .filter(field -> field.name().equals(name))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new ConfigurationException(
-                    "No field %s in the Protobuf schema, which has %s"
-                        .formatted(name, fields.stream().map(Field::name).toList())));
+    return findFields(List.of(name)).getFirst();
+  }
+
+  /**
+   * Returns the field that matches each of {@code names}, whatever its case and underscores.
+   *
+   * @throws ConfigurationException unless exactly one field matches each name
+   */
+  public List<Field> findFields(List<String> names) {
+    List<String> declaredNames = fields.stream().map(Field::name).toList();
+    int[] indexes = FieldNames.forNames(names).matchNames(declaredNames, "The Protobuf schema");
+    Field[] matches = new Field[names.size()];
+    for (int position = 0; position < indexes.length; position++) {
+      if (indexes[position] != FieldNames.UNKNOWN)
+        matches[indexes[position]] = fields.get(position);
+    }
+    int missingIndex = Arrays.asList(matches).indexOf(null);
+    if (missingIndex < 0) return List.of(matches);
+    throw new ConfigurationException(
+        "No field %s in the Protobuf schema, which has %s"
+            .formatted(names.get(missingIndex), declaredNames));
   }
 }

@@ -9,6 +9,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 
@@ -17,8 +18,9 @@ final class ProtobufTypeCheck {
   private ProtobufTypeCheck() {}
 
   static void checkRecord(Class<?> record, ProtobufSchema schema) {
+    Iterator<Field> fields = schema.findFields(RecordReflection.listFieldNames(record)).iterator();
     for (RecordComponent component : RecordReflection.listComponents(record)) {
-      Field field = schema.findField(RecordReflection.formatFieldName(component));
+      Field field = fields.next();
       if (isReadable(component.getGenericType(), field, field.isRepeated())) continue;
       throw new ConfigurationException(
           "The Protobuf field %s is declared as %s%s, but %s has the type %s. Change one of them; read a Protobuf enum as an int, and a decimal, time, date or UUID from a STRING."
@@ -29,6 +31,14 @@ final class ProtobufTypeCheck {
                   RecordReflection.describeComponent(component),
                   component.getGenericType().getTypeName()));
     }
+  }
+
+  static void checkDiscriminator(String name, ProtobufSchema schema) {
+    Field field = schema.findField(name);
+    if (isReadable(String.class, field, field.isRepeated())) return;
+    throw new ConfigurationException(
+        "The Protobuf field %s is a discriminator, so it must be declared as one STRING"
+            .formatted(name));
   }
 
   private static boolean isReadable(Type type, Field field, boolean isRepeated) {

@@ -24,14 +24,18 @@ import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the {@link InputFormat} of a record, or of the records that a sealed interface permits,
@@ -43,7 +47,7 @@ final class RecordDerivation {
       new ClassValue<>() {
         @Override
         protected InputFormat<?> computeValue(Class<?> type) {
-          return new RecordDerivation(type).createFormat();
+          return new RecordDerivation(type, List.of()).createFormatByFields();
         }
       };
 
@@ -71,12 +75,16 @@ final class RecordDerivation {
 
   private final List<String> fieldNames;
 
-  private RecordDerivation(Class<?> type) {
+  private RecordDerivation(Class<?> type, List<String> furtherNames) {
     this.type = type;
     List<Class<?>> declared =
         type.isSealed() ? List.of(type.getPermittedSubclasses()) : List.of(type);
     fieldNames =
-        declared.stream().flatMap(record -> listFieldNames(record).stream()).distinct().toList();
+        Stream.concat(
+                declared.stream().flatMap(record -> listFieldNames(record).stream()),
+                furtherNames.stream())
+            .distinct()
+            .toList();
     records =
         declared.stream()
             .sorted(Comparator.comparingInt(record -> listFieldNames(record).size()))
@@ -88,44 +96,71 @@ final class RecordDerivation {
     return (InputFormat<T>) FORMATS.get(type);
   }
 
-  private InputFormat<?> createFormat() {
+  @SuppressWarnings("unchecked") // The format is derived from Class<T>.
+  static <T> InputFormat<T> deriveFormat(
+      Class<T> type, String discriminator, Map<String, ? extends Class<?>> recordsByValue) {
+    return (InputFormat<T>)
+        new RecordDerivation(type, List.of(discriminator))
+            .createFormatByDiscriminator(discriminator, recordsByValue);
+  }
+
+  /** The first record that has a component for each non-null field decides. */
+  private InputFormat<?> createFormatByFields() {
     checkDistinctFields();
     MethodHandle decoder =
         findDecoder("rejectFields")
             .bindTo(type.getSimpleName() + " has no record with all of the present fields");
+    List<PermittedRecord> laterRecords = new ArrayList<>();
     for (Class<?> record : records.reversed()) {
-      MethodHandle otherDecoder = decoder;
+      MethodHandle laterDecoder = decoder;
       decoder = deriveRecord(record, fieldNames, List.of());
-      List<String> ownNames = listFieldNames(record);
-      for (String name : fieldNames.reversed()) {
-        if (ownNames.contains(name)) continue;
-        MethodHandle isPresent =
-            insertArguments(findDecoder("isPresent"), 1, fieldNames.indexOf(name));
-        decoder = guardWithTest(isPresent, otherDecoder, decoder);
+      PermittedRecord permitted = new PermittedRecord(record, decoder, fieldNames, laterRecords);
+      if (permitted.getForeignIndexes().length > 0) {
+        decoder =
+            guardWithTest(
+                findDecoder("mayBeAmbiguous").bindTo(permitted),
+                findDecoder("decodeOnlyValidRecord").bindTo(permitted),
+                decoder);
       }
+      for (int index : permitted.getForeignIndexes()) {
+        decoder =
+            guardWithTest(
+                insertArguments(findDecoder("hasValue"), 1, index), laterDecoder, decoder);
+      }
+      laterRecords.addFirst(permitted);
     }
-    for (Class<?> record : records) decoder = addSelectionByName(record, decoder);
+    return createFormat(decoder, null);
+  }
+
+  private InputFormat<?> createFormatByDiscriminator(
+      String discriminator, Map<String, ? extends Class<?>> recordsByValue) {
+    if (!Set.copyOf(recordsByValue.values()).equals(Set.copyOf(records))) {
+      throw new ConfigurationException(
+          "Cannot derive an input format for %s: the values of the discriminator %s must select exactly its records %s"
+              .formatted(
+                  type.getSimpleName(),
+                  discriminator,
+                  records.stream().map(Class::getSimpleName).toList()));
+    }
+    Map<String, MethodHandle> decodersByValue = new TreeMap<>();
+    recordsByValue.forEach(
+        (value, record) -> decodersByValue.put(value, deriveRecord(record, fieldNames, List.of())));
+    return createFormat(
+        insertArguments(
+            findDecoder("decodeByDiscriminator").bindTo(decodersByValue),
+            1,
+            fieldNames.indexOf(discriminator),
+            discriminator),
+        discriminator);
+  }
+
+  private InputFormat<?> createFormat(MethodHandle decoder, @Nullable String discriminator) {
     return ClassCopies.createInstance(
         ClassCopies.defineCopy(MethodHandles.lookup(), DerivedInputFormat.class, decoder),
         fieldNames,
         listIntegerIndexes(),
-        records);
-  }
-
-  private MethodHandle addSelectionByName(Class<?> record, MethodHandle otherDecoder) {
-    PermittedRecord named = PermittedRecord.describeRecord(record, fieldNames);
-    List<PermittedRecord> otherRecords =
-        records.stream()
-            .filter(other -> !other.equals(record))
-            .map(other -> PermittedRecord.describeRecord(other, fieldNames))
-            .toList();
-    if (otherRecords.isEmpty()
-        || otherRecords.stream().anyMatch(other -> other.name().equals(named.name())))
-      return otherDecoder;
-    return guardWithTest(
-        insertArguments(findDecoder("isSelectedByName"), 1, named, otherRecords),
-        deriveRecord(record, fieldNames, List.of()),
-        otherDecoder);
+        records,
+        Optional.ofNullable(discriminator));
   }
 
   private static MethodHandle rejectOtherBranches(String typeName, MethodHandle decoder) {
@@ -142,7 +177,7 @@ final class RecordDerivation {
       Class<?> other = recordsByFields.put(Set.copyOf(listFieldNames(record)), record);
       if (other == null) continue;
       throw new ConfigurationException(
-          "Cannot derive an input format for %s: %s and %s both have the fields %s, so no input would become the second. Read one record that has a component for the kind, such as an enum."
+          "Cannot derive an input format for %s: %s and %s both have the fields %s, so no input tells them apart. Declare a discriminator in forSealedInterface."
               .formatted(
                   type.getSimpleName(),
                   other.getSimpleName(),

@@ -14,6 +14,7 @@ import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import org.apache.avro.LogicalType;
@@ -24,14 +25,19 @@ import org.jspecify.annotations.Nullable;
 /** The reusable fields of one Avro record, and their promotions to the types that a job reads. */
 final class AvroFields implements FieldValues {
   private static final byte[] NO_BYTES = {};
+  private static final List<String> ELEMENT_NAMES = List.of("element");
+  private static final List<String> ENTRY_NAMES = List.of("key", "value");
 
   private final List<String> names;
   private final AvroReader reader;
 
-  /** Those of {@code names} that the selected record of a sealed interface has. */
-  private final List<String> selectedNames;
+  private final AvroUnits units;
 
-  private final BitSet sharedIndexes = new BitSet(0);
+  /** Each field's name after those of its enclosing fields. An item has the path of its field. */
+  private final List<String> paths;
+
+  /** The fields whose names the writer's other fields contain. */
+  private final BitSet nestedIndexes = new BitSet(0);
 
   /** The type in which each field was written, or null if it is absent. */
   private final @Nullable Schema[] schemas;
@@ -47,12 +53,9 @@ final class AvroFields implements FieldValues {
   private @Nullable String recordName;
   private @Nullable Schema declaredSchema;
 
-  AvroFields(List<String> names, AvroReader reader) {
-    this(names, names, reader);
-  }
-
-  AvroFields(List<String> names, List<String> selectedNames, AvroReader reader) {
-    this.selectedNames = selectedNames;
+  AvroFields(List<String> names, List<String> paths, AvroReader reader, AvroUnits units) {
+    this.paths = paths;
+    this.units = units;
     this.reader = reader;
     this.names = names;
     schemas = new Schema[names.size()];
@@ -65,24 +68,12 @@ final class AvroFields implements FieldValues {
     return names;
   }
 
-  List<String> getSelectedNames() {
-    return selectedNames;
-  }
-
-  /**
-   * Gives {@code otherIndex} the value at {@code index}, because one writer's field matches both.
-   */
-  void shareField(int index, int otherIndex) {
-    schemas[otherIndex] = schemas[index];
-    declaredSchemas[otherIndex] = declaredSchemas[index];
-    numbers[otherIndex] = numbers[index];
-    contents[otherIndex] = contents[index];
-    sharedIndexes.set(index);
-    sharedIndexes.set(otherIndex);
+  void addNestedIndexes(BitSet indexes) {
+    nestedIndexes.or(indexes);
   }
 
   void clearFields() {
-    sharedIndexes.clear();
+    nestedIndexes.clear();
     Arrays.fill(schemas, null);
     Arrays.fill(contents, NO_BYTES);
     recordName = null;
@@ -117,23 +108,13 @@ final class AvroFields implements FieldValues {
   }
 
   @Override
-  public boolean isDeclared(int index) {
-    return schemas[index] != null;
+  public boolean hasUnknownStructure() {
+    return !nestedIndexes.isEmpty();
   }
 
   @Override
-  public boolean isShared(int index) {
-    return sharedIndexes.get(index);
-  }
-
-  @Override
-  public boolean hasTypeName(String typeName) {
-    return reader.getSelection().rule() != AvroSelection.Rule.FIELDS && typeName.equals(recordName);
-  }
-
-  @Override
-  public void reportAmbiguity(String typeName, String otherTypeName) {
-    reader.reportAmbiguity(typeName, otherTypeName);
+  public boolean isInUnknownStructure(int index) {
+    return nestedIndexes.get(index);
   }
 
   @Override
@@ -148,8 +129,9 @@ final class AvroFields implements FieldValues {
 
   @Override
   public long getLong(int index) throws InvalidRecordException {
-    return switch (getSchema(index).getType()) {
-      case INT, LONG -> numbers[index];
+    Schema schema = getSchema(index);
+    return switch (schema.getType()) {
+      case INT, LONG -> units.convertNumber(paths.get(index), schema, numbers[index]);
       default -> throw createMismatch(index, "an integer");
     };
   }
@@ -162,7 +144,7 @@ final class AvroFields implements FieldValues {
       throw new InvalidRecordException(names.get(index) + " exceeds the range of double");
     }
     return switch (getSchema(index).getType()) {
-      case INT, LONG -> (double) numbers[index];
+      case INT, LONG -> (double) getLong(index);
       case FLOAT, DOUBLE -> Double.longBitsToDouble(numbers[index]);
       default -> throw createMismatch(index, "a number");
     };
@@ -207,27 +189,41 @@ final class AvroFields implements FieldValues {
 
   @Override
   public FieldValues getRecord(int index, List<String> fieldNames) throws InvalidRecordException {
-    return reader.readRecord(
-        getSchema(index, Schema.Type.RECORD, "a record"),
-        declaredSchemas[index],
-        contents[index],
-        fieldNames);
+    Schema schema = getSchema(index, Schema.Type.RECORD, "a record");
+    List<String> fieldPaths =
+        fieldNames.stream().map(name -> paths.get(index) + "." + name).toList();
+    AvroFields fields = new AvroFields(fieldNames, fieldPaths, reader, units);
+    reader.readRecord(schema, declaredSchemas[index], contents[index], fields);
+    return fields;
   }
 
   @Override
   public void forEachElement(int index, ItemConsumer consumer) throws InvalidRecordException {
-    reader.readItems(getSchema(index, Schema.Type.ARRAY, "an array"), contents[index], consumer);
+    reader.readItems(
+        getSchema(index, Schema.Type.ARRAY, "an array"),
+        contents[index],
+        createItem(index, ELEMENT_NAMES),
+        consumer);
   }
 
   @Override
   public void forEachEntry(int index, ItemConsumer consumer) throws InvalidRecordException {
-    reader.readItems(getSchema(index, Schema.Type.MAP, "a map"), contents[index], consumer);
+    reader.readItems(
+        getSchema(index, Schema.Type.MAP, "a map"),
+        contents[index],
+        createItem(index, ENTRY_NAMES),
+        consumer);
+  }
+
+  private AvroFields createItem(int index, List<String> itemNames) {
+    return new AvroFields(
+        itemNames, Collections.nCopies(itemNames.size(), paths.get(index)), reader, units);
   }
 
   /**
    * It also holds if the library has ignored the logical type, because its attributes are invalid.
    */
-  private static boolean isDecimal(Schema schema) {
+  static boolean isDecimal(Schema schema) {
     if (schema.getType() != Schema.Type.BYTES && schema.getType() != Schema.Type.FIXED)
       return false;
     String logicalType = schema.getProp(LogicalType.LOGICAL_TYPE_PROP);
@@ -240,6 +236,7 @@ final class AvroFields implements FieldValues {
           names.get(index)
               + " has an unreadable Avro decimal type; expected logicalType=decimal, and integers with 0 <= scale <= precision");
     }
+    units.checkUnit(paths.get(index), schema);
     if (contents[index].length == 0)
       throw new InvalidRecordException(names.get(index) + " is a decimal of 0 bytes");
     BigInteger unscaled = new BigInteger(contents[index]);
@@ -258,7 +255,7 @@ final class AvroFields implements FieldValues {
         case STRING, BYTES ->
             UTF_8.newDecoder().decode(ByteBuffer.wrap(contents[index])).toString();
         case ENUM -> schema.getEnumSymbols().get((int) numbers[index]);
-        case INT, LONG -> Long.toString(numbers[index]);
+        case INT, LONG -> Long.toString(getLong(index));
         default -> throw createMismatch(index, "a string");
       };
     } catch (CharacterCodingException _) {

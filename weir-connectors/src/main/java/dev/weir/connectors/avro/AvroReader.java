@@ -1,5 +1,6 @@
 package dev.weir.connectors.avro;
 
+import dev.weir.api.internal.FieldNames;
 import dev.weir.api.source.FieldValues.ItemConsumer;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.connectors.text.RecordDecoder;
@@ -7,10 +8,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.function.BiPredicate;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
@@ -26,25 +23,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class AvroReader {
   private static final int MAX_NESTING_DEPTH = 64;
-  private static final int NOT_READ = -1;
+  private static final int NOT_READ = FieldNames.UNKNOWN;
   private static final String TRUNCATION_CAUSE =
       "it is truncated, or has an invalid number or length";
-  private static final List<String> ELEMENT_NAMES = List.of("element");
-  private static final List<String> ENTRY_NAMES = List.of("key", "value");
   private static final Schema KEY_SCHEMA = Schema.create(Schema.Type.STRING);
 
   private interface Step {
     void runStep() throws IOException, InvalidRecordException;
   }
 
-  /** The format's indexes of a writer's field: in the selected record, and in the other records. */
-  private record Binding(int selectedIndex, int otherIndex) {}
-
   private final Schema writerSchema;
-  private final AvroSelection selection;
 
   /** By the format's field names and the writer's record. */
-  private final IdentityHashMap<List<String>, IdentityHashMap<Schema, List<Binding>>> indexes =
+  private final IdentityHashMap<List<String>, IdentityHashMap<Schema, AvroBinding>> bindings =
       new IdentityHashMap<>();
 
   private BinaryDecoder input = DecoderFactory.get().binaryDecoder(new byte[0], null);
@@ -58,32 +49,13 @@ final class AvroReader {
   /** Bounds the memory for such items that are read. */
   private long remainingReadCount;
 
-  /** It is thrown only after the format's call, so that no format can catch it. */
-  private @Nullable AmbiguousRecordException ambiguity;
-
-  AvroReader(Schema writerSchema, AvroSelection selection) {
+  AvroReader(Schema writerSchema) {
     this.writerSchema = writerSchema;
-    this.selection = selection;
-  }
-
-  AvroSelection getSelection() {
-    return selection;
-  }
-
-  void reportAmbiguity(String typeName, String otherTypeName) {
-    if (ambiguity == null && selection.rule() == AvroSelection.Rule.UNAMBIGUOUS_NAME)
-      ambiguity = new AmbiguousRecordException(typeName, otherTypeName, selection.optionName());
-  }
-
-  /** Throws if an ambiguity was reported since {@link #openData}. */
-  void checkNoAmbiguity() {
-    if (ambiguity != null) throw ambiguity;
   }
 
   /** Returns the writer schema or the data's branch of it, which {@link #readData} takes next. */
   Schema openData(byte[] bytes, int offset, int length) throws InvalidRecordException {
     input = DecoderFactory.get().binaryDecoder(bytes, offset, length, input);
-    ambiguity = null;
     data = bytes;
     dataEnd = offset + length;
     dataBytes = length;
@@ -119,19 +91,15 @@ final class AvroReader {
     readField(schema, fields, fields.getNames().isEmpty() ? NOT_READ : 0);
   }
 
-  AvroFields readRecord(
-      Schema schema, @Nullable Schema declared, byte[] content, List<String> names)
+  void readRecord(Schema schema, @Nullable Schema declared, byte[] content, AvroFields fields)
       throws InvalidRecordException {
-    AvroFields fields = new AvroFields(names, this);
     readContent(content, () -> readFields(schema, declared, fields));
-    return fields;
   }
 
-  /** Reads the elements of an array or the entries of a map. */
-  void readItems(Schema schema, byte[] content, ItemConsumer consumer)
+  /** Reads each element of an array or entry of a map into {@code item}. */
+  void readItems(Schema schema, byte[] content, AvroFields item, ItemConsumer consumer)
       throws InvalidRecordException {
     boolean isMap = schema.getType() == Schema.Type.MAP;
-    AvroFields item = new AvroFields(isMap ? ENTRY_NAMES : ELEMENT_NAMES, this);
     readContent(
         content,
         () -> {
@@ -178,65 +146,26 @@ final class AvroReader {
   private void readFields(Schema record, @Nullable Schema declared, AvroFields fields)
       throws IOException, InvalidRecordException {
     fields.setRecordSchema(record, declared);
-    List<Binding> bindings =
-        indexes
+    AvroBinding binding =
+        bindings
             .computeIfAbsent(fields.getNames(), _ -> new IdentityHashMap<>())
-            .computeIfAbsent(record, _ -> createBindings(record, fields));
+            .computeIfAbsent(record, _ -> new AvroBinding(record, fields.getNames()));
     for (Schema.Field field : record.getFields()) {
-      Binding binding = bindings.get(field.pos());
-      boolean isSelected = binding.selectedIndex() != NOT_READ;
-      readField(
-          field.schema(), fields, isSelected ? binding.selectedIndex() : binding.otherIndex());
-      if (isSelected && binding.otherIndex() != NOT_READ)
-        fields.shareField(binding.selectedIndex(), binding.otherIndex());
+      Schema schema = readBranch(field.schema());
+      readValue(field.schema(), schema, fields, binding.getIndex(field));
+      if (schema.getType() != Schema.Type.NULL)
+        fields.addNestedIndexes(binding.getNestedIndexes(field));
     }
-  }
-
-  /** Resolves the selected record's names separately, so that no other record takes its fields. */
-  private static List<Binding> createBindings(Schema record, AvroFields fields) {
-    Predicate<String> isSelected = fields.getSelectedNames()::contains;
-    int[] selectedIndexes = resolveFields(record, fields.getNames(), isSelected);
-    int[] otherIndexes = resolveFields(record, fields.getNames(), isSelected.negate());
-    return IntStream.range(0, selectedIndexes.length)
-        .mapToObj(index -> new Binding(selectedIndexes[index], otherIndexes[index]))
-        .toList();
-  }
-
-  /** Returns the format's index of each of the writer's fields. */
-  static int[] resolveFields(Schema record, List<String> names, Predicate<String> isIncluded) {
-    int[] indexes = new int[record.getFields().size()];
-    Arrays.fill(indexes, NOT_READ);
-    List<BiPredicate<String, Schema.Field>> matchers =
-        List.of(
-            (name, field) -> field.name().equals(name),
-            (name, field) -> field.aliases().contains(name),
-            (name, field) -> normalizeName(field.name()).equals(normalizeName(name)));
-    for (BiPredicate<String, Schema.Field> matcher : matchers)
-      bindFields(record, indexes, matcher.and((name, _) -> isIncluded.test(name)), names);
-    return indexes;
-  }
-
-  /** Binds each name that has no field yet to the first unbound field that matches it. */
-  private static void bindFields(
-      Schema record, int[] indexes, BiPredicate<String, Schema.Field> isMatch, List<String> names) {
-    for (Schema.Field field : record.getFields()) {
-      if (indexes[field.pos()] != NOT_READ) continue;
-      indexes[field.pos()] =
-          IntStream.range(0, names.size())
-              .filter(index -> isMatch.test(names.get(index), field))
-              .filter(index -> Arrays.stream(indexes).noneMatch(bound -> bound == index))
-              .findFirst()
-              .orElse(NOT_READ);
-    }
-  }
-
-  private static String normalizeName(String name) {
-    return name.replace("_", "").toLowerCase(Locale.ROOT);
   }
 
   private void readField(Schema declared, AvroFields fields, int index)
       throws IOException, InvalidRecordException {
-    Schema schema = readBranch(declared);
+    readValue(declared, readBranch(declared), fields, index);
+  }
+
+  /** {@code schema} is {@code declared}, or the branch of it that the data has. */
+  private void readValue(Schema declared, Schema schema, AvroFields fields, int index)
+      throws IOException, InvalidRecordException {
     if (index == NOT_READ) {
       skipValue(schema, 1);
       return;

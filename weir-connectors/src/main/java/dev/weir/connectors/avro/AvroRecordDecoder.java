@@ -5,6 +5,7 @@ import dev.weir.api.source.InvalidRecordException;
 import dev.weir.connectors.text.RecordDecoder;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.avro.Schema;
 
 /**
@@ -13,12 +14,13 @@ import org.apache.avro.Schema;
  * record is the format's only field. Use one instance for each reader.
  */
 public final class AvroRecordDecoder<T> implements RecordDecoder<T> {
-  /**
-   * Returns the format of the writer schema or of a branch of its union, or throws if it has none.
-   */
+  /** How the data of one branch is read. */
+  public record Selection<T>(InputFormat<T> format, AvroUnits units) {}
+
+  /** Selects for the writer schema or a branch of its union, or throws if it has no format. */
   @FunctionalInterface
   public interface FormatSelector<T> {
-    InputFormat<T> selectFormat(Schema branch) throws InvalidRecordException;
+    Selection<T> selectFormat(Schema branch) throws InvalidRecordException;
   }
 
   private record Branch<T>(InputFormat<T> format, AvroFields fields) {}
@@ -27,15 +29,15 @@ public final class AvroRecordDecoder<T> implements RecordDecoder<T> {
   private final AvroReader reader;
   private final IdentityHashMap<Schema, Branch<T>> branches = new IdentityHashMap<>();
 
+  /** Reads each number in the unit that {@code writerSchema} gives it. */
   public AvroRecordDecoder(InputFormat<T> format, Schema writerSchema) {
-    this(_ -> format, writerSchema, AvroSelection.DEFAULT);
+    this(writerSchema, branch -> new Selection<>(format, new AvroUnits(Map.of(), List.of(branch))));
   }
 
   /** The result of {@code selector} is cached for each branch. */
-  public AvroRecordDecoder(
-      FormatSelector<T> selector, Schema writerSchema, AvroSelection selection) {
+  public AvroRecordDecoder(Schema writerSchema, FormatSelector<T> selector) {
     this.selector = selector;
-    reader = new AvroReader(writerSchema, selection);
+    reader = new AvroReader(writerSchema);
   }
 
   @Override
@@ -43,11 +45,10 @@ public final class AvroRecordDecoder<T> implements RecordDecoder<T> {
     Schema schema = reader.openData(bytes, offset, length);
     Branch<T> branch = branches.get(schema);
     if (branch == null) {
-      InputFormat<T> format = selector.selectFormat(schema);
+      Selection<T> selection = selector.selectFormat(schema);
+      List<String> names = selection.format().getFieldNames();
       branch =
-          new Branch<>(
-              format,
-              new AvroFields(format.getFieldNames(), listSelectedNames(format, schema), reader));
+          new Branch<>(selection.format(), new AvroFields(names, names, reader, selection.units()));
       branches.put(schema, branch);
     }
     try {
@@ -55,13 +56,6 @@ public final class AvroRecordDecoder<T> implements RecordDecoder<T> {
       return branch.format().decodeFields(branch.fields());
     } finally {
       branch.fields().clearFields();
-      reader.checkNoAmbiguity(); // Replaces the format's result or exception.
     }
-  }
-
-  /** Returns the fields of the permitted record that the name of {@code schema} selects, or all. */
-  private List<String> listSelectedNames(InputFormat<T> format, Schema schema) {
-    if (reader.getSelection().rule() == AvroSelection.Rule.FIELDS) return format.getFieldNames();
-    return format.getPermittedFormats().getOrDefault(schema.getName(), format).getFieldNames();
   }
 }

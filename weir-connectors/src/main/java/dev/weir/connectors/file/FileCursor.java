@@ -1,6 +1,8 @@
 package dev.weir.connectors.file;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.internal.AmbiguousRecordException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.PartitionPosition;
@@ -78,9 +80,15 @@ final class FileCursor<T> {
     bytes.seekTo(saved.bytePosition());
   }
 
-  ReadStatus readRecords(int maxRecordCount, RecordConsumer<T> consumer) throws IOException {
+  ReadStatus readRecords(int partition, int maxRecordCount, RecordConsumer<T> consumer)
+      throws IOException {
     try {
       return offerRecords(maxRecordCount, consumer);
+    } catch (AmbiguousRecordException exception) {
+      consumer.setFailedOffset(offset);
+      throw new JobHaltedException(
+          "%s partition=%d offset=%d: %s"
+              .formatted(fileName, partition, offset, exception.getMessage()));
     } catch (RuntimeException | Error failure) {
       consumer.setFailedOffset(offset);
       throw failure;

@@ -62,7 +62,7 @@ final class FileSourceReader<T> implements SourceReader<T> {
     FileCursor<T> cursor = getCursor(partition);
     addRetainedBytes(-cursor.countReleasableBytes());
     addTextBytes(-cursor.countTextBytes());
-    ReadStatus status = cursor.readRecords(maxRecordCount, consumer);
+    ReadStatus status = cursor.readRecords(partition, maxRecordCount, consumer);
     retainTextWithinBudget(cursor);
     long freeBytes =
         Math.min(MAX_RETAINED_BYTES - retainedBytes, MAX_PROCESS_BYTES - PROCESS_BYTES.get());

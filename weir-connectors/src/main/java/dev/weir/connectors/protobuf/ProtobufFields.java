@@ -13,7 +13,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -25,6 +27,7 @@ final class ProtobufFields implements FieldValues {
   private static final Set<ProtobufSchema.Type> INTEGER_TYPES =
       EnumSet.range(ProtobufSchema.Type.INT32, ProtobufSchema.Type.SFIXED64);
   private static final byte[] NO_BYTES = {};
+  private static final List<String> ENTRY_NAMES = List.of("key", "value");
 
   private final Field[] fields;
 
@@ -121,6 +124,11 @@ final class ProtobufFields implements FieldValues {
         };
   }
 
+  @Override
+  public boolean hasDefaultValue(int index) {
+    return !fields[index].isOptional();
+  }
+
   private long getWireValue(int index) throws InvalidRecordException {
     if (fields[index].isRepeated()) throw createMismatch(index, "a single value");
     if (isOnWire[index]) return wireValues[index];
@@ -188,7 +196,7 @@ final class ProtobufFields implements FieldValues {
     var _ = getWireValue(index);
     ByteArrayOutput content = new ByteArrayOutput(0);
     forEachOccurrence(index, (start, end) -> content.writeBytes(message, start, end - start));
-    ProtobufFields record = new ProtobufFields(fieldNames.stream().map(schema::findField).toList());
+    ProtobufFields record = new ProtobufFields(schema.findFields(fieldNames));
     record.readMessage(content.getArray(), 0, content.getLength());
     return record;
   }
@@ -223,20 +231,37 @@ final class ProtobufFields implements FieldValues {
     }
   }
 
+  /** Passes only the last entry of each key. */
   @Override
   public void forEachEntry(int index, ItemConsumer consumer) throws InvalidRecordException {
     ProtobufSchema schema = fields[index].message();
     if (schema == null || !fields[index].isRepeated()) throw createMismatch(index, "a map");
-    ProtobufFields item =
-        new ProtobufFields(List.of(schema.findField("key"), schema.findField("value")));
+    ProtobufFields item = new ProtobufFields(schema.findFields(ENTRY_NAMES));
+    Map<Object, Range> entriesByKey = new LinkedHashMap<>();
     forEachOccurrence(
         index,
         (start, end) -> {
           item.clearFields();
           item.readMessage(message, start, end);
-          consumer.acceptItem(item);
+          entriesByKey.put(item.getMapKey(), new Range(start, end));
         });
+    for (Range entry : entriesByKey.values()) {
+      item.clearFields();
+      item.readMessage(message, entry.start(), entry.end());
+      consumer.acceptItem(item);
+    }
   }
+
+  private Object getMapKey() throws InvalidRecordException {
+    return switch (fields[0].type()) {
+      case STRING -> getString(0);
+      case BOOL -> getBoolean(0);
+      case INT32, UINT32, SINT32 -> (int) getWireValue(0); // The high half is ignored.
+      default -> getWireValue(0);
+    };
+  }
+
+  private record Range(int start, int end) {}
 
   private interface RangeConsumer {
     void acceptRange(int start, int end) throws InvalidRecordException;

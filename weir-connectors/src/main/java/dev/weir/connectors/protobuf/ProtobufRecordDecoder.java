@@ -18,8 +18,7 @@ public final class ProtobufRecordDecoder<T> implements RecordDecoder<T> {
 
   public ProtobufRecordDecoder(InputFormat<T> format, ProtobufSchema schema) {
     this.format = format;
-    List<ProtobufSchema.Field> declared =
-        format.getFieldNames().stream().map(schema::findField).toList();
+    List<ProtobufSchema.Field> declared = schema.findFields(format.getFieldNames());
     fields = new ProtobufFields(declared);
     usualFields = new UsualFields(declared, fields);
   }

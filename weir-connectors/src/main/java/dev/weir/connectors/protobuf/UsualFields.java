@@ -37,6 +37,11 @@ final class UsualFields implements FieldValues {
   }
 
   @Override
+  public boolean hasDefaultValue(int index) {
+    return !isOptional[index];
+  }
+
+  @Override
   public long getLong(int index) {
     return integers[index];
   }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -21,6 +20,8 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.kafka.common.KafkaException;
@@ -37,6 +38,7 @@ final class RegistryClient implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
   private static final String PROPERTY_PREFIX = "schema.registry.";
+  private static final Pattern CONTEXT = Pattern.compile(":\\.[^:]*:");
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final URI url;
@@ -49,12 +51,20 @@ final class RegistryClient implements AutoCloseable {
     client = createHttpClient(url, properties);
   }
 
-  /** Returns the schema {@code id}, unless it is not an Avro schema. */
-  Optional<Schema> fetchAvroSchema(int id) throws IOException {
-    JsonNode document = fetchDocument("/schemas/ids/" + id);
+  /**
+   * Returns the schema {@code id}, unless it is not an Avro schema. A number is unique only within
+   * a context, which the registry derives from {@code subject}.
+   */
+  Optional<Schema> fetchAvroSchema(SchemaId id, String subject) throws IOException {
+    JsonNode document =
+        fetchDocument(
+            id.guid() == null
+                ? "/schemas/ids/" + id + "?subject=" + encodeSubject(subject)
+                : "/schemas/guids/" + id);
     if (!document.path("schemaType").asText("AVRO").equals("AVRO")) return Optional.empty();
     Schema.Parser parser = new Schema.Parser(NameValidator.NO_VALIDATION);
-    return Optional.of(parseSchema(document, parser.setValidateDefaults(false), new HashSet<>()));
+    return Optional.of(
+        parseSchema(document, subject, parser.setValidateDefaults(false), new HashSet<>()));
   }
 
   /** Asks for any schema. That it is missing or forbidden says nothing about the job's schemas. */
@@ -68,22 +78,33 @@ final class RegistryClient implements AutoCloseable {
     client.shutdownNow();
   }
 
-  /** Parses the schemas that {@code document} refers to, each once, and then its own. */
-  private Schema parseSchema(JsonNode document, Schema.Parser parser, Set<String> parsedNames)
+  /**
+   * Parses the schemas that {@code document} refers to, each once, and then its own. A reference
+   * without a context has that of the document's subject.
+   */
+  private Schema parseSchema(
+      JsonNode document, String requestedSubject, Schema.Parser parser, Set<String> parsedNames)
       throws IOException {
+    Matcher context = CONTEXT.matcher(document.path("subject").asText(requestedSubject));
     for (JsonNode reference : document.path("references")) {
       if (!parsedNames.add(reference.path("name").asText())) continue;
-      String subject = URLEncoder.encode(reference.path("subject").asText(), UTF_8);
+      String subject = reference.path("subject").asText();
+      if (context.lookingAt() && !CONTEXT.matcher(subject).lookingAt())
+        subject = context.group() + subject;
       String path =
           "/subjects/%s/versions/%d?deleted=true"
-              .formatted(subject.replace("+", "%20"), reference.path("version").asInt());
-      parseSchema(fetchDocument(path), parser, parsedNames);
+              .formatted(encodeSubject(subject), reference.path("version").asInt());
+      parseSchema(fetchDocument(path), subject, parser, parsedNames);
     }
     try {
       return parser.parse(document.path("schema").asText());
     } catch (RuntimeException _) {
       throw new IOException("the response is not a valid Avro schema");
     }
+  }
+
+  private static String encodeSubject(String subject) {
+    return URLEncoder.encode(subject, UTF_8).replace("+", "%20");
   }
 
   private HttpRequest createRequest(String path) {
@@ -94,9 +115,7 @@ final class RegistryClient implements AutoCloseable {
   }
 
   private static void checkStatus(int status) throws IOException {
-    if (status == 200) return;
-    String message = "HTTP status " + status + describeRemedy(status);
-    throw status == 404 ? new FileNotFoundException(message) : new IOException(message);
+    if (status != 200) throw new IOException("HTTP status " + status + describeRemedy(status));
   }
 
   private JsonNode fetchDocument(String path) throws IOException {
@@ -132,8 +151,7 @@ final class RegistryClient implements AutoCloseable {
     return switch (status) {
       case 401, 403 -> "; correct basic.auth.user.info or bearer.auth.token in --kafka-config";
       case 404 ->
-          "; restore the schema, or reject its records with the location's option"
-              + " invalid-schema-ids";
+          "; restore the schema, name its subject in the location's option subject or key-subject, or reject its records with invalid-schema-ids";
       default -> "";
     };
   }

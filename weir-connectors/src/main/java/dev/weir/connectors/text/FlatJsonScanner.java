@@ -6,9 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.weir.api.codec.Utf8;
+import dev.weir.api.internal.FieldNames;
 import dev.weir.connectors.text.TextFields.Kind;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The fast path of {@link JsonRecordDecoder} (journal/text-decoding.md): an object of scalars, with
@@ -23,12 +23,22 @@ final class FlatJsonScanner {
 
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
+  private final FieldNames names;
+
+  /** The last spelling of each field, with its quotes and colon. */
   private final byte[][] quotedNames;
+
+  private final int[] normalizedHashes;
   private final TextFields fields;
 
-  FlatJsonScanner(List<String> names, TextFields fields) {
+  FlatJsonScanner(FieldNames names, TextFields fields) {
+    this.names = names;
     this.fields = fields;
-    quotedNames = names.stream().map(FlatJsonScanner::quoteName).toArray(byte[][]::new);
+    quotedNames = names.getNames().stream().map(FlatJsonScanner::quoteName).toArray(byte[][]::new);
+    normalizedHashes =
+        names.getNames().stream()
+            .mapToInt(name -> FieldNames.normalizeName(name).hashCode())
+            .toArray();
   }
 
   /** Returns whether the record is in the subset. If not, the fields are unspecified. */
@@ -41,12 +51,17 @@ final class FlatJsonScanner {
       index = skipSpace(bytes, index + 1, end);
       int fieldIndex = findField(bytes, index, end, expectedIndex);
       if (fieldIndex == NO_MATCH) {
+        int nameEnd = skipPlainName(bytes, index, end);
+        if (nameEnd == NO_MATCH) return false;
+        fieldIndex = findOtherSpelling(bytes, index, nameEnd);
+        index = nameEnd;
+      } else {
+        index += quotedNames[fieldIndex].length;
+      }
+      if (fieldIndex == FieldNames.UNKNOWN) {
         fields.recordUnknownJsonField();
-        index = skipUnknownName(bytes, index, end);
-        if (index == NO_MATCH) return false;
       } else {
         if (fields.isPresent(fieldIndex)) return false;
-        index += quotedNames[fieldIndex].length;
         expectedIndex = fieldIndex + 1;
       }
       index = scanValue(bytes, skipSpace(bytes, index, end), end, fieldIndex);
@@ -106,8 +121,21 @@ final class FlatJsonScanner {
     return start + text.length();
   }
 
-  /** A name with an escape, or a space before its colon, could be another form of a known one. */
-  private static int skipUnknownName(byte[] bytes, int start, int end) {
+  /** Returns the field of a plain name, which {@link #findField} then recognizes, or UNKNOWN. */
+  private int findOtherSpelling(byte[] bytes, int start, int end) {
+    int hash = FieldNames.hashAsciiName(bytes, start + 1, end - 2);
+    for (int normalizedHash : normalizedHashes) {
+      if (hash != normalizedHash) continue;
+      int fieldIndex = names.findIndex(Utf8.decodeAscii(bytes, start + 1, end - start - 3));
+      if (fieldIndex != FieldNames.UNKNOWN)
+        quotedNames[fieldIndex] = Arrays.copyOfRange(bytes, start, end);
+      return fieldIndex;
+    }
+    return FieldNames.UNKNOWN;
+  }
+
+  /** Skips a quoted ASCII name without an escape, and the colon that directly follows it. */
+  private static int skipPlainName(byte[] bytes, int start, int end) {
     if (start == end || bytes[start] != '"') return NO_MATCH;
     int index = skipPlainAscii(bytes, start + 1, end);
     boolean isName = end - index >= 2 && bytes[index] == '"' && bytes[index + 1] == ':';

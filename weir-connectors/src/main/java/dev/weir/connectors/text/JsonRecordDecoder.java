@@ -4,31 +4,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import dev.weir.api.internal.FieldNames;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 
 /**
  * Decodes a record that is exactly one JSON object. Unknown fields are ignored; a known field may
- * occur once. Use one instance for each reader.
+ * occur once, in any spelling that {@link FieldNames} accepts. Use one instance for each reader.
  */
 public final class JsonRecordDecoder<T> implements RecordDecoder<T> {
   /** A record with more levels of objects and arrays, its own included, is invalid. */
   public static final int MAX_NESTING_DEPTH = 64;
 
   private final InputFormat<T> format;
-  private final Map<String, Integer> indexByName = new HashMap<>();
+  private final FieldNames names;
   private final TextFields fields;
   private final FlatJsonScanner flatScanner;
 
   public JsonRecordDecoder(InputFormat<T> format) {
     this.format = format;
-    List<String> names = format.getFieldNames();
-    for (int index = 0; index < names.size(); index++) indexByName.put(names.get(index), index);
-    fields = new TextFields(names);
+    names = FieldNames.forNames(format.getFieldNames());
+    fields = new TextFields(format.getFieldNames());
     flatScanner = new FlatJsonScanner(names, fields);
   }
 
@@ -61,7 +58,6 @@ public final class JsonRecordDecoder<T> implements RecordDecoder<T> {
     int markLength = RecordDecoder.getByteOrderMarkLength(bytes, offset, length);
     String text = new String(bytes, offset + markLength, length - markLength, UTF_8);
     if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) RecordDecoder.checkUtf8(bytes, offset, length);
-    JsonText.parseRecord(
-        text, json -> json.readFields(fields, name -> indexByName.getOrDefault(name, -1)));
+    JsonText.parseRecord(text, json -> json.readFields(fields, names));
   }
 }

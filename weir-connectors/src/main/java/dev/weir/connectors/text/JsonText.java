@@ -5,12 +5,14 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import dev.weir.api.internal.FieldNames;
 import dev.weir.api.source.FieldValues.ItemConsumer;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.connectors.text.TextFields.Kind;
 import java.io.IOException;
+import java.nio.CharBuffer;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.ToIntFunction;
 
 /** Parses one level of a JSON object or array into {@link TextFields}. */
 final class JsonText {
@@ -66,17 +68,36 @@ final class JsonText {
     }
   }
 
-  /** {@code indexFunction} returns a negative index for an unknown name. */
-  void readFields(TextFields fields, ToIntFunction<String> indexFunction)
-      throws IOException, InvalidRecordException {
+  /** Returns the fields whose names occur in {@code structures}, which are valid JSON. */
+  static BitSet findNestedFields(List<CharSequence> structures, FieldNames names) {
+    BitSet indexes = new BitSet();
+    for (CharSequence structure : structures) {
+      try (JsonParser parser = FACTORY.createParser(structure.toString())) {
+        for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+          if (token != JsonToken.FIELD_NAME) continue;
+          int index = names.findIndex(parser.currentName());
+          if (index != FieldNames.UNKNOWN) indexes.set(index);
+        }
+      } catch (IOException exception) {
+        throw new IllegalStateException("A parsed JSON value is malformed", exception);
+      }
+    }
+    return indexes;
+  }
+
+  void readFields(TextFields fields, FieldNames names) throws IOException, InvalidRecordException {
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      parser.nextToken();
-      int index = indexFunction.applyAsInt(name);
-      if (index < 0) {
+      boolean isStructure = parser.nextToken().isStructStart();
+      int index = names.findIndex(name);
+      if (index == FieldNames.UNKNOWN) {
         fields.recordUnknownJsonField();
-        parser.skipChildren();
+        if (isStructure) fields.recordUnknownStructure(skipStructure());
       } else if (fields.isPresent(index)) {
-        throw new InvalidRecordException(name + " is repeated");
+        String fieldName = names.getNames().get(index);
+        throw new InvalidRecordException(
+            fieldName
+                + " is repeated"
+                + (name.equals(fieldName) ? "" : " as " + TextFields.quoteText(name)));
       } else {
         readValue(fields, index);
       }
@@ -104,11 +125,8 @@ final class JsonText {
   private void readValue(TextFields fields, int index) throws IOException {
     switch (parser.currentToken()) {
       case VALUE_NULL -> fields.setText(index, Kind.NULL, "null");
-      case START_ARRAY, START_OBJECT -> {
-        int start = getTokenOffset();
-        parser.skipChildren();
-        fields.setText(index, Kind.STRUCTURE, text.substring(start, getTokenOffset() + 1));
-      }
+      case START_ARRAY, START_OBJECT ->
+          fields.setText(index, Kind.STRUCTURE, skipStructure().toString());
       case VALUE_STRING -> fields.setText(index, Kind.STRING, parser.getText());
       case VALUE_NUMBER_INT -> {
         if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
@@ -118,6 +136,13 @@ final class JsonText {
       }
       default -> fields.setText(index, Kind.LITERAL, parser.getText());
     }
+  }
+
+  /** Returns a view of the object or array that starts at the current token. */
+  private CharSequence skipStructure() throws IOException {
+    int start = getTokenOffset();
+    parser.skipChildren();
+    return CharBuffer.wrap(text, start, getTokenOffset() + 1);
   }
 
   private int getTokenOffset() {

@@ -1,11 +1,15 @@
 package dev.weir.connectors.text;
 
+import dev.weir.api.internal.FieldNames;
 import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InvalidRecordException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The reusable fields of one JSON or CSV record, and the conversions that both formats share. */
 final class TextFields implements FieldValues {
@@ -49,6 +53,12 @@ final class TextFields implements FieldValues {
   private final String[] texts;
   private boolean hasUnknownJsonField;
 
+  /** The text of each object and array in a field that the format does not name. */
+  private List<CharSequence> unknownStructures = List.of();
+
+  /** The fields whose names {@code unknownStructures} contain, or null until a format asks. */
+  private @Nullable BitSet nestedIndexes;
+
   TextFields(List<String> names) {
     this.names = names;
     kinds = new Kind[names.size()];
@@ -69,6 +79,7 @@ final class TextFields implements FieldValues {
   void clearFields() {
     Arrays.fill(kinds, Kind.ABSENT);
     hasUnknownJsonField = false;
+    releaseUnknownStructures();
   }
 
   void recordUnknownJsonField() {
@@ -80,9 +91,34 @@ final class TextFields implements FieldValues {
     return hasUnknownJsonField;
   }
 
+  void recordUnknownStructure(CharSequence text) {
+    if (unknownStructures.isEmpty()) unknownStructures = new ArrayList<>();
+    unknownStructures.add(text);
+  }
+
+  @Override
+  public boolean hasUnknownStructure() {
+    return !unknownStructures.isEmpty();
+  }
+
+  @Override
+  public boolean isInUnknownStructure(int index) {
+    if (unknownStructures.isEmpty()) return false;
+    if (nestedIndexes == null)
+      nestedIndexes = JsonText.findNestedFields(unknownStructures, FieldNames.forNames(names));
+    return nestedIndexes.get(index);
+  }
+
+  private void releaseUnknownStructures() {
+    if (unknownStructures.isEmpty()) return;
+    unknownStructures = List.of();
+    nestedIndexes = null;
+  }
+
   /** Drops the last record's strings, which each of many open files would otherwise retain. */
   void releaseTexts() {
     Arrays.fill(texts, "");
+    releaseUnknownStructures();
   }
 
   void setInteger(int index, long value) {
@@ -146,7 +182,7 @@ final class TextFields implements FieldValues {
     JsonText.parseStructure(
         getStructure(index, '{', "object"),
         names.get(index),
-        json -> json.readFields(fields, fieldNames::indexOf));
+        json -> json.readFields(fields, FieldNames.forNames(fieldNames)));
     return fields;
   }
 

@@ -14,8 +14,10 @@ import dev.weir.api.source.ProtobufSchema;
 import dev.weir.connectors.Invoice;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,19 @@ class NestedMessageTest {
     assertThatThrownBy(() -> decodeHex(Count.class, "3002"))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining("repeated SINT64");
+  }
+
+  /** The entries are a=x, which is no decimal, b=2, the empty key with 3, and a=1. */
+  @Test
+  void readsLastEntryOfRepeatedMapKey() throws Exception {
+    record Taxes(Map<String, BigDecimal> taxes) {}
+
+    assertThat(
+            decodeHex(
+                    Taxes.class,
+                    "3a060a0161120178" + "3a060a0162120132" + "3a03120133" + "3a060a0161120131")
+                .taxes())
+        .isEqualTo(Map.of("a", BigDecimal.ONE, "b", BigDecimal.TWO, "", BigDecimal.valueOf(3)));
   }
 
   private static <T extends Record> T decodeHex(Class<T> type, String hex)

@@ -40,6 +40,7 @@ public final class MockRegistry implements AutoCloseable {
             + server.getAddress().getPort());
   }
 
+  /** A {@code path} with a query takes precedence over one without. */
   public void addDocument(String path, Object document) {
     documentsByPath.put(path, document);
   }
@@ -53,7 +54,10 @@ public final class MockRegistry implements AutoCloseable {
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       String authorization = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
-      Object document = documentsByPath.get(exchange.getRequestURI().getPath());
+      URI uri = exchange.getRequestURI();
+      Object document =
+          documentsByPath.getOrDefault(
+              uri.getPath() + "?" + uri.getQuery(), documentsByPath.get(uri.getPath()));
       int status =
           !authorization.equals(expectedAuthorization) ? 401 : document == null ? 404 : 200;
       byte[] body = new ObjectMapper().writeValueAsBytes(status == 200 ? document : authorization);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.TableChange;
+import dev.weir.api.internal.table.TableFormats;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.ProtobufSchema;
@@ -71,6 +73,43 @@ class DerivedFormatTest {
   void refusesTimeThatIsAmbiguousOrImpossible(String text) {
     assertThatThrownBy(() -> decodeOrder("{\"id\":1,\"time\":\"" + text + "\"}"))
         .hasMessageContaining("time is not a date and a time with an offset");
+  }
+
+  record Discount(@Nullable Long discountCents) {}
+
+  record Basket(List<Discount> lineItems) {}
+
+  @Test
+  void matchesNestedNamesInAnySpelling() throws InvalidRecordException {
+    byte[] bytes = "{\"Line Items\":[{\"discountCents\":3}]}".getBytes(UTF_8);
+    assertThat(
+            new JsonRecordDecoder<>(InputFormat.forRecord(Basket.class))
+                .decodeRecord(bytes, 0, bytes.length))
+        .isEqualTo(new Basket(List.of(new Discount(3L))));
+  }
+
+  @Test
+  void matchesKeyFieldOfTableInAnySpelling() throws InvalidRecordException {
+    var format =
+        TableFormats.createFieldFormat(
+            "discountCents", Long.class, InputFormat.forRecord(Discount.class));
+    byte[] bytes = "{\"discountCents\":3}".getBytes(UTF_8);
+    assertThat(new JsonRecordDecoder<>(format).decodeRecord(bytes, 0, bytes.length))
+        .isEqualTo(new TableChange<>(3L, new Discount(3L)));
+  }
+
+  @Test
+  void matchesOneProtobufNameInAnySpelling() {
+    InputFormat<Discount> format = InputFormat.forRecord(Discount.class);
+    ProtobufSchema schema =
+        new ProtobufSchema().withField(ProtobufSchema.Type.INT64, "discountCents", 1);
+    assertThat(format.withProtobufSchema(schema).getProtobufSchema()).contains(schema);
+    assertThatThrownBy(
+            () ->
+                format.withProtobufSchema(
+                    schema.withField(ProtobufSchema.Type.INT64, "discount_cents", 2)))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("repeats the field discount_cents");
   }
 
   record Zeros(double number, String text, long integer, List<Double> numbers) {}

@@ -46,7 +46,10 @@ class JsonRecordDecoderTest {
           {"id":true}                                   | invalid: id='true' is not an integer
           {"id":""}                                     | invalid: id='' is not an integer
           {"id":"١"}                                    | invalid: id='١' is not an integer
-          {"ID":1}                                      | invalid: id is absent
+          {"ID":1," A_mount":2}                         | 1/2
+          {"I\\u0044":1,"AMOUNT" :2}                    | 1/2
+          {"id":1,"Id":2}                               | invalid: id is repeated as 'Id'
+          {"i-d":1}                                     | invalid: id is absent
           {"id":01}                                     | invalid: malformed JSON
           {"id":1,}                                     | invalid: malformed JSON
           {"id":1                                       | invalid: malformed JSON
@@ -157,7 +160,7 @@ class JsonRecordDecoderTest {
 
   /** Deletes, inserts or replaces up to two characters. */
   static String editRandomly(String original, Random random) {
-    String alphabet = "{}[]\":,-+./e 019\tidÿ";
+    String alphabet = "{}[]\":,-+./e 019\tidID_ÿ";
     StringBuilder text = new StringBuilder(original);
     for (int editCount = random.nextInt(3); editCount > 0; editCount--) {
       int index = random.nextInt(text.length());

@@ -3,6 +3,7 @@ package dev.weir.tools.io;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.ObjLongConsumer;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** The job's input. Several threads may scan it at once. */
@@ -56,7 +57,12 @@ public interface InputReader {
       return topic.scanPartition(
           partition,
           startOffset,
-          record -> action.accept(valueFormat.decodeValue(record.value()), record.offset()));
+          record -> {
+            Header header = record.headers().lastHeader("__value_schema_id");
+            action.accept(
+                valueFormat.decodeValue(record.value(), header == null ? null : header.value()),
+                record.offset());
+          });
     }
   }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.internal.FieldNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -26,6 +27,7 @@ public final class ReadingDecoder {
       JsonFactory.builder()
           .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(64).build())
           .build();
+  private static final FieldNames FIELD_NAMES = new FieldNames(Reading.FIELD_NAMES);
   private static final Pattern INTEGER = Pattern.compile("([-+]?[0-9]+)(\\.0+)?");
 
   /** In text, {@code 24.000} is 24,000 in some locales. */
@@ -70,12 +72,14 @@ public final class ReadingDecoder {
   static Reading decodeJson(String text) {
     if (LineFiles.hasMalformedBytes(text)) return Reading.MALFORMED;
     long[] values = createAbsentValues();
+    boolean hasStructure = false;
     try (JsonParser parser = JSON.createParser(LineFiles.removeByteOrderMark(text))) {
       if (parser.nextToken() != JsonToken.START_OBJECT) return Reading.MALFORMED;
       while (parser.nextToken() == JsonToken.FIELD_NAME) {
-        int index = Reading.FIELD_NAMES.indexOf(parser.currentName());
+        int index = FIELD_NAMES.findIndex(parser.currentName());
         JsonToken token = parser.nextToken();
         if (index < 0) {
+          hasStructure |= token.isStructStart();
           parser.skipChildren();
         } else if (values[index] != Reading.ABSENT) {
           return Reading.MALFORMED;
@@ -89,6 +93,8 @@ public final class ReadingDecoder {
                   });
         }
       }
+      // Without a meter_id it is a heartbeat at most, and an envelope is none.
+      if (hasStructure && values[0] == Reading.ABSENT) return Reading.MALFORMED;
       return parser.nextToken() == null ? createReading(values) : Reading.MALFORMED;
     } catch (IOException | NumberFormatException _) {
       return Reading.MALFORMED;

@@ -21,6 +21,9 @@ public enum ValueFormat {
   /** A zero byte and a schema id. */
   private static final int PREFIX_BYTES = 5;
 
+  /** The byte 1 and a schema's GUID. */
+  private static final int GUID_BYTES = 17;
+
   /** Returns the format in the option {@code format} of {@code location}, or else the flag's. */
   public static ValueFormat selectFormat(String location, String flagValue) {
     if (location.matches(
@@ -51,10 +54,28 @@ public enum ValueFormat {
     };
   }
 
+  /** {@code schemaHeader} is the value of the header {@code __value_schema_id}, if there is one. */
+  Reading decodeValue(byte @Nullable [] value, byte @Nullable [] schemaHeader) {
+    if (schemaHeader == null) return decodeValue(value);
+    return switch (this) {
+      case PROTOBUF, JSON -> decodeValue(value);
+      case CONFLUENT_PROTOBUF ->
+          PROTOBUF.decodeValue(
+              removeMessageIndexes(removeHeaderId(schemaHeader)) == null ? null : value);
+      case CONFLUENT_JSON -> JSON.decodeValue(removeHeaderId(schemaHeader) == null ? null : value);
+    };
+  }
+
   private static byte @Nullable [] removePrefix(byte[] value) {
     return value.length < PREFIX_BYTES || value[0] != 0 || ByteBuffer.wrap(value).getInt(1) <= 0
         ? null
         : Arrays.copyOfRange(value, PREFIX_BYTES, value.length);
+  }
+
+  private static byte @Nullable [] removeHeaderId(byte[] header) {
+    return header.length >= GUID_BYTES && header[0] == 1
+        ? Arrays.copyOfRange(header, GUID_BYTES, header.length)
+        : removePrefix(header);
   }
 
   private static byte @Nullable [] removeMessageIndexes(byte @Nullable [] value) {

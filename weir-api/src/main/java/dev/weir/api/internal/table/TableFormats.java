@@ -4,6 +4,7 @@ import static dev.weir.api.internal.FormatResults.checkRecord;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.TableChange;
+import dev.weir.api.internal.FieldNames;
 import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
@@ -47,9 +48,12 @@ public final class TableFormats {
   public static <K, V> InputFormat<TableChange<K, V>> createFieldFormat(
       String keyField, Class<K> keyType, InputFormat<V> rowFormat) {
     checkKeyType(keyType);
-    List<String> names =
-        Stream.concat(rowFormat.getFieldNames().stream(), Stream.of(keyField)).distinct().toList();
-    return new FieldFormat<>(names, names.indexOf(keyField), keyType, rowFormat);
+    List<String> rowNames = rowFormat.getFieldNames();
+    int keyIndex = new FieldNames(rowNames).findIndex(keyField);
+    if (keyIndex != FieldNames.UNKNOWN)
+      return new FieldFormat<>(rowNames, keyIndex, keyType, rowFormat);
+    List<String> names = Stream.concat(rowNames.stream(), Stream.of(keyField)).toList();
+    return new FieldFormat<>(names, rowNames.size(), keyType, rowFormat);
   }
 
   private static void checkKeyType(Class<?> keyType) {

@@ -3,12 +3,15 @@ package dev.weir.connectors.kafka.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.internal.FieldNames;
 import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.registry.SchemaId;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLDecoder;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +36,11 @@ public final class InputOptions {
           "registry",
           "schema-ids",
           "key-schema-ids",
+          "subject",
+          "key-subject",
           "invalid-schema-ids",
+          "invalid-avro-records",
+          "avro-units",
           "record-selection",
           "key-record-selection");
 
@@ -99,29 +106,48 @@ public final class InputOptions {
         "expected http[s]://HOST[:PORT][/PATH]; credentials belong in --kafka-config FILE");
   }
 
-  static Set<Integer> parseSchemaIds(String text) {
-    try {
-      return Arrays.stream(text.split(",", -1)).map(Integer::valueOf).collect(Collectors.toSet());
-    } catch (NumberFormatException _) {
-      throw new IllegalArgumentException("expected ID[,ID]");
-    }
+  static Set<SchemaId> parseSchemaIds(String text) {
+    return parseNames(text).stream()
+        .map(id -> parseSchemaId(id, "expected ID[,ID]"))
+        .collect(Collectors.toSet());
+  }
+
+  static Set<String> parseNames(String text) {
+    return Set.copyOf(Arrays.asList(text.split(",", -1)));
   }
 
   /** Returns the record's name by schema id. It is empty for an id that has none. */
-  static Map<Integer, String> parseRecordNames(String text) {
+  static Map<SchemaId, String> parseRecordNames(String text) {
     String expectation = "expected ID[:RECORD][,ID[:RECORD]], with one record for each id";
-    Map<Integer, String> namesById = new HashMap<>();
+    return parsePairs(text, id -> parseSchemaId(id, expectation), expectation);
+  }
+
+  /** Returns the unit by the path of its field. */
+  static Map<String, String> parseUnits(String text) {
+    String expectation = "expected FIELD:UNIT[,FIELD:UNIT], with one unit for each field";
+    Map<String, String> unitsByPath = parsePairs(text, FieldNames::normalizeName, expectation);
+    if (unitsByPath.containsValue("")) throw new IllegalArgumentException(expectation);
+    return unitsByPath;
+  }
+
+  private static <K> Map<K, String> parsePairs(
+      String text, Function<String, K> keyParser, String expectation) {
+    Map<K, String> valuesByKey = new LinkedHashMap<>();
     for (String entry : text.split(",", -1)) {
       String[] parts = entry.split(":", 2);
-      String name = parts.length == 1 ? "" : parts[1];
-      try {
-        if (!namesById.computeIfAbsent(Integer.valueOf(parts[0]), _ -> name).equals(name))
-          throw new IllegalArgumentException(expectation);
-      } catch (NumberFormatException _) {
+      String value = parts.length == 1 ? "" : parts[1];
+      if (!valuesByKey.computeIfAbsent(keyParser.apply(parts[0]), _ -> value).equals(value))
         throw new IllegalArgumentException(expectation);
-      }
     }
-    return namesById;
+    return valuesByKey;
+  }
+
+  private static SchemaId parseSchemaId(String text, String expectation) {
+    try {
+      return SchemaId.parseId(text);
+    } catch (IllegalArgumentException _) {
+      throw new IllegalArgumentException(expectation); // Its message quotes the text.
+    }
   }
 
   static List<Integer> parseMessageIndexes(String text) {

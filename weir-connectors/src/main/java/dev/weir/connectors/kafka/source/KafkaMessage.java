@@ -4,14 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.internal.AmbiguousRecordException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.Message;
-import dev.weir.connectors.avro.AmbiguousRecordException;
-import dev.weir.connectors.registry.Framing;
+import dev.weir.connectors.registry.SchemaId;
 import dev.weir.connectors.registry.SchemaPendingException;
-import dev.weir.connectors.registry.UnknownSchemaException;
-import dev.weir.connectors.text.RecordDecoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +21,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A view of the key, the value and the headers of a record, in the layout of a record batch. */
 final class KafkaMessage<V> implements Message<V> {
+  /** Decodes a key or a value. {@code schemaHeader} is the header with its schema id, if any. */
+  @FunctionalInterface
+  interface PartDecoder<T> {
+    T decodePart(byte @Nullable [] schemaHeader, byte[] bytes, int offset, int length)
+        throws InvalidRecordException;
+  }
+
+  private static final byte[] KEY_SCHEMA_HEADER = "__key_schema_id".getBytes(UTF_8);
+  private static final byte[] VALUE_SCHEMA_HEADER = "__value_schema_id".getBytes(UTF_8);
+
   /** A length-prefixed part of the record, which is null if its length is negative. */
   private record Field(int index, int length) {
     int getEndIndex() {
@@ -54,8 +62,8 @@ final class KafkaMessage<V> implements Message<V> {
   private final int endIndex;
   private final Field key;
   private final Field value;
-  private final RecordDecoder<V> valueDecoder;
-  private final Function<InputFormat<?>, RecordDecoder<?>> keyDecoders;
+  private final PartDecoder<V> valueDecoder;
+  private final Function<InputFormat<?>, PartDecoder<?>> keyDecoders;
 
   /** The first failure that is no property of the record, and which the mapper may have caught. */
   private @Nullable Throwable engineFailure;
@@ -64,8 +72,8 @@ final class KafkaMessage<V> implements Message<V> {
       byte[] bytes,
       int index,
       int length,
-      RecordDecoder<V> valueDecoder,
-      Function<InputFormat<?>, RecordDecoder<?>> keyDecoders)
+      PartDecoder<V> valueDecoder,
+      Function<InputFormat<?>, PartDecoder<?>> keyDecoders)
       throws InvalidRecordException {
     this.bytes = bytes;
     this.valueDecoder = valueDecoder;
@@ -116,7 +124,7 @@ final class KafkaMessage<V> implements Message<V> {
 
   @Override
   public V getValue() throws InvalidRecordException {
-    return decodeField("value", value, valueDecoder);
+    return decodeField("value", value, VALUE_SCHEMA_HEADER, valueDecoder);
   }
 
   @Override
@@ -127,8 +135,8 @@ final class KafkaMessage<V> implements Message<V> {
   /** The prefix of a small schema id is valid UTF-8, but is no part of the key. */
   @Override
   public String getKeyText() throws InvalidRecordException {
-    if (Framing.findSchemaId(bytes, key.index(), key.length()) == 0)
-      return Message.super.getKeyText();
+    if (SchemaId.findPrefixNumber(bytes, key.index(), key.length()) == 0
+        && findHeader(KEY_SCHEMA_HEADER) == null) return Message.super.getKeyText();
     throw new InvalidRecordException(
         RecordDecoding.describeUnexpectedPrefix(
             "the record key is not text, so it needs the option key-format",
@@ -140,14 +148,14 @@ final class KafkaMessage<V> implements Message<V> {
   @Override
   @SuppressWarnings("unchecked") // The decoder was created for keyFormat.
   public <K> K decodeKey(InputFormat<K> keyFormat) throws InvalidRecordException {
-    RecordDecoder<?> decoder;
+    PartDecoder<?> decoder;
     try {
       decoder = keyDecoders.apply(keyFormat);
     } catch (RuntimeException | Error failure) {
       recordEngineFailure(failure);
       throw failure;
     }
-    return (K) decodeField("key", key, decoder);
+    return (K) decodeField("key", key, KEY_SCHEMA_HEADER, decoder);
   }
 
   @Override
@@ -167,13 +175,29 @@ final class KafkaMessage<V> implements Message<V> {
     return headers;
   }
 
-  private <T> T decodeField(String name, Field field, RecordDecoder<T> decoder)
+  /** Returns the value of the last header with {@code expectedName}, or null. */
+  private byte @Nullable [] findHeader(byte[] expectedName) throws InvalidRecordException {
+    long headerCount = Varints.readInt(bytes, value.getEndIndex());
+    int index = Varints.getNextIndex(headerCount);
+    byte[] found = null;
+    for (int count = 0; count < Varints.getValue(headerCount); count++) {
+      Field name = readField(index);
+      Field content = readField(name.getEndIndex());
+      if (Arrays.equals(
+          bytes, name.index(), name.getEndIndex(), expectedName, 0, expectedName.length))
+        found = copyField(content);
+      index = content.getEndIndex();
+    }
+    return found;
+  }
+
+  private <T> T decodeField(
+      String name, Field field, byte[] schemaHeaderName, PartDecoder<T> decoder)
       throws InvalidRecordException {
     if (field.length() < 0) throw new InvalidRecordException("the record " + name + " is null");
     try {
-      return decoder.decodeRecord(bytes, field.index(), field.length());
+      return decoder.decodePart(findHeader(schemaHeaderName), bytes, field.index(), field.length());
     } catch (SchemaPendingException
-        | UnknownSchemaException
         | AmbiguousRecordException
         | ConfigurationException
         | JobHaltedException

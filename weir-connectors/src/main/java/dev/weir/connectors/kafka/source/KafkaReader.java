@@ -1,15 +1,14 @@
 package dev.weir.connectors.kafka.source;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.internal.AmbiguousRecordException;
 import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.SourceReader;
-import dev.weir.connectors.avro.AmbiguousRecordException;
 import dev.weir.connectors.kafka.MonotonicTime;
 import dev.weir.connectors.registry.SchemaPendingException;
-import dev.weir.connectors.registry.UnknownSchemaException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The task thread's side of a reader. It decodes what a {@link Fetcher} has queued. */
@@ -30,11 +29,10 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   private final Fetcher fetcher;
   private final RecordGroup<T> group;
-  private final IntFunction<Optional<String>> registryOutage;
   private final @Nullable PartitionQueue[] queuesByPartition;
 
-  /** The schema id at whose look-up each partition's last read has stopped, or 0. */
-  private final int[] awaitedIdsByPartition;
+  /** The schema look-up at which each partition's last read has stopped. */
+  private final @Nullable SchemaPendingException[] lookupsByPartition;
 
   /**
    * The partitions that the fetcher could refill, but was not woken for. It is woken when one of
@@ -47,8 +45,7 @@ final class KafkaReader<T> implements SourceReader<T> {
   /** The last schema look-up whose end notifies the listener. */
   private @Nullable CompletableFuture<?> observedLookup;
 
-  KafkaReader(Fetcher fetcher, RecordGroup<T> group, IntFunction<Optional<String>> registryOutage) {
-    this.registryOutage = registryOutage;
+  KafkaReader(Fetcher fetcher, RecordGroup<T> group) {
     this.fetcher = fetcher;
     this.group = group;
     int maxPartition =
@@ -57,7 +54,7 @@ final class KafkaReader<T> implements SourceReader<T> {
             .max()
             .orElse(-1);
     queuesByPartition = new PartitionQueue[maxPartition + 1];
-    awaitedIdsByPartition = new int[maxPartition + 1];
+    lookupsByPartition = new SchemaPendingException[maxPartition + 1];
     for (PartitionQueue queue : fetcher.queues) {
       queuesByPartition[queue.getReadPosition().getPartition()] = queue;
     }
@@ -83,7 +80,7 @@ final class KafkaReader<T> implements SourceReader<T> {
           chunk = queue.removeChunk();
         }
       }
-    } catch (UnknownSchemaException | AmbiguousRecordException exception) {
+    } catch (AmbiguousRecordException exception) {
       throw new JobHaltedException(
           "Kafka topic %s partition=%d offset=%d: %s"
               .formatted(
@@ -130,10 +127,8 @@ final class KafkaReader<T> implements SourceReader<T> {
         return outage;
       }
     }
-    return Arrays.stream(awaitedIdsByPartition)
-        .filter(schemaId -> schemaId != 0)
-        .mapToObj(registryOutage)
-        .flatMap(Optional::stream)
+    return Arrays.stream(lookupsByPartition)
+        .flatMap(lookup -> lookup == null ? Stream.empty() : lookup.findOutage().stream())
         .findFirst()
         .or(() -> fetcher.confirmation.findOutage(MonotonicTime.INSTANCE.milliseconds()));
   }
@@ -163,7 +158,7 @@ final class KafkaReader<T> implements SourceReader<T> {
   @SuppressWarnings("ReferenceEquality")
   private boolean observeLookup(int partition) {
     SchemaPendingException pending = group.pollAwaitedLookup();
-    awaitedIdsByPartition[partition] = pending == null ? 0 : pending.getSchemaId();
+    lookupsByPartition[partition] = pending;
     if (pending == null) return false;
     CompletableFuture<?> lookup = pending.getLookup();
     if (lookup.isDone() || lookup != observedLookup) {

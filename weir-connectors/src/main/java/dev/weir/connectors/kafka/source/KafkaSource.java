@@ -184,7 +184,7 @@ public final class KafkaSource<T> implements Source<T> {
             : new ConsumerFetcher(
                 location, config, startPositions, memory, group.readsMessages(), dataListener);
     fetcher.startThread(gapPolicy);
-    return new KafkaReader<>(fetcher, group, decoding::findRegistryOutage);
+    return new KafkaReader<>(fetcher, group);
   }
 
   private List<KafkaPosition> decodePositions(List<PartitionPosition> positions) {

@@ -3,12 +3,15 @@ package dev.weir.connectors.kafka.source;
 import dev.weir.api.JobArguments;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
+import dev.weir.api.source.Message;
 import dev.weir.api.source.MessageFormat;
-import dev.weir.connectors.avro.AvroSelection;
 import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.source.KafkaMessage.PartDecoder;
 import dev.weir.connectors.protobuf.ProtobufRecordDecoder;
-import dev.weir.connectors.registry.Framing;
+import dev.weir.connectors.registry.FramedDecoder;
+import dev.weir.connectors.registry.SchemaId;
 import dev.weir.connectors.registry.SchemaRegistry;
+import dev.weir.connectors.registry.TypeOptions;
 import dev.weir.connectors.text.JsonRecordDecoder;
 import dev.weir.connectors.text.RecordDecoder;
 import java.io.IOException;
@@ -33,17 +36,9 @@ final class RecordDecoding<T> {
   /** Bounds the cache of a job that creates a key format for each record. */
   private static final int MAX_KEY_DECODER_COUNT = 16;
 
-  /**
-   * Which framed values, or keys, are of the job's type.
-   *
-   * @param recordNamesById the value of the option {@code idOptionName}, which is empty if that is
-   *     absent
-   */
+  /** Which framed values, or keys, are of the job's type, and the registry of their subject. */
   private record MessageType(
-      List<Integer> indexes,
-      Map<Integer, String> recordNamesById,
-      String idOptionName,
-      AvroSelection selection) {}
+      List<Integer> indexes, TypeOptions options, @Nullable SchemaRegistry registry) {}
 
   private final InputFormat<T> format;
   private final InputOptions options;
@@ -51,8 +46,6 @@ final class RecordDecoding<T> {
   private final String keyFormatName;
   private final MessageType valueType;
   private final MessageType keyType;
-  private final Set<Integer> invalidIds;
-  private final @Nullable SchemaRegistry registry;
 
   /** {@code --input-format} applies only to streams, so that a table can have another format. */
   RecordDecoding(
@@ -80,38 +73,23 @@ final class RecordDecoding<T> {
                 List.of(JSON, PROTOBUF, FRAMED_JSON, FRAMED_PROTOBUF, FRAMED_AVRO),
                 arguments)
             .orElse(valueFormatName);
-    valueType = getMessageType("message-index", "schema-ids", "record-selection", arguments);
-    keyType =
-        getMessageType("key-message-index", "key-schema-ids", "key-record-selection", arguments);
-    invalidIds = getSchemaIds("invalid-schema-ids");
-    registry =
-        options
-            .findOption("registry", InputOptions::parseRegistryUrl)
-            .map(
-                url ->
-                    new SchemaRegistry(
-                        url,
-                        () -> config.createClient(options.getLocation(), properties -> properties)))
-            .orElse(null);
-    if (registry == null && needsRegistry())
+    valueType = getMessageType("", "-value", config, arguments);
+    keyType = getMessageType("key-", "-key", config, arguments);
+    if (valueType.registry() == null && needsRegistry())
       throw options.createError("registry", "it is missing, and " + FRAMED_AVRO + " needs it");
   }
 
   /** Adds to {@code detail} that the data has the registry's prefix, if it has. */
   static String describeUnexpectedPrefix(String detail, byte[] bytes, int offset, int length) {
-    int schemaId = Framing.findSchemaId(bytes, offset, length);
+    int schemaId = SchemaId.findPrefixNumber(bytes, offset, length);
     if (schemaId == 0) return detail;
     return ("%s; the data seems to start with the Confluent Schema Registry prefix (schema id %d),"
             + " which only the formats %s, %s and %s read")
         .formatted(detail, schemaId, FRAMED_PROTOBUF, FRAMED_JSON, FRAMED_AVRO);
   }
 
-  Optional<String> findRegistryOutage(int schemaId) {
-    return registry == null ? Optional.empty() : registry.findOutage(schemaId);
-  }
-
   void checkRegistryReachable() throws IOException {
-    if (needsRegistry()) Objects.requireNonNull(registry).checkReachable();
+    if (needsRegistry()) Objects.requireNonNull(valueType.registry()).checkReachable();
   }
 
   private boolean needsRegistry() {
@@ -121,31 +99,33 @@ final class RecordDecoding<T> {
   /** Creates the decoders of one reader. */
   RecordGroup<T> createGroup() {
     if (format instanceof MessageFormat<?, T> messageFormat)
-      return RecordGroup.forMessages(createMessageDecoder(messageFormat));
+      return createMessageGroup(messageFormat);
+    // A schema id may be in a header.
     if (isFramed(valueFormatName))
-      return RecordGroup.forFramedValues(createDecoder(format, valueFormatName, valueType));
+      return createMessageGroup(new MessageFormat<>(format, Message::getValue));
     return valueFormatName.equals(JSON) || format.getProtobufSchema().isPresent()
-        ? RecordGroup.forDecoder(createDecoder(format, valueFormatName, valueType))
+        ? RecordGroup.forDecoder(createUnframedDecoder(format, valueFormatName))
         : RecordGroup.forBinary(format);
   }
 
-  private <V> RecordDecoder<T> createMessageDecoder(MessageFormat<V, T> messageFormat) {
-    RecordDecoder<V> valueDecoder =
+  private <V> RecordGroup<T> createMessageGroup(MessageFormat<V, T> messageFormat) {
+    PartDecoder<V> valueDecoder =
         createPartDecoder(messageFormat.valueFormat(), valueFormatName, valueType);
-    Map<InputFormat<?>, RecordDecoder<?>> keyDecoders = new HashMap<>();
-    return (bytes, offset, length) -> {
-      if (keyDecoders.size() > MAX_KEY_DECODER_COUNT) keyDecoders.clear();
-      return new KafkaMessage<>(
-              bytes,
-              offset,
-              length,
-              valueDecoder,
-              keyFormat -> keyDecoders.computeIfAbsent(keyFormat, this::createKeyDecoder))
-          .applyMapper(messageFormat.mapper());
-    };
+    Map<InputFormat<?>, PartDecoder<?>> keyDecoders = new HashMap<>();
+    return RecordGroup.forMessages(
+        (bytes, offset, length) -> {
+          if (keyDecoders.size() > MAX_KEY_DECODER_COUNT) keyDecoders.clear();
+          return new KafkaMessage<>(
+                  bytes,
+                  offset,
+                  length,
+                  valueDecoder,
+                  keyFormat -> keyDecoders.computeIfAbsent(keyFormat, this::createKeyDecoder))
+              .applyMapper(messageFormat.mapper());
+        });
   }
 
-  private RecordDecoder<?> createKeyDecoder(InputFormat<?> keyFormat) {
+  private PartDecoder<?> createKeyDecoder(InputFormat<?> keyFormat) {
     List<String> names = listFormatNames(keyFormat);
     if (names.contains(keyFormatName)) return createPartDecoder(keyFormat, keyFormatName, keyType);
     throw options.createError(
@@ -155,11 +135,12 @@ final class RecordDecoding<T> {
   }
 
   /** Returns the decoder of a message's key or value, whose failure names an unexpected prefix. */
-  private <V> RecordDecoder<V> createPartDecoder(
+  private static <V> PartDecoder<V> createPartDecoder(
       InputFormat<V> partFormat, String formatName, MessageType type) {
-    RecordDecoder<V> decoder = createDecoder(partFormat, formatName, type);
-    if (isFramed(formatName)) return decoder;
-    return (bytes, offset, length) -> {
+    if (isFramed(formatName))
+      return createFramedDecoder(partFormat, formatName, type)::decodeRecord;
+    RecordDecoder<V> decoder = createUnframedDecoder(partFormat, formatName);
+    return (_, bytes, offset, length) -> {
       try {
         return decoder.decodeRecord(bytes, offset, length);
       } catch (InvalidRecordException failure) {
@@ -169,29 +150,17 @@ final class RecordDecoding<T> {
     };
   }
 
-  private <V> RecordDecoder<V> createDecoder(
+  private static <V> FramedDecoder<V> createFramedDecoder(
       InputFormat<V> partFormat, String formatName, MessageType type) {
-    if (!isFramed(formatName)) return createUnframedDecoder(partFormat, formatName);
-    RecordDecoder<V> decoder =
-        formatName.equals(FRAMED_AVRO)
-            ? Framing.createAvroDecoder(
-                partFormat,
-                Objects.requireNonNull(registry),
-                type.recordNamesById(),
-                invalidIds,
-                type.idOptionName(),
-                type.selection())
-            : Framing.requireSchemaIds(
-                partFormat,
-                selected ->
-                    formatName.equals(FRAMED_JSON)
-                        ? Framing.createJsonDecoder(createUnframedDecoder(selected, JSON))
-                        : Framing.createProtobufDecoder(
-                            createUnframedDecoder(selected, PROTOBUF), type.indexes()),
-                type.recordNamesById(),
-                type.idOptionName(),
-                type.selection());
-    return Framing.rejectSchemaIds(decoder, invalidIds);
+    if (formatName.equals(FRAMED_AVRO))
+      return FramedDecoder.forAvro(
+          partFormat, Objects.requireNonNull(type.registry()), type.options());
+    boolean isJson = formatName.equals(FRAMED_JSON);
+    return FramedDecoder.forListedIds(
+        partFormat,
+        selected -> createUnframedDecoder(selected, isJson ? JSON : PROTOBUF),
+        type.options(),
+        isJson ? null : type.indexes());
   }
 
   private static <V> RecordDecoder<V> createUnframedDecoder(
@@ -208,34 +177,44 @@ final class RecordDecoding<T> {
     return findSavedOption(name, text -> InputOptions.checkChoice(text, choices), arguments);
   }
 
+  /**
+   * Only the message index is saved, because a halted job must accept the others when it resumes.
+   */
   private MessageType getMessageType(
-      String indexOptionName,
-      String idOptionName,
-      String selectionOptionName,
-      JobArguments arguments) {
-    Map<Integer, String> recordNamesById =
-        options.findOption(idOptionName, InputOptions::parseRecordNames).orElse(Map.of());
-    return new MessageType(
-        findSavedOption(indexOptionName, InputOptions::parseMessageIndexes, arguments)
-            .orElse(Framing.FIRST_MESSAGE_INDEXES),
-        recordNamesById,
-        idOptionName,
-        getAvroSelection(selectionOptionName));
-  }
-
-  /** The option is not saved, because a halted job must accept it when it is resumed. */
-  private AvroSelection getAvroSelection(String optionName) {
-    return new AvroSelection(
+      String optionPrefix, String subjectSuffix, KafkaClientConfig config, JobArguments arguments) {
+    TypeOptions typeOptions =
+        new TypeOptions(
+            optionPrefix,
+            options
+                .findOption(optionPrefix + "schema-ids", InputOptions::parseRecordNames)
+                .orElse(Map.of()),
+            options
+                .findOption(
+                    optionPrefix + "record-selection",
+                    text -> InputOptions.checkChoice(text, List.of("name", "fields")))
+                .map(text -> text.equals("name") ? TypeOptions.Rule.NAME : TypeOptions.Rule.FIELDS)
+                .orElse(TypeOptions.Rule.DEFAULT),
+            options.findOption("invalid-schema-ids", InputOptions::parseSchemaIds).orElse(Set.of()),
+            options.findOption("invalid-avro-records", InputOptions::parseNames).orElse(Set.of()),
+            options.findOption("avro-units", InputOptions::parseUnits).orElse(Map.of()));
+    String subject =
         options
-            .findOption(
-                optionName, text -> InputOptions.checkChoice(text, List.of("name", "fields")))
-            .map(text -> text.equals("name") ? AvroSelection.Rule.NAME : AvroSelection.Rule.FIELDS)
-            .orElse(AvroSelection.DEFAULT.rule()),
-        optionName);
-  }
-
-  private Set<Integer> getSchemaIds(String optionName) {
-    return options.findOption(optionName, InputOptions::parseSchemaIds).orElse(Set.of());
+            .findOption(optionPrefix + "subject", text -> text)
+            .orElse(options.getLocation().name() + subjectSuffix);
+    return new MessageType(
+        findSavedOption(
+                optionPrefix + "message-index", InputOptions::parseMessageIndexes, arguments)
+            .orElse(FramedDecoder.FIRST_MESSAGE_INDEXES),
+        typeOptions,
+        options
+            .findOption("registry", InputOptions::parseRegistryUrl)
+            .map(
+                url ->
+                    new SchemaRegistry(
+                        url,
+                        subject,
+                        () -> config.createClient(options.getLocation(), properties -> properties)))
+            .orElse(null));
   }
 
   /** An option that affects results is saved as the parameter {@code TOPIC.NAME}. */

@@ -31,8 +31,6 @@ final class RecordGroup<T> {
   /** What the bytes that are decoded hold. */
   private enum Content {
     VALUE,
-    /** A value after the prefix of the Schema Registry. */
-    FRAMED_VALUE,
     /** What {@link KafkaMessage} reads. */
     MESSAGE
   }
@@ -59,10 +57,6 @@ final class RecordGroup<T> {
 
   static <T> RecordGroup<T> forDecoder(RecordDecoder<T> decoder) {
     return createGroup(Content.VALUE, decoder);
-  }
-
-  static <T> RecordGroup<T> forFramedValues(RecordDecoder<T> decoder) {
-    return createGroup(Content.FRAMED_VALUE, decoder);
   }
 
   static <T> RecordGroup<T> forMessages(RecordDecoder<T> decoder) {

@@ -34,6 +34,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -585,14 +586,13 @@ final class KafkaInputOptionsTest {
     Path configFile = Files.writeString(directory.resolve("config"), "basic.auth.user.info=a:b");
     try (MockRegistry registry = new MockRegistry("a:b")) {
       String otherSchema = TEXT_SCHEMA.replace("Row", "Forecast");
-      registry.addDocument("/schemas/ids/2", Map.of("schema", otherSchema));
       registry.addDocument(
           "/schemas/ids/3", Map.of("schema", "[%s,%s]".formatted(otherSchema, TEXT_SCHEMA)));
       Source<String> source =
           new KafkaConnectorFactory()
               .createSource(
                   topic.getLocation()
-                      + "?format=confluent-avro&invalid-schema-ids=2,4&registry="
+                      + "?format=confluent-avro&invalid-schema-ids=4&invalid-avro-records=Forecast&registry="
                       + registry.getUrl(),
                   new TextFormat(),
                   new JobArguments(Map.of("kafka-config", configFile.toString())));
@@ -678,11 +678,12 @@ final class KafkaInputOptionsTest {
     assertHaltsAt(query, format, 2, "record-selection=fields");
     query += "&record-selection=fields&key-schema-ids=2";
     assertHaltsAt(query, keyedFormat, 0, "2:Refund in the location's option key-schema-ids");
-    try (ReaderDriver driver =
-        new ReaderDriver(createStream(query + ":Refund", keyedFormat, "direct"))) {
+    assertHaltsAt(query + ":Refund", keyedFormat, 3, "valid as Charge and as Refund");
+    query = query.replace(",3&", ",3:Refund&") + ":Refund";
+    try (ReaderDriver driver = new ReaderDriver(createStream(query, keyedFormat, "direct"))) {
       assertThat(driver.readToOffset(0, 4))
           .containsExactly(
-              "0=Refund:Refund", "1=Refund:Charge", "2=Refund:Refund", "3=Refund:Charge");
+              "0=Refund:Refund", "1=Refund:Charge", "2=Refund:Refund", "3=Refund:Refund");
     }
   }
 
@@ -690,7 +691,7 @@ final class KafkaInputOptionsTest {
   void haltsAtAmbiguousAvroRecordUnlessAnOptionDecides(@TempDir Path directory) throws Exception {
     topic.createTopic(1);
     try (var producer = topic.createProducer(Map.of())) {
-      for (String data : List.of("\0\0\0\0\1\2\0", "\0\0\0\0\1\4\2\2a"))
+      for (String data : List.of("\0\0\0\0\1\4\2\2a", "\0\0\0\0\1\2\0"))
         sendRecords(producer, data, data);
     }
     InputFormat<Payment> payments = InputFormat.forSealedInterface(Payment.class);
@@ -706,20 +707,77 @@ final class KafkaInputOptionsTest {
       registry.addDocument("/schemas/ids/1", Map.of("schema", schema));
       assertHaltsAt(
           createAvroStream(registry, "a:b", "", format, directory),
-          1,
+          0,
           topic.name
-              + " partition=0 offset=1: the Avro record has the name Charge, but its non-null fields suggest Refund; resume the job with the location's option record-selection=name");
+              + " partition=0 offset=0: the Avro record has the name Charge, but its schema also has every field of Refund; resume the job with the location's option record-selection=name");
       assertHaltsAt(
           createAvroStream(registry, "a:b", "&record-selection=name", format, directory),
-          1,
+          0,
           "option key-record-selection=name");
       String options = "&record-selection=name&key-record-selection=fields";
       try (ReaderDriver driver =
           new ReaderDriver(createAvroStream(registry, "a:b", options, format, directory))) {
-        assertThat(driver.readToOffset(0, 2))
-            .containsExactly(
-                "0=Charge[cents=1] Charge[cents=1]", "1=Charge[cents=2] Refund[cents=2, reason=a]");
+        assertThatThrownBy(() -> driver.readToOffset(0, 2))
+            .hasMessageContaining("offset=1: the record is valid as Charge and as Refund");
+        assertThat(driver.getCollector(0).records)
+            .containsExactly("0=Charge[cents=2] Refund[cents=2, reason=a]");
       }
+    }
+  }
+
+  record View(long time) {}
+
+  /** The value's id is in a header or a prefix. Id 1 of the key's subject is another schema. */
+  @ParameterizedTest
+  @FieldSource("READER_NAMES")
+  void readsSchemaIdsFromHeadersAndHaltsAtAnotherUnit(String readerName, @TempDir Path directory)
+      throws Exception {
+    topic.createTopic(1);
+    try (var producer = topic.createProducer(Map.of())) {
+      sendRecords(producer, "\0\0\0\0\1\2k", "\0\0\0\0\1\2");
+      ProducerRecord<String, String> record = new ProducerRecord<>(topic.name, "\2h", "\4");
+      record
+          .headers()
+          .add("__value_schema_id", new byte[] {0, 0, 0, 0, 9})
+          .add("__key_schema_id", new byte[] {0, 0, 0, 0, 1})
+          .add("__value_schema_id", HexFormat.of().parseHex("01" + "00".repeat(15) + "02"));
+      producer.send(record).get();
+    }
+    String schema =
+        """
+        {"type":"record","name":"View","fields":[{"name":"time","type":{"type":"long","logicalType":"timestamp-%s"}}]}""";
+    InputFormat<View> views = InputFormat.forRecord(View.class);
+    InputFormat<String> format =
+        views
+            .mapMessages(message -> message.decodeKey(new TextFormat()) + message.getValue().time())
+            .mapMessages(catchAll(Message::getValue));
+    Path configFile = Files.writeString(directory.resolve("config"), "basic.auth.user.info=a:b");
+    JobArguments arguments =
+        new JobArguments(Map.of("kafka-reader", readerName, "kafka-config", configFile.toString()));
+    try (MockRegistry registry = new MockRegistry("a:b")) {
+      registry.addDocument(
+          "/schemas/ids/1?subject=" + topic.name + "-value",
+          Map.of("schema", schema.formatted("micros")));
+      registry.addDocument("/schemas/ids/1?subject=keys", Map.of("schema", "\"string\""));
+      registry.addDocument(
+          "/schemas/guids/00000000-0000-0000-0000-000000000002",
+          Map.of("schema", schema.formatted("millis")));
+      String location =
+          topic.getLocation()
+              + "?format=confluent-avro&schema-ids=1&key-subject=keys&registry="
+              + registry.getUrl();
+      KafkaConnectorFactory factory = new KafkaConnectorFactory();
+      assertHaltsAt(
+          factory.createSource(location, format, arguments),
+          1,
+          "unit timestamp-millis here, and timestamp-micros");
+      location += "&avro-units=time:timestamp-micros";
+      try (ReaderDriver driver =
+          new ReaderDriver(factory.createSource(location, format, arguments))) {
+        assertThat(driver.readToOffset(0, 2)).containsExactly("0=k1", "1=h2000");
+      }
+      assertThat(readFirstChange(factory.createSource(location + "&start=0:1", views, arguments)))
+          .isEqualTo(new View(2000));
     }
   }
 
@@ -755,15 +813,16 @@ final class KafkaInputOptionsTest {
           createAvroStream(
               registry, "a:b", "&schema-ids=1:Charge,2:Refund,3:Charge", format, directory),
           3,
-          "the ids [2, 3]");
-      for (String ids : List.of("1:Charge,2:Refund", "1,2:Refund&record-selection=fields")) {
+          "does not give it one type");
+      for (String ids : List.of("1:Charge,2:Refund", "1:Charge,2:Refund&record-selection=fields")) {
         assertHaltsAt(
             createAvroStream(registry, "a:b", "&schema-ids=" + ids, format, directory),
             2,
-            "3:Charge or 3:Refund");
+            "schema id 3, which is not in the option schema-ids");
       }
       for (String ids :
-          List.of("1:Charge,2:Refund,3:Refund", "1,2:Refund,3:Refund&record-selection=fields")) {
+          List.of(
+              "1:Charge,2:Refund,3:Refund", "1:Charge,2:Refund,3:Refund&record-selection=fields")) {
         try (ReaderDriver driver =
             new ReaderDriver(
                 createAvroStream(registry, "a:b", "&schema-ids=" + ids, format, directory))) {

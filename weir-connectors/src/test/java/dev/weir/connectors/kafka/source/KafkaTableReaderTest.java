@@ -219,10 +219,10 @@ final class KafkaTableReaderTest {
                 bytes,
                 0,
                 bytes.length,
-                (_, _, _) -> {
+                (_, _, _, _) -> {
                   throw new InvalidRecordException("the value is bad");
                 },
-                _ -> (_, _, _) -> "unused")
+                _ -> (_, _, _, _) -> "unused")
             .applyMapper(rereadFormat.mapper());
 
     assertThat(change.key()).isEqualTo("a");
