@@ -9,3 +9,5 @@
 **Open.** Untried: also refusing unless `hasSharesAfterChange`.
 
 **Test.** The expected failure `stores/accepted-upgrade-waits-for-heap`.
+
+**Later fixed** by [declared heap](declared-heap.md), whose tests replace this one.

@@ -1,4 +1,4 @@
-# A drain just after a failover stops a job (open)
+# A drain just after a failover stops a job
 
 **Found by** the independent test of the heap plan.
 
@@ -9,3 +9,5 @@
 **Fixes that were considered; none was implemented.** Delaying a drain until all manifests are read would also delay it where the heap is ample. Storing the tasks' size changes the format of the job record.
 
 **Test.** `system-tests/known-issues/stores/drain-at-failover-stops-job` is expected to fail.
+
+**Later fixed** by [declared heap](declared-heap.md), whose tests replace this one.

@@ -9,3 +9,5 @@
 **Open.** Untried: asking whether the job has shares in the plan for the remaining workers.
 
 **Test.** The expected failure `stores/later-job-prevents-worker-exclusion`.
+
+**Later fixed** by [declared heap](declared-heap.md), whose tests replace this one.

@@ -1,4 +1,4 @@
-# A job just below the task heap bound exhausts the heap under load (open)
+# A job just below the task heap bound exhausts the heap under load
 
 **Found by** reading the code after [an earlier fix](bug-high-parallelism-ends-worker.md).
 
@@ -18,3 +18,5 @@
 **Fixes that were considered; none was implemented.** A bound with room for this load would be about 1,100 tasks or lower, and would stop jobs that run at 1,500 with less load. Smaller limits alone would free at most those 14 MB. A fix probably needs both smaller tasks and limits that shrink as tasks are placed.
 
 **Test.** `system-tests/known-issues/files/load-exhausts-heap-below-task-bound` is expected to fail.
+
+**Later fixed** by [declared heap](declared-heap.md), whose tests replace this one.

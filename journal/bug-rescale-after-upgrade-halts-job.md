@@ -9,3 +9,5 @@
 **Open.** Untried: omitting such workers if the job can run on the others.
 
 **Test.** The expected failure `stores/rescale-after-upgrade-halts-job`.
+
+**Later fixed** by [declared heap](declared-heap.md), whose tests replace this one.

@@ -1,4 +1,4 @@
-# A worker's return exhausts its peer's heap (open)
+# A worker's return exhausts its peer's heap
 
 **Found by** the independent test of the heap plan.
 
@@ -9,3 +9,5 @@
 **Fixes that were considered; none was implemented.** A restore that waits for cancelled tasks would be delayed by one that is blocked in a user's function. Dropping the attempt's references to its tasks at the cancellation avoids that wait, and has not been tried.
 
 **Test.** `system-tests/known-issues/stores/returning-worker-exhausts-peer-heap` is expected to fail.
+
+**Later fixed** by [declared heap](declared-heap.md), whose tests replace this one.

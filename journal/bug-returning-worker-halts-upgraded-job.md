@@ -10,3 +10,5 @@
 because a cold start places tasks without waiting for loads.
 
 **Test.** The expected failure `stores/returning-worker-halts-upgraded-job`.
+
+**Later fixed** by [declared heap](declared-heap.md), whose tests replace this one.

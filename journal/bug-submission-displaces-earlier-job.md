@@ -9,3 +9,5 @@
 **Open.** Untried: comparing plans in the order of submissions.
 
 **Test.** The expected failure `stores/submission-displaces-earlier-job`.
+
+**Later fixed** by [declared heap](declared-heap.md), whose tests replace this one.

@@ -9,3 +9,5 @@
 **Open.** Untried: offering an impaired worker only to the job that needs it.
 
 **Test.** The expected failure `stores/submission-moves-job-to-impaired-worker`.
+
+**Later fixed** by [declared heap](declared-heap.md), whose tests replace this one.

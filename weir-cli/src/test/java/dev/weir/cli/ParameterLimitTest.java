@@ -2,10 +2,10 @@ package dev.weir.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.testing.ProcessTest;
+import dev.weir.cli.testing.SeparateCluster;
 import dev.weir.cli.testing.Weir;
-import dev.weir.servers.Ports;
-import dev.weir.servers.ZooKeeperEnsemble;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Map;
@@ -77,28 +77,14 @@ class ParameterLimitTest extends ProcessTest {
   }
 
   @Test
-  void refusesUpgradeThatOnlyTheCheckingWorkerCanLoad() throws Exception {
-    try (ZooKeeperEnsemble zooKeeper =
-        ZooKeeperEnsemble.start(Files.createDirectory(directory.resolve("zookeeper")), 1)) {
-      weir.runCommand("credentials create --directory credentials");
-      int httpPort = Ports.findFreePort();
-      String settings =
-          " --zookeeper %s --snapshots snapshots --credentials credentials --port 0"
-              .formatted(zooKeeper.getConnectString());
-      String client =
-          " --leader-timeout 3m --credentials credentials --coordinator http://127.0.0.1:"
-              + httpPort;
-      setHeap("512m");
-      weir.startCommand("coordinator --http-port " + httpPort + settings);
-      weir.startCommand("worker --name large --directory large" + settings);
-      waitForWorkers(1, client);
+  void givesNoTasksToWorkerThatCannotLoadTheParameters() throws Exception {
+    try (SeparateCluster cluster = new SeparateCluster(weir, directory)) {
+      String client = cluster.getClientFlags();
+      cluster.startWorker("large", 512);
       weir.runCommand(
-          "submit meter --input generate://?meters=100&rounds=10 --output output --parallelism 1"
+          "submit meter --input generate://?meters=100&rounds=10 --output output --parallelism 1 --checkpoint-interval 500ms"
               + client);
-      setHeap("128m");
-      weir.startCommand("worker --name small --directory small" + settings);
-      waitForWorkers(2, client);
-      setHeap("512m");
+      cluster.startWorker("small", 128);
       writeLimits(200_000);
       String upgrade = "upgrade meter --feeder-limits limits.csv" + client;
 
@@ -106,20 +92,28 @@ class ParameterLimitTest extends ProcessTest {
           .assertFailure(3, "Worker small", "fields exceed the limit for a heap of");
       // With one task, the small worker stays idle.
       weir.runCommand(upgrade);
-      weir.runCommand("savepoint meter" + client);
-      weir.close();
+      weir.runCommand("rescale meter --parallelism 8" + client);
+      assertRunsOnLargeWorker(client);
+      // A new leader deploys tasks before it knows of a failed load.
+      cluster.restartCoordinator();
+      assertRunsOnLargeWorker(client);
+
+      // A worker that cannot hold the reservation does not refuse an upgrade.
+      writeLimits(210_000);
+      weir.runCommand(upgrade + " --job-memory 100m");
     }
   }
 
-  private void waitForWorkers(int workerCount, String clientFlags) throws Exception {
-    Weir.waitUntil(
-        () -> weir.readJson("status" + clientFlags),
-        status -> status.path("workers").size() == workerCount);
-  }
-
-  private void setHeap(String size) {
-    weir.addEnvironment(
-        Map.of("WEIR_JAVA_OPTIONS", "-Xms64m -XX:ActiveProcessorCount=2 -Xmx" + size));
+  private void assertRunsOnLargeWorker(String clientFlags) throws Exception {
+    JsonNode status =
+        Weir.waitUntil(
+            () -> weir.readJson("status" + clientFlags),
+            current ->
+                current.path("workers").size() == 2
+                    && current.at("/jobs/0/state").asText().matches("running|halted"));
+    assertThat(status.at("/jobs/0/state").asText()).isEqualTo("running");
+    assertThat(status.path("workers").findValuesAsText("task_count")).containsExactly("8", "0");
+    weir.runCommand("savepoint meter" + clientFlags);
   }
 
   private void writeLimits(int feederCount) throws IOException {

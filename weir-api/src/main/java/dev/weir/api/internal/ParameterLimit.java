@@ -16,6 +16,8 @@ public enum ParameterLimit {
   /** A job's definition in JSON, which is decoded and encoded in several copies. */
   DEFINITION_BYTES("bytes", 10);
 
+  private static final String EXCESS_TEXT = "exceed the limit for a heap of";
+
   private final String unit;
   private final int heapBytesPerUnit;
 
@@ -29,12 +31,18 @@ public enum ParameterLimit {
     return HeapBudget.getDividedBytes() / heapBytesPerUnit;
   }
 
+  /** Returns whether {@code message} is from {@link #checkSize}, in this or another process. */
+  public static boolean isExcessMessage(String message) {
+    return message.contains(EXCESS_TEXT);
+  }
+
   /** Throws {@link ConfigurationException}, which names {@code subject}, above the limit. */
   public void checkSize(String subject, long size) {
     if (size <= getLimit()) return;
     throw new ConfigurationException(
-        ("%s: more than %d %s exceed the limit for a heap of %d MiB. Use a smaller file or a"
+        ("%s: more than %d %s %s %d MiB. Use a smaller file or a"
                 + " reference table, or raise -Xmx in WEIR_JAVA_OPTIONS for each process.")
-            .formatted(subject, getLimit(), unit, Runtime.getRuntime().maxMemory() >> 20));
+            .formatted(
+                subject, getLimit(), unit, EXCESS_TEXT, Runtime.getRuntime().maxMemory() >> 20));
   }
 }

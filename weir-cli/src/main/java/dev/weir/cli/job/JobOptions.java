@@ -4,6 +4,7 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.Job;
 import dev.weir.api.JobArguments;
 import dev.weir.api.Pipeline;
+import dev.weir.cli.console.ByteCount;
 import dev.weir.cli.job.JarJobLoader.JarFetcher;
 import dev.weir.cli.node.TemporaryDirectory;
 import dev.weir.runtime.control.ClockJumpDecisions;
@@ -66,6 +67,12 @@ public final class JobOptions {
       paramLabel = "N",
       description = "The job waits while fewer workers are available. Default: 1.")
   private @Nullable Integer minWorkerCount;
+
+  @Option(
+      names = "--job-memory",
+      paramLabel = "SIZE",
+      description = "The heap that the job reserves on each worker. Default: 8m.")
+  private @Nullable ByteCount jobMemory;
 
   @Option(
       names = "--on-clock-jump",
@@ -144,7 +151,8 @@ public final class JobOptions {
             ? defaults.checkpointIntervalMillis()
             : checkpointInterval.toMillis(),
         Objects.requireNonNullElse(minWorkerCount, defaults.minWorkerCount()),
-        decisions);
+        decisions,
+        jobMemory == null ? defaults.jobMemoryBytes() : jobMemory.value());
   }
 
   /** Returns all spellings of {@code key} that were added. */

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param requestIds the ids of the latest accepted requests, and with the prefix {@code withdrawn:}
  *     or {@code refused:} of withdrawn or refused requests, oldest first; a stop is {@code
  *     stop:ID:SAVEPOINT}; absent before version 3
- * @param submissionNumber orders the cluster's jobs by their latest submission or resume; absent
- *     before version 3
+ * @param submissionNumber orders the heap reservations of the cluster's jobs; absent before version
+ *     3
  */
 public record JobRecord(
     String name,
@@ -44,7 +44,7 @@ public record JobRecord(
     List<String> requestIds,
     long submissionNumber) {
   public static final DocumentFormat<JobRecord> FORMAT =
-      new DocumentFormat<>("job", 3, JobRecord.class);
+      new DocumentFormat<>("job", 4, JobRecord.class);
   public static final DocumentFormat<JobDefinition> DEFINITION_FORMAT =
       new DocumentFormat<>("definition", 1, JobDefinition.class);
   public static final String PARENT_KEY = "jobs";

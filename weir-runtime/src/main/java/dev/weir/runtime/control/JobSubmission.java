@@ -52,6 +52,7 @@ public record JobSubmission(
       throw new ConfigurationException(
           "Invalid job name: expected 1 to 63 letters, digits, '.', '-' or '_', starting with a letter or digit");
     }
+    settings = settings.withMemoryDeclared();
   }
 
   public static boolean isValidName(String name) {

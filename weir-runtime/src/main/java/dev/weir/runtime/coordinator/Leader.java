@@ -17,7 +17,7 @@ import dev.weir.runtime.coordinator.context.JobRecordStore;
 import dev.weir.runtime.coordinator.context.LeaderContext;
 import dev.weir.runtime.coordinator.election.LeaderElection;
 import dev.weir.runtime.coordinator.election.LeaderStoreCheck;
-import dev.weir.runtime.coordinator.job.HeapPlanner;
+import dev.weir.runtime.coordinator.job.HeapReservations;
 import dev.weir.runtime.coordinator.job.JobController;
 import dev.weir.runtime.coordinator.job.JobOperations;
 import dev.weir.runtime.coordinator.job.PendingSubmission;
@@ -79,7 +79,7 @@ final class Leader {
   private final LeaderContext context;
   private final long startNanos;
   private final Map<String, Retrier> retriersByJobName = new HashMap<>();
-  private final HeapPlanner heapPlanner;
+  private final HeapReservations reservations;
   private final LeaderStoreCheck storeCheck;
   private final ProcessHistory processHistory;
   private final SortedMap<String, JobController> jobsByName = new TreeMap<>();
@@ -132,7 +132,7 @@ final class Leader {
             fenceHandler);
     startNanos = context.getNanos();
     lastActiveNanos = startNanos;
-    heapPlanner = new HeapPlanner(workers, jobsByName.values());
+    reservations = new HeapReservations(workers, jobsByName.values());
     storeCheck = new LeaderStoreCheck(context);
     processHistory = new ProcessHistory(context);
   }
@@ -201,7 +201,6 @@ final class Leader {
             () -> {
               detectPause();
               context.workers().handleTick();
-              heapPlanner.updatePlan();
               jobsByName.values().forEach(JobController::handleTick);
               storeCheck.handleTick();
               processHistory.handleTick();
@@ -334,7 +333,7 @@ final class Leader {
                       return;
                     }
                     JobController job =
-                        new JobController(context, store.get(), this::countTasks, heapPlanner);
+                        new JobController(context, store.get(), this::countTasks, reservations);
                     jobsByName.put(name, job);
                     if (job.isActive()) recordTakeover(job.getContext().history());
                     claimFailuresByName.remove(name);
@@ -681,13 +680,12 @@ final class Leader {
       if (job.isActive()
           && remaining.size() < job.getContext().getConfiguration().settings().minWorkerCount())
         throw refuseDrain(remaining.size(), job, "");
+      if (job.isActive() && job.canRunOn(workers) && !job.canRunOn(remaining))
+        throw refuseDrain(
+            remaining.size(),
+            job,
+            ": their heap cannot hold its reservation. Add a worker with a larger heap.");
     }
-    List<JobController> displaced = heapPlanner.listDisplacedByDrain(remaining);
-    if (!displaced.isEmpty())
-      throw refuseDrain(
-          remaining.size(),
-          displaced.getFirst(),
-          ": their heap cannot hold its tasks. Add a worker, or lower --parallelism.");
     worker.markDraining();
     CompletableFuture<Void> result = new CompletableFuture<>();
     completeWhenDrained(worker, result);

@@ -68,11 +68,8 @@ public sealed interface Report {
     public static final int MAX_PEER_COUNT = 8;
   }
 
-  /**
-   * Accepts a {@link Command.Prepare}. {@code taskBytes} is the estimated heap of one task of each
-   * stage.
-   */
-  record Prepared(String requestId, CheckpointRef restorePoint, long taskBytes) implements Report {}
+  /** Accepts a {@link Command.Prepare}. */
+  record Prepared(String requestId, CheckpointRef restorePoint) implements Report {}
 
   /** Refuses a {@link Command.Prepare}. */
   record PrepareFailed(String requestId, Failure failure, boolean isOutage) implements Report {}

@@ -18,7 +18,6 @@ import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
-import dev.weir.runtime.checkpoint.TaskHeap;
 import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
@@ -84,7 +83,6 @@ final class JobPreparer {
   private final StartPositions startPositions;
 
   private final JobCatalog.LoadedJob job;
-  private long taskBytes;
 
   JobPreparer(Platform platform, JobCatalog catalog, Command.Prepare command, String workerName)
       throws IOException {
@@ -237,9 +235,6 @@ final class JobPreparer {
       MessageCodec.checkPart("The function " + name, shape);
       shapes.put(name, TableUpgrade.continueFunction(saved, name, shape));
     }
-    taskBytes =
-        TaskHeap.estimateTaskBytes(
-            sources.size(), shapes.values(), command.configuration().settings().parallelism());
     Sink sink = job.plan().getGraph().sink();
 
     Optional<CommitRecord> lastCommit = callServer(sink::readLastCommit);
@@ -307,11 +302,6 @@ final class JobPreparer {
 
   private boolean isInputReplaced() {
     return command.origin() != null && command.origin().isInputReplaced();
-  }
-
-  /** Returns the estimate of {@link TaskHeap}, after {@link #prepareJob}. */
-  long getTaskBytes() {
-    return taskBytes;
   }
 
   private boolean isTrial() {

@@ -44,7 +44,7 @@ final class Preloader {
   }
 
   /**
-   * A load that fails counts as done, so that no job waits for it. Only an upgrade heeds the
+   * A load that fails counts as done, so that no job waits for it. The heartbeat reports the
    * failure.
    */
   void loadJob(Command.LoadJob load) {

@@ -178,8 +178,7 @@ public final class Worker implements AutoCloseable {
             JobPreparer preparer =
                 new JobPreparer(
                     retryingPlatform, catalog.withLease(lease), command, address.name());
-            return new Report.Prepared(
-                command.requestId(), preparer.prepareJob(), preparer.getTaskBytes());
+            return new Report.Prepared(command.requestId(), preparer.prepareJob());
           }
         },
         leader::sendReport,

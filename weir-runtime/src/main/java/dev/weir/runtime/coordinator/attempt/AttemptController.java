@@ -1,6 +1,7 @@
 package dev.weir.runtime.coordinator.attempt;
 
 import dev.weir.api.Durations;
+import dev.weir.api.internal.ParameterLimit;
 import dev.weir.api.source.RereadHistory;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
@@ -138,7 +139,6 @@ public final class AttemptController {
             loop,
             retrier,
             manifest -> {
-              if (!listener.admitDeployment(manifest)) return;
               savedManifest = manifest;
               for (int index = 0; index < workers.size(); index++)
                 workers
@@ -191,6 +191,9 @@ public final class AttemptController {
           isManifestDue = true;
         }
       }
+      case Report.Failed failed
+          when !isRunning() && ParameterLimit.isExcessMessage(failed.failure().message()) ->
+          listener.handleHeapExcess(worker, failed.failure().message());
       case Report.Failed failed -> {
         listener.recordFailedWorker(worker);
         String damagedObject = failed.failure().damagedObject();

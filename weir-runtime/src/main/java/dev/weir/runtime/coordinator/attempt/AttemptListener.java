@@ -11,11 +11,6 @@ import java.util.Set;
 /** The job's side of an attempt. */
 public interface AttemptListener {
   /**
-   * Returns whether the tasks may be deployed from {@code manifest}. If not, the attempt has ended.
-   */
-  boolean admitDeployment(CheckpointManifest manifest);
-
-  /**
    * Returns the record that saves a checkpoint, given one that already lists it. It may add a
    * savepoint or end the job.
    */
@@ -52,6 +47,9 @@ public interface AttemptListener {
   void recordFailedWorker(WorkerSession worker);
 
   void handleFailure(Failure failure);
+
+  /** The heap of {@code worker} is too small for the job's parameters. */
+  void handleHeapExcess(WorkerSession worker, String message);
 
   /** A worker has reported a failure after the restore, and it names no damaged object. */
   void handleTaskFailure(Failure failure);

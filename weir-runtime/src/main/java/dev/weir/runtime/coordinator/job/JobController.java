@@ -6,6 +6,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobRecord.Goal;
 import dev.weir.runtime.collection.ObjectTracker;
 import dev.weir.runtime.collection.SavedChanges;
+import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.RequestException;
@@ -92,7 +93,7 @@ public final class JobController implements AttemptListener {
   private record Attempting(AttemptController attempt) implements Phase {}
 
   private final JobContext job;
-  private final HeapPlanner heapPlanner;
+  private final HeapReservations reservations;
   private final PlacementPolicy placements;
   private final RestartPolicy restarts = new RestartPolicy();
   private final CheckpointRequests requests = new CheckpointRequests();
@@ -126,8 +127,8 @@ public final class JobController implements AttemptListener {
       LeaderContext leader,
       JobRecordStore store,
       ToIntFunction<WorkerSession> taskCounter,
-      HeapPlanner heapPlanner) {
-    this.heapPlanner = heapPlanner;
+      HeapReservations reservations) {
+    this.reservations = reservations;
     ObjectTracker objects =
         new ObjectTracker(
             leader.platform().objects().withPrefix(JobRecord.getPrefix(store.getRecord().id())));
@@ -138,7 +139,7 @@ public final class JobController implements AttemptListener {
             objects,
             new ManifestCache(objects),
             new JobHistory(store.getRecord().name(), leader));
-    placements = new PlacementPolicy(job, taskCounter, heapPlanner);
+    placements = new PlacementPolicy(this, taskCounter, reservations);
     collector = new GarbageCollector(job);
     verifier = new SavepointVerifier(job, collector);
     definitions = new DefinitionCollector(job);
@@ -181,6 +182,15 @@ public final class JobController implements AttemptListener {
   /** Returns whether the configuration of a rescale is being written. */
   boolean hasPendingRescale() {
     return pendingRescaleCount > 0;
+  }
+
+  HeapReservations getReservations() {
+    return reservations;
+  }
+
+  /** Returns whether the job could run if only {@code candidates} had tasks. */
+  public boolean canRunOn(List<WorkerSession> candidates) {
+    return placements.canRunOn(candidates);
   }
 
   /** Counts a rescale as pending until {@code write} is complete. */
@@ -261,6 +271,7 @@ public final class JobController implements AttemptListener {
 
   public void handleTick() {
     restarts.handleTick();
+    if (isActive()) placements.recordFailedLoads();
     reconcileJob();
     collector.collectIfDue();
     definitions.collectIfDue();
@@ -275,10 +286,6 @@ public final class JobController implements AttemptListener {
     if (!(phase instanceof Attempting(var attempt))) {
       // The next attempt has the current settings and workers, so it needs no restart.
       requests.failRequests(EnumSet.of(Kind.RESTART), "The job has no attempt to restart");
-      return;
-    }
-    if (placements.countHeapReleaseTick(attempt.isRunning())) {
-      restartJob(PlacementPolicy.HEAP_RELEASE_REASON, true, Duration.ZERO);
       return;
     }
     if (attempt.isRunning() && !requests.hasRequest(Kind.RESTART)) {
@@ -366,13 +373,9 @@ public final class JobController implements AttemptListener {
   }
 
   @Override
-  public boolean admitDeployment(CheckpointManifest manifest) {
-    AttemptController attempt = getAttempt().orElseThrow();
-    if (placements.reserveHeap(
-        new PlacementPolicy.Assignment(attempt.getPlacement(), attempt.getWorkers()), manifest))
-      return true;
-    endAttempt(false);
-    return false;
+  public void handleHeapExcess(WorkerSession worker, String message) {
+    placements.recordHeapExcess(worker, message);
+    restartJob(message, false, Duration.ZERO);
   }
 
   /** Stops the attempt, if any, and has a worker check {@code next}. */
@@ -400,18 +403,26 @@ public final class JobController implements AttemptListener {
     getUpgrade().ifPresent(upgrade -> upgrade.handlePrepared(report));
     Preparation accepted = getPreparation().orElse(null);
     if (accepted == null || !accepted.hasRequestId(report.requestId())) return;
+    // The preparation for a new partition keeps the settings that the job has by now.
+    boolean isSubmission = accepted.getKind() != Preparation.Kind.NEW_PARTITION;
+    JobSettings settings = accepted.getConfiguration().settings();
+    Optional<String> refusal =
+        isSubmission ? reservations.findRefusal(this, settings) : Optional.empty();
+    if (refusal.isPresent()) {
+      failPreparation(new RequestException(RequestException.Reason.REFUSED, refusal.get()));
+      return;
+    }
+    HeapReservations.Reservation reservation =
+        isSubmission ? reservations.reserveHeap(this, settings) : null;
     endPreparation();
     isAcceptancePending = true;
-    placements.recordPreparation(accepted.getConfiguration().settings(), report.taskBytes());
     job.store()
         .updateRecord(
             record -> {
               definitions.recordReplacement(record);
               // A new job's lag counts from this time, so it must be from the leader's clock.
               return accepted.applyTo(
-                  accepted.getKind() == Preparation.Kind.SUBMISSION
-                      ? record.withSubmissionNumber(heapPlanner.computeNextSubmissionNumber())
-                      : record,
+                  reservation == null ? record : record.withSubmissionNumber(reservation.number()),
                   record.checkpoints().saved() == null
                       ? report
                           .restorePoint()
@@ -420,6 +431,7 @@ public final class JobController implements AttemptListener {
             },
             () -> {
               isAcceptancePending = false;
+              if (reservation != null) reservations.completeReservation(this, reservation);
               if (phase instanceof Suspended) phase = new Waiting();
               if (accepted.getKind() == Preparation.Kind.SUBMISSION) {
                 placements.recordSubmission(accepted.findOriginJobId());
@@ -617,7 +629,6 @@ public final class JobController implements AttemptListener {
     if (!(phase instanceof Attempting(var attempt))) return;
     attempt.broadcastCommand(new Command.Cancel(attempt.getId(), deletesLocalFiles));
     attempt.close();
-    placements.releaseHeap();
     phase = new Waiting();
   }
 

@@ -147,6 +147,7 @@ public record JobOperations(JobController controller) {
     if (!controller.isActive() || !getRecord().goal().state().isActive())
       throw refuseRequest("The job is not running; pass the changes to weir resume");
     checkBaseDigest(configuration, pending.getSubmission());
+    checkHeap(configuration.settings());
     return configuration.equals(getRecord().configuration())
         ? CompletableFuture.completedFuture(null)
         : controller.startUpgrade(configuration, requestId);
@@ -208,6 +209,8 @@ public record JobOperations(JobController controller) {
       return retryAfterTick(() -> prepareJob(configuration, pending, origin));
     if (hasState && submission.origin() != null) throw refuseOrigin();
     checkBaseDigest(configuration, submission);
+    // A preparation creates topics and tables, so the check precedes it too.
+    checkHeap(configuration.settings());
     boolean allowsNewParameters =
         origin != null
             || (submission.isUpgrade()
@@ -459,20 +462,26 @@ public record JobOperations(JobController controller) {
     if (!controller.isActive())
       throw refuseRequest("The job is not running; pass --parallelism when you resume it");
     checkNoUpgrade();
-    Optional<String> refusal = controller.getPlacements().findRescaleRefusal(settings);
-    if (refusal.isPresent()) throw refuseRequest(refusal.get());
-    long submissionNumber = controller.getPlacements().computeRescaledSubmissionNumber(settings);
+    checkHeap(settings);
+    HeapReservations.Reservation reservation =
+        controller.getReservations().reserveHeap(controller, settings);
     return controller
         .trackRescale(
             updateRecord(
                 record ->
                     record
-                        .withSubmissionNumber(Math.max(submissionNumber, record.submissionNumber()))
+                        .withSubmissionNumber(reservation.number())
                         .withRequestId(requestId)
                         .withConfiguration(
                             new JobRecord.Configuration(
                                 getJob().getConfiguration().definitionObject(), settings))))
+        .thenRun(() -> controller.getReservations().completeReservation(controller, reservation))
         .thenCompose(_ -> restartWithParallelism(parallelism));
+  }
+
+  private void checkHeap(JobSettings settings) {
+    Optional<String> refusal = controller.getReservations().findRefusal(controller, settings);
+    if (refusal.isPresent()) throw refuseRequest(refusal.get());
   }
 
   private CompletableFuture<Void> restartWithParallelism(int parallelism) {

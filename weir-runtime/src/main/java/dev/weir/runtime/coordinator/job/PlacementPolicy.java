@@ -1,8 +1,7 @@
 package dev.weir.runtime.coordinator.job;
 
-import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.api.internal.ParameterLimit;
 import dev.weir.runtime.checkpoint.JobRecord;
-import dev.weir.runtime.checkpoint.TaskHeap;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.membership.TaskPlacer;
@@ -11,7 +10,6 @@ import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.CachedRange;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Placement;
-import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.Comparator;
@@ -21,8 +19,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which workers one job uses, and when it should move to others. A job that has run waits
@@ -36,10 +36,8 @@ final class PlacementPolicy {
   /** With fewer, most tasks would start without their caches, on overloaded workers. */
   private static final Duration MINORITY_ARRIVAL_TIMEOUT = Duration.ofSeconds(10);
 
-  static final String HEAP_RELEASE_REASON = "Another job needs the heap";
-
-  /** How long an attempt may block another job while it takes its last checkpoint. */
-  private static final int HEAP_RELEASE_TICKS = Timeouts.countTicks(Duration.ofSeconds(30));
+  /** Workers with at most {@code heapBytes} cannot load the parameters of the definition. */
+  private record HeapExcess(String definitionObject, long heapBytes, String message) {}
 
   /** {@code workers} are those of {@code placement}, in its order. */
   record Assignment(Placement placement, List<WorkerSession> workers) {}
@@ -47,7 +45,8 @@ final class PlacementPolicy {
   private final JobContext job;
   private final WorkerRegistry workers;
   private final ToIntFunction<WorkerSession> taskCounter;
-  private final HeapPlanner heapPlanner;
+  private final JobController controller;
+  private final HeapReservations reservations;
 
   private Set<WorkerAddress> lastWorkers = Set.of();
 
@@ -62,17 +61,16 @@ final class PlacementPolicy {
 
   private long peakNanos;
 
-  /** The estimate of the latest preparation, which applies until its manifest is read. */
-  private Map<Integer, Long> preparedBytesByParallelism = Map.of();
-
-  private Map<WorkerSession, Long> deployedBytesByWorker = Map.of();
-  private int heapReleaseTickCount;
+  private @Nullable HeapExcess heapExcess;
 
   /** Creates a policy. {@code taskCounter} gives a worker's task count over all jobs. */
   PlacementPolicy(
-      JobContext job, ToIntFunction<WorkerSession> taskCounter, HeapPlanner heapPlanner) {
-    this.heapPlanner = heapPlanner;
-    this.job = job;
+      JobController controller,
+      ToIntFunction<WorkerSession> taskCounter,
+      HeapReservations reservations) {
+    this.controller = controller;
+    this.reservations = reservations;
+    job = controller.getContext();
     this.taskCounter = taskCounter;
     workers = job.leader().workers();
   }
@@ -90,6 +88,16 @@ final class PlacementPolicy {
     if (count <= peakWorkerCount) return;
     peakWorkerCount = count;
     peakNanos = job.leader().getNanos();
+  }
+
+  /** Excludes a worker whose preload has exceeded its heap, before a restart gives it tasks. */
+  void recordFailedLoads() {
+    Command.LoadJob load = createLoad();
+    for (WorkerSession worker : workers.listResponsive())
+      worker
+          .findLoadFailure(load)
+          .filter(ParameterLimit::isExcessMessage)
+          .ifPresent(message -> recordHeapExcess(worker, message));
   }
 
   void recordWorkerLoss() {
@@ -121,124 +129,56 @@ final class PlacementPolicy {
       count = undrainedCount;
       neededCount = Math.max(neededCount, previousCount);
     }
-    return count >= neededCount
-        ? getDemand()
-            .findShortage(workers, this::computeAvailableBytes)
-            .map(shortage -> "The job waits for heap: " + shortage)
-        : Optional.of(
-            "The job waits for workers: %d are available, and it needs %d."
+    if (count >= neededCount) return Optional.empty();
+    Optional<String> heapShortage =
+        workers.listUsable(getMinWorkerCount(), _ -> true).size() > usable.size()
+                && usable.size() < getMinWorkerCount()
+            ? reservations
+                .findRefusal(controller, getSettings())
+                .or(() -> findHeapExcess().map(HeapExcess::message))
+            : Optional.empty();
+    return Optional.of(
+        heapShortage.isPresent()
+            ? "The job waits for heap. " + heapShortage.get()
+            : "The job waits for workers: %d are available, and it needs %d."
                 .formatted(count, neededCount));
   }
 
-  /** Returns why the upgraded job, or another one, would lack heap. */
-  Optional<String> findUpgradeRefusal(JobSettings settings, long taskBytes) {
-    HeapDemand demand = new HeapDemand(settings, taskBytes);
-    return findDisplacement(demand)
-        .or(
-            () ->
-                demand
-                    .findShortage(workers, this::computeAvailableBytes)
-                    .map(shortage -> "The upgraded job would lack heap: " + shortage));
-  }
-
-  /** Returns {@code current}, or all candidates if the upgraded job has tasks for more workers. */
-  List<WorkerSession> listUpgradeWorkers(
-      List<WorkerSession> current, JobSettings settings, long taskBytes) {
-    if (settings.parallelism() <= current.size()) return current;
-    HeapDemand demand = new HeapDemand(settings, taskBytes);
-    return demand.filterWorkers(
-        demand.listUsable(workers, this::computeAvailableBytes), this::computeAvailableBytes);
-  }
-
-  /** A rescale may make its own job wait, and a lower parallelism may always undo that. */
-  Optional<String> findRescaleRefusal(JobSettings settings) {
-    return settings.parallelism() > getParallelism()
-        ? findDisplacement(estimateDemand(settings))
-        : Optional.empty();
-  }
-
-  /** A job that must wait at a higher parallelism goes last, or it could displace another later. */
-  long computeRescaledSubmissionNumber(JobSettings settings) {
-    return settings.parallelism() > getParallelism()
-            && !heapPlanner.hasSharesAfterChange(this, estimateDemand(settings))
-        ? heapPlanner.computeNextSubmissionNumber()
-        : job.getRecord().submissionNumber();
-  }
-
-  private Optional<String> findDisplacement(HeapDemand demand) {
-    return heapPlanner.listDisplacedByChange(this, demand).stream()
-        .filter(other -> !other.getPlacements().equals(this))
-        .findFirst()
-        .map(
-            other ->
-                "After this change, the workers' heap could not hold the tasks of the job %s. Add workers, raise their heap, or lower --parallelism."
-                    .formatted(other.getContext().getRecord().name()));
+  /** Returns the workers that may get tasks after an upgrade, if {@code current} have them now. */
+  List<WorkerSession> listUpgradeWorkers(List<WorkerSession> current, JobSettings settings) {
+    Predicate<WorkerSession> filter = reservations.createWorkerFilter(controller, settings);
+    return settings.parallelism() <= current.size() && current.stream().allMatch(filter)
+        ? current
+        : workers.listUsable(settings.minWorkerCount(), filter);
   }
 
   private List<WorkerSession> listUsable() {
-    return getDemand().listUsable(workers, this::computeAvailableBytes);
+    return workers.listUsable(getMinWorkerCount(), createHeapFilter());
   }
 
-  /** Returns whether {@code candidates} satisfy {@code --min-workers} and can hold the tasks. */
+  /** Returns whether at least {@code --min-workers} of {@code candidates} have the job's heap. */
   boolean canRunOn(List<WorkerSession> candidates) {
-    return getDemand().canRunOn(candidates, this::computeAvailableBytes);
+    return candidates.stream().filter(createHeapFilter()).count() >= getMinWorkerCount();
   }
 
-  private List<WorkerSession> filterByHeap(List<WorkerSession> candidates) {
-    return getDemand().filterWorkers(candidates, this::computeAvailableBytes);
+  private Predicate<WorkerSession> createHeapFilter() {
+    long insufficientBytes = findHeapExcess().map(HeapExcess::heapBytes).orElse(0L);
+    return reservations
+        .createWorkerFilter(controller, getSettings())
+        .and(worker -> worker.getHeapBytes() > insufficientBytes);
   }
 
-  HeapDemand getDemand() {
-    return estimateDemand(getSettings());
+  /** Records that the job's parameters exceed a {@link ParameterLimit} of {@code worker}. */
+  void recordHeapExcess(WorkerSession worker, String message) {
+    if (findHeapExcess().filter(known -> known.heapBytes() >= worker.getHeapBytes()).isEmpty())
+      heapExcess =
+          new HeapExcess(job.getConfiguration().definitionObject(), worker.getHeapBytes(), message);
   }
 
-  /**
-   * An unknown size is 0, so an attempt starts, reads the manifest and calls {@link #reserveHeap}.
-   */
-  private HeapDemand estimateDemand(JobSettings settings) {
-    return new HeapDemand(
-        settings,
-        job.manifests()
-            .findManifest(job.getRecord().checkpoints().saved())
-            .map(manifest -> TaskHeap.estimateTaskBytes(manifest, settings.parallelism()))
-            .orElse(preparedBytesByParallelism.getOrDefault(settings.parallelism(), 0L)));
-  }
-
-  void recordPreparation(JobSettings settings, long taskBytes) {
-    preparedBytesByParallelism = Map.of(settings.parallelism(), taskBytes);
-  }
-
-  private long computeAvailableBytes(WorkerSession worker) {
-    return heapPlanner.computeAvailableBytes(this, worker);
-  }
-
-  /** Reserves the tasks' heap until {@link #releaseHeap}, or returns false if a worker lacks it. */
-  boolean reserveHeap(Assignment assignment, CheckpointManifest manifest) {
-    heapPlanner.updatePlan();
-    long taskBytes = TaskHeap.estimateTaskBytes(manifest, assignment.placement().getParallelism());
-    Map<WorkerSession, Long> bytesByWorker = new LinkedHashMap<>();
-    for (int index : assignment.placement().taskOwners()) {
-      WorkerSession worker = assignment.workers().get(index);
-      if (bytesByWorker.merge(worker, taskBytes, Long::sum) > computeAvailableBytes(worker))
-        return false;
-    }
-    deployedBytesByWorker = bytesByWorker;
-    return true;
-  }
-
-  void releaseHeap() {
-    deployedBytesByWorker = Map.of();
-    heapReleaseTickCount = 0;
-  }
-
-  Map<WorkerSession, Long> getDeployedBytesByWorker() {
-    return deployedBytesByWorker;
-  }
-
-  /** Returns whether the attempt must release its heap now, without a last checkpoint. */
-  boolean countHeapReleaseTick(boolean isRunning) {
-    heapReleaseTickCount = heapPlanner.blocksOtherJob(this) ? heapReleaseTickCount + 1 : 0;
-    return heapReleaseTickCount > (isRunning ? HEAP_RELEASE_TICKS : 0);
+  private Optional<HeapExcess> findHeapExcess() {
+    return Optional.ofNullable(heapExcess)
+        .filter(
+            excess -> excess.definitionObject().equals(job.getConfiguration().definitionObject()));
   }
 
   /**
@@ -255,7 +195,7 @@ final class PlacementPolicy {
     List<WorkerSession> selected = selectWorkers();
     if (current.stream().anyMatch(worker -> worker.isDraining() && !selected.contains(worker)))
       return Optional.of("A worker is drained");
-    if (heapPlanner.blocksOtherJob(this)) return Optional.of(HEAP_RELEASE_REASON);
+    if (!current.stream().allMatch(createHeapFilter())) return Optional.of("A worker lacks heap");
     if (selected.size() < getMinWorkerCount()
         || Set.copyOf(current).containsAll(selected)
         || !selected.stream().allMatch(WorkerSession::isSettled)) return Optional.empty();
@@ -307,15 +247,11 @@ final class PlacementPolicy {
             .toList());
   }
 
-  /**
-   * Leaves out the workers without enough heap, and the cold ones unless they are needed or are the
-   * majority.
-   */
+  /** Leaves out the cold workers, unless they are needed or are the majority. */
   private List<WorkerSession> selectWorkers() {
-    List<WorkerSession> usable = filterByHeap(listUsable());
+    List<WorkerSession> usable = listUsable();
     if (isColdStart) return usable;
-    Command.LoadJob load =
-        new Command.LoadJob(job.getRecord().id(), job.getConfiguration().definitionObject());
+    Command.LoadJob load = createLoad();
     List<WorkerSession> warm =
         usable.stream()
             .filter(
@@ -324,7 +260,11 @@ final class PlacementPolicy {
             .toList();
     int neededCount =
         Math.max(getMinWorkerCount(), Math.ceilDiv(Math.min(getParallelism(), usable.size()), 2));
-    return warm.size() >= neededCount && filterByHeap(warm).equals(warm) ? warm : usable;
+    return warm.size() >= neededCount ? warm : usable;
+  }
+
+  private Command.LoadJob createLoad() {
+    return new Command.LoadJob(job.getRecord().id(), job.getConfiguration().definitionObject());
   }
 
   private JobSettings getSettings() {

@@ -174,7 +174,8 @@ public final class Preparation {
             candidates,
             Comparator.comparing((WorkerSession candidate) -> !candidate.isPreferred())
                 .thenComparingLong(WorkerSession::getFailedPreparationNanos)
-                .thenComparing(candidate -> !controller.wasInLastAttempt(candidate)));
+                .thenComparing(candidate -> !controller.wasInLastAttempt(candidate))
+                .thenComparingLong(candidate -> -candidate.getHeapBytes()));
     String requestId = job.leader().platform().scheduler().createUniqueId();
     requestIdsByWorker.put(worker, requestId);
     worker.sendCommand(

@@ -41,7 +41,6 @@ final class Upgrade {
   private Step step = Step.CHECKING;
   private int shortageTickCount;
   private List<String> savedParameterNames = List.of();
-  private long taskBytes;
 
   Upgrade(
       JobController controller, JobRecord.Configuration configuration, @Nullable String requestId) {
@@ -110,7 +109,7 @@ final class Upgrade {
     List<WorkerSession> workers =
         controller
             .getPlacements()
-            .listUpgradeWorkers(attempt.getWorkers(), configuration.settings(), taskBytes);
+            .listUpgradeWorkers(attempt.getWorkers(), configuration.settings());
     for (WorkerSession worker : workers) {
       Optional<String> failure = worker.findLoadFailure(load);
       if (failure.isEmpty()) continue;
@@ -135,11 +134,6 @@ final class Upgrade {
   void handlePrepared(Report.Prepared report) {
     if (step != Step.CHECKING || !trial.hasRequestId(report.requestId())) return;
     step = Step.LOADING;
-    taskBytes = report.taskBytes();
-    controller
-        .getPlacements()
-        .findUpgradeRefusal(configuration.settings(), taskBytes)
-        .ifPresent(this::refuseRequest);
   }
 
   void handlePrepareFailed(Report.PrepareFailed report) {

@@ -82,16 +82,17 @@ public final class WorkerRegistry {
   }
 
   /**
-   * Returns the workers that a job should use: the preferred ones, and others if those are too few.
+   * Returns those of the workers that pass {@code filter} which a job should use: the preferred
+   * ones, and others if those are too few.
    */
-  public List<WorkerSession> listUsable(int minWorkerCount) {
+  public List<WorkerSession> listUsable(int minWorkerCount, Predicate<WorkerSession> filter) {
     List<WorkerSession> preferred =
-        sessionsByName.values().stream().filter(WorkerSession::isPreferred).toList();
+        sessionsByName.values().stream().filter(WorkerSession::isPreferred).filter(filter).toList();
     if (preferred.size() >= minWorkerCount) return preferred;
     // The last resort is a worker that has failed probes, and before it one whose links failed
     // lately.
     return listResponsive().stream()
-        .filter(session -> !session.isLeaving())
+        .filter(session -> !session.isLeaving() && filter.test(session))
         .sorted(
             Comparator.comparing(WorkerSession::isImpaired)
                 .thenComparingInt(WorkerSession::getQuarantineTickCount)

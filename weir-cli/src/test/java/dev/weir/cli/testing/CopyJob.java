@@ -1,3 +1,5 @@
+package dev.weir.cli.testing;
+
 import dev.weir.api.Connectors;
 import dev.weir.api.Job;
 import dev.weir.api.JobArguments;
