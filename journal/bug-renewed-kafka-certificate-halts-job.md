@@ -11,3 +11,11 @@
 **Cost.** The stores are read once more for each client.
 
 **Test.** `KafkaSourceSecurityTest.continuesWithPasswordThatWasReplacedInTheFile` and `noticesKeyStoreThatWasReplacedAtItsPath`; `KafkaSinkSecurityTest.producerDoesNotHaltOnPasswordThatWasReplacedInTheFile`.
+
+## A second cause
+
+The halt still occurred, depending on timing. The library's `NetworkClient` keeps a node's authentication failure until a connection to it succeeds.
+If the connection after a refusal failed for any other reason, as when the broker stops, `BrokerClient` took the old refusal for one of the renewed certificate.
+It now notes the stored refusal before it reconnects, and ignores that one. A half-written key store, the first guess, is not needed for the halt.
+
+**Test.** `KafkaSourceSecurityTest.doesNotHaltIfBrokerStopsAfterRefusingReplacedCertificate`.

@@ -66,6 +66,9 @@ public final class BrokerClient implements AutoCloseable {
     /** How much of an incomplete response had arrived at the last poll. */
     int receivedByteCount;
 
+    /** The refusal of an earlier connection, which the library reports until one succeeds. */
+    @Nullable AuthenticationException earlierRefusal;
+
     Connection(Node node) {
       this.node = node;
     }
@@ -275,7 +278,7 @@ public final class BrokerClient implements AutoCloseable {
     pollOnce(completionCount == previousCompletionCount ? waitMillis : 0);
     for (Connection connection : activeConnections) {
       if (networkClient.connectionFailed(connection.node)) {
-        failUnsentRequests(connection, createConnectionFailure(connection.node));
+        failUnsentRequests(connection, createConnectionFailure(connection));
       }
     }
     expireSentRequests();
@@ -453,6 +456,8 @@ public final class BrokerClient implements AutoCloseable {
         break;
       }
       connection.wasOpened = true;
+      if (networkClient.connectionFailed(node))
+        connection.earlierRefusal = networkClient.authenticationException(node);
       if (networkClient.ready(node, nowMillis)) {
         connection.sentRequests.add(connection.unsentRequests.remove());
         connection.sendQueue.recordRequest(nowMillis, pending.request.apiKey() == ApiKeys.PRODUCE);
@@ -466,7 +471,7 @@ public final class BrokerClient implements AutoCloseable {
                 response -> completeRequest(connection, pending, response)),
             nowMillis);
       } else if (networkClient.connectionFailed(node)) {
-        failUnsentRequests(connection, createConnectionFailure(node));
+        failUnsentRequests(connection, createConnectionFailure(connection));
       } else {
         return remainingMillis;
       }
@@ -498,7 +503,7 @@ public final class BrokerClient implements AutoCloseable {
       failure =
           response.wasTimedOut()
               ? createTimeout(connection.node)
-              : createConnectionFailure(connection.node);
+              : createConnectionFailure(connection);
     }
     pending.setFailure(failure);
     failUnsentRequests(connection, failure);
@@ -517,9 +522,10 @@ public final class BrokerClient implements AutoCloseable {
     connection.unsentRequests.clear();
   }
 
-  private Exception createConnectionFailure(Node node) {
+  private Exception createConnectionFailure(Connection connection) {
+    Node node = connection.node;
     AuthenticationException cause = networkClient.authenticationException(node);
-    if (cause == null) {
+    if (cause == null || cause.equals(connection.earlierRefusal)) {
       return new IOException("the connection to " + formatAddress(node) + " failed");
     }
     return LoginFailures.translateFailure(

@@ -11,11 +11,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * A loopback proxy that forwards a limited number of bytes in each direction of a connection. Like
  * TCP after a packet that is always dropped, it then forwards nothing, not even the end of stream.
  */
-final class StallingProxy implements AutoCloseable {
+public final class StallingProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
   private final Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
 
-  StallingProxy(int serverPort, int maxRequestBytes, int maxResponseBytes) throws IOException {
+  public StallingProxy(int serverPort, int maxRequestBytes, int maxResponseBytes)
+      throws IOException {
     Thread.startVirtualThread(
         () -> {
           try {
@@ -33,7 +34,7 @@ final class StallingProxy implements AutoCloseable {
         });
   }
 
-  int getPort() {
+  public int getPort() {
     return listener.getLocalPort();
   }
 

@@ -11,13 +11,16 @@ import dev.weir.api.JobArguments;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
+import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.ClientCredentials;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.postgres.StallingProxy;
 import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +29,13 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -190,6 +196,45 @@ final class KafkaSourceSecurityTest {
     try (ReaderDriver driver = new ReaderDriver(source, positions)) {
       assertHalts(() -> driver.readUntilFailure(0), "certificate_required");
     }
+  }
+
+  /** A broker that shuts down can refuse the old certificate, and be gone for the renewed one. */
+  @Test
+  void doesNotHaltIfBrokerStopsAfterRefusingReplacedCertificate() throws Exception {
+    String properties = "security.protocol=SSL\n" + formatStore("truststore");
+    Path file = Files.writeString(Files.createTempFile(directory, "client", ""), properties);
+    KafkaClientConfig config =
+        KafkaClientConfig.createForInput(new JobArguments(Map.of("kafka-config", file.toString())));
+    KafkaLocation location =
+        KafkaLocation.parseLocation(
+            "kafka://" + cluster.getBootstrapServers("TLS") + "/" + topic.name);
+    int brokerPort = location.servers().getFirst().getPort();
+    try (BrokerClient client = new BrokerClient(location, config)) {
+      Files.writeString(file, properties + formatStore("keystore"));
+      int proxyPort;
+      try (StallingProxy proxy =
+          new StallingProxy(brokerPort, Integer.MAX_VALUE, Integer.MAX_VALUE)) {
+        proxyPort = proxy.getPort();
+        waitUntil(
+            "the broker refuses the old credentials",
+            () ->
+                catchThrowable(() -> fetchMetadata(client, proxyPort))
+                        instanceof IOException failure
+                    && failure.getMessage().contains("certificate_required"));
+      }
+      assertThatThrownBy(() -> fetchMetadata(client, proxyPort))
+          .isInstanceOf(IOException.class)
+          .hasMessageNotContaining("Authentication");
+      assertThat(fetchMetadata(client, brokerPort).brokers()).hasSize(1);
+    }
+  }
+
+  private static MetadataResponse fetchMetadata(BrokerClient client, int port) throws IOException {
+    return client.executeRequest(
+        new Node(0, "127.0.0.1", port),
+        MetadataRequest.Builder.allTopics(),
+        MetadataResponse.class,
+        Duration.ofMinutes(1));
   }
 
   @Test
