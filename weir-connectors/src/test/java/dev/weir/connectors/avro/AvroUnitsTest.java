@@ -55,14 +55,14 @@ final class AvroUnitsTest {
       String writtenUnit, String listedUnits, String declaredUnit, String expectedResult) {
     String view = "{'type':'record','name':'View','fields':[{'name':'Time','type':%s}]}";
     String visit =
-        "{'type':'record','name':'Visit','fields':[{'name':'views','type':{'type':'array','items':%s}}]}";
+        "{'type':'record','name':'Visit','fields':[{'name':'views','type':{'type':'array','items':%s}}]}"
+            .formatted(view);
     record Layout(String template, String hex, Class<? extends Record> type, String path) {}
     for (Layout layout :
         List.of(
             new Layout(view, NUMBER_HEX, View.class, "time"),
             new Layout(view.formatted("['null',%s]"), "02" + NUMBER_HEX, View.class, "time"),
-            new Layout(
-                visit.formatted(view), "02" + NUMBER_HEX + "00", Visit.class, "views.time"))) {
+            new Layout(visit, "02" + NUMBER_HEX + "00", Visit.class, "views.time"))) {
       AvroUnits units =
           new AvroUnits(
               declaredUnit.isEmpty() ? Map.of() : Map.of(layout.path(), declaredUnit),

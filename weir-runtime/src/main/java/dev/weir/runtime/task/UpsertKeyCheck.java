@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class UpsertKeyCheck<T> {
   private record ColumnPair<T>(Column<Object> keyPart, Column<T> rowColumn) {
     boolean hasEqualValues(Object key, T row) {
-      return keyPart instanceof Column.OfLong<Object> longPart
-              && rowColumn instanceof Column.OfLong<T> longColumn
+      return (keyPart instanceof Column.OfLong<Object> longPart
+              && rowColumn instanceof Column.OfLong<T> longColumn)
           ? longPart.getter().applyAsLong(key) == longColumn.getter().applyAsLong(row)
           : formatValue(keyPart, key).equals(formatValue(rowColumn, row));
     }
