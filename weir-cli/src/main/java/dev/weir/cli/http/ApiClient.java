@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.api.ConfigurationException;
 import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
+import dev.weir.cli.http.ApiMessages.Generation;
 import dev.weir.cli.http.ApiMessages.LatestCheckpoint;
 import dev.weir.cli.http.ApiMessages.Rescale;
 import dev.weir.cli.http.ApiMessages.Savepoint;
@@ -80,7 +81,19 @@ public final class ApiClient implements AutoCloseable {
     if (body.length > ApiRoutes.MAX_JSON_BYTES) {
       throw new ConfigurationException("The job's flags and files exceed the limit of 32 MiB");
     }
-    leader.sendChange(path, body);
+    leader.sendChange(path + createGenerationQuery(submission.name()), body);
+  }
+
+  /** With the generation, no attempt of a submission takes effect after a later command. */
+  private String createGenerationQuery(String jobName) {
+    try {
+      return "?generation="
+          + getResource(getJobPath(jobName) + "/generation", Generation.class).generation();
+    } catch (CommandException exception) {
+      // A leader of an earlier revision lacks the route.
+      if (exception.getExitCode() == ExitCode.NOT_FOUND) return "";
+      throw exception;
+    }
   }
 
   /** After a failover the job may have two new savepoints; the later one is returned. */

@@ -25,6 +25,8 @@ public final class ApiMessages {
 
   public record Savepoint(long savepoint) {}
 
+  public record Generation(long generation) {}
+
   public record Rescale(int parallelism) {}
 
   /** A checkpoint and the location of the snapshot store that holds it. */

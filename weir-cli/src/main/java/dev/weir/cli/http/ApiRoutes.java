@@ -9,13 +9,13 @@ import dev.weir.api.internal.ParameterLimit;
 import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.console.Ranges;
+import dev.weir.cli.http.ApiMessages.Generation;
 import dev.weir.cli.http.ApiMessages.LatestCheckpoint;
 import dev.weir.cli.http.ApiMessages.Leadership;
 import dev.weir.cli.http.ApiMessages.Rescale;
 import dev.weir.cli.http.ApiMessages.Savepoint;
 import dev.weir.cli.http.ByteBudget.Reservation;
 import dev.weir.cli.http.HttpBodies.RequestBody;
-import dev.weir.cli.http.QueuedRequests.QueuedRequest;
 import dev.weir.cli.http.RequestAttempts.Attempt;
 import dev.weir.cli.job.JobJar;
 import dev.weir.cli.job.JobWatcher;
@@ -25,7 +25,7 @@ import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.ClusterStatus.CoordinatorStatus;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSubmission;
-import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.control.RequestTag;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectNotFoundException;
@@ -61,10 +61,10 @@ public final class ApiRoutes {
     CompletableFuture<?> startOperation(Context context) throws IOException;
   }
 
-  /** Starts an operation with the decoded body of its request. */
+  /** Starts an operation with the checked body of its request. */
   @FunctionalInterface
-  private interface BodyOperation<T> {
-    CompletableFuture<?> startOperation(Context context, T request, QueuedRequest queued);
+  private interface SubmissionOperation {
+    CompletableFuture<?> startOperation(Context context, JobSubmission submission, RequestTag tag);
   }
 
   // A request reserves from these budgets in the order of their declaration.
@@ -78,7 +78,6 @@ public final class ApiRoutes {
   /** The heap for all copies of the bodies that are being transferred, decoded or encoded. */
   private final ByteBudget transferBudget;
 
-  private final QueuedRequests queuedRequests = new QueuedRequests();
   private final RequestAttempts attempts = new RequestAttempts();
   private final ObjectStore objects;
   private final String snapshotLocation;
@@ -130,16 +129,20 @@ public final class ApiRoutes {
         respondWith(c -> readLeaderStatus(status -> JobWatcher.getJob(status, getJobName(c)))),
         VIEWER);
 
-    routes.post(PREFIX + "/jobs", respondToJson(JobSubmission.class, this::submitJob));
+    routes.post(
+        PREFIX + "/jobs",
+        respondToSubmission((_, submission, tag) -> getControl().submitJob(submission, tag)));
+    addReadRoute(routes, job + "/generation", respondWith(this::getGeneration));
     addReadRoute(routes, job + "/submission", runOnOwnThread(this::sendSubmission));
     addReadRoute(routes, job + "/latest-checkpoint", respondWith(this::locateLatestCheckpoint));
     routes.post(job + "/savepoints", respondWith(this::createSavepoint));
     routes.delete(job + "/savepoints/{savepoint}", respondWith(this::deleteSavepoint));
     routes.post(job + "/stop", respondWith(this::stopJob));
-    routes.post(job + "/cancel", respondWith(this::cancelJob));
     routes.post(
-        job + "/rescale", respondToJson(Rescale.class, (c, request, _) -> rescaleJob(c, request)));
-    routes.post(job + "/upgrade", respondToJson(JobSubmission.class, this::upgradeJob));
+        job + "/cancel", respondWith(c -> getControl().cancelJob(getJobName(c), readTag(c))));
+    routes.post(
+        job + "/rescale", c -> respondToJson(c, Rescale.class, request -> rescaleJob(c, request)));
+    routes.post(job + "/upgrade", respondToSubmission(this::upgradeJob));
     routes.post(
         PREFIX + "/workers/{worker}/drain",
         respondWith(c -> getControl().drainWorker(c.pathParam("worker"))));
@@ -173,21 +176,31 @@ public final class ApiRoutes {
     return result.whenCompleteAsync((_, _) -> {}).thenAccept(value -> sendJson(context, value));
   }
 
-  private <T> Handler respondToJson(Class<T> type, BodyOperation<T> operation) {
+  private <T> void respondToJson(
+      Context context, Class<T> type, Function<T, CompletableFuture<?>> operation) {
+    startOnOwnThread(context, () -> sendResult(context, startWithJson(context, type, operation)));
+  }
+
+  /**
+   * A large body may wait for memory, and only it names the job. Its default generation is still
+   * the one at its arrival.
+   */
+  private Handler respondToSubmission(SubmissionOperation operation) {
     return context -> {
-      QueuedRequest queued =
-          queuedRequests.addRequest(context.pathParamMap().get("job"), findValidRequestId(context));
-      startOnOwnThread(
+      CompletableFuture<Map<String, Long>> generations =
+          control == null || HttpBodies.isSmall(context) ? null : getControl().getGenerations();
+      respondToJson(
           context,
-          () -> {
-            try (queued) {
-              return sendResult(
-                  context,
-                  startWithJson(
-                      context,
-                      type,
-                      request -> operation.startOperation(context, request, queued)));
-            }
+          JobSubmission.class,
+          submission -> {
+            String name = checkSubmission(submission).name();
+            RequestTag tag = readTag(context);
+            return operation.startOperation(
+                context,
+                submission,
+                generations == null
+                    ? tag
+                    : tag.withDefaultGeneration(generations.join().getOrDefault(name, 0L)));
           });
     };
   }
@@ -364,18 +377,13 @@ public final class ApiRoutes {
 
   private CompletableFuture<Void> rescaleJob(Context context, Rescale request) {
     Ranges.checkRange("parallelism", request.parallelism(), 1, KeyGroups.COUNT);
-    return getControl()
-        .rescaleJob(getJobName(context), request.parallelism(), readRequestId(context));
+    return getControl().rescaleJob(getJobName(context), request.parallelism(), readTag(context));
   }
 
   private CompletableFuture<Savepoint> stopJob(Context context) {
-    String requestId = readRequestId(context);
     String name = getJobName(context);
-    return queuedRequests
-        .startStop(
-            name,
-            () -> getControl().hasAcceptedRequest(name, requestId),
-            queuedIds -> getControl().stopJob(name, queuedIds, requestId))
+    return getControl()
+        .stopJob(name, readTag(context))
         .thenApply(savepoint -> confirmSavepoint(name, savepoint));
   }
 
@@ -391,63 +399,31 @@ public final class ApiRoutes {
     return new Savepoint(savepoint);
   }
 
-  private CompletableFuture<Void> cancelJob(Context context) {
-    String requestId = readRequestId(context);
+  private CompletableFuture<Generation> getGeneration(Context context) {
     String name = getJobName(context);
-    return queuedRequests.startCancel(
-        name,
-        () -> getControl().hasAcceptedRequest(name, requestId),
-        queuedIds -> getControl().cancelJob(name, queuedIds, requestId));
-  }
-
-  private CompletableFuture<?> submitJob(
-      Context context, JobSubmission submission, QueuedRequest queued) {
-    String name = checkSubmission(submission).name();
-    String requestId = readRequestId(context);
-    return queued
-        .startUnlessWithdrawn(name, () -> getControl().submitJob(submission, requestId))
-        .orElseGet(() -> refuseUnlessAccepted(name, requestId));
-  }
-
-  /** An earlier attempt of a withdrawn request may have taken effect. */
-  private CompletableFuture<?> refuseUnlessAccepted(String jobName, @Nullable String requestId) {
     return getControl()
-        .hasAcceptedRequest(jobName, requestId)
-        .thenAccept(
-            isAccepted -> {
-              if (!isAccepted)
-                throw new RequestException(
-                    RequestException.Reason.REFUSED,
-                    "An operator stopped or cancelled the job %s while this request waited."
-                        .formatted(jobName));
-            });
+        .getGenerations()
+        .thenApply(generations -> new Generation(generations.getOrDefault(name, 0L)));
   }
 
   private CompletableFuture<?> upgradeJob(
-      Context context, JobSubmission submission, QueuedRequest queued) {
-    checkSubmission(submission);
+      Context context, JobSubmission submission, RequestTag tag) {
     if (!submission.name().equals(getJobName(context)) || submission.origin() != null) {
       throw new ConfigurationException(
           "Invalid request body: name must be that of the path, and origin must be null or absent");
     }
-    String requestId = readRequestId(context);
-    return queued
-        .startUnlessWithdrawn(
-            submission.name(), () -> getControl().upgradeJob(submission, requestId))
-        .orElseGet(() -> refuseUnlessAccepted(submission.name(), requestId));
+    return getControl().upgradeJob(submission, tag);
   }
 
-  private static @Nullable String findValidRequestId(Context context) {
+  private static RequestTag readTag(Context context) {
     String requestId = context.queryParam("request_id");
-    return requestId != null && requestId.matches("[A-Za-z0-9-]{1,36}") ? requestId : null;
-  }
-
-  private static @Nullable String readRequestId(Context context) {
-    String requestId = findValidRequestId(context);
-    if (requestId == null && context.queryParam("request_id") != null)
+    if (requestId != null && !requestId.matches("[A-Za-z0-9-]{1,36}"))
       throw new ConfigurationException(
           "Invalid request_id: expected 1 to 36 letters, digits or '-'");
-    return requestId;
+    String generation = context.queryParam("generation");
+    if (generation != null && !generation.matches("\\d{1,18}"))
+      throw new ConfigurationException("Invalid generation: expected 1 to 18 digits");
+    return new RequestTag(requestId, generation == null ? null : Long.valueOf(generation));
   }
 
   private static JobSubmission checkSubmission(JobSubmission submission) {

@@ -57,6 +57,12 @@ final class HttpBodies {
     }
   }
 
+  /** Returns whether the request's headers promise a body that needs no budget. */
+  static boolean isSmall(Context context) {
+    long byteCount = context.req().getContentLengthLong();
+    return byteCount >= 0 && byteCount <= SMALL_BODY_BYTES;
+  }
+
   static RequestBody openBody(Context context, int maxByteCount) throws IOException {
     if (context.req().getContentLengthLong() > maxByteCount)
       throw createTooLargeException(maxByteCount);

@@ -130,7 +130,11 @@ final class LeaderClient implements AutoCloseable {
   byte[] sendChange(String path, byte[] body) {
     AttemptHistory history = new AttemptHistory(UUID.randomUUID().toString());
     try {
-      return sendUntilAnswered("POST", path + "?request_id=" + history.requestId, body, history);
+      return sendUntilAnswered(
+          "POST",
+          path + (path.contains("?") ? "&" : "?") + "request_id=" + history.requestId,
+          body,
+          history);
     } catch (CommandException failure) {
       if (!history.hasUnansweredChange()) throw failure;
       throw new CommandException(

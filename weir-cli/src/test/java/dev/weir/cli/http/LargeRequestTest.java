@@ -2,7 +2,6 @@ package dev.weir.cli.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
 
 import dev.weir.api.internal.ParameterLimit;
 import dev.weir.cli.console.ExitCode;
@@ -108,56 +107,38 @@ final class LargeRequestTest {
     assertThat(admissions.availablePermits()).isOne();
   }
 
+  /** The leader refuses a submission whose generation precedes a stop or cancel. */
   @ParameterizedTest
   @CsvSource({
-    "jobs, job/cancel, 409",
-    "jobs, job/stop, 409",
-    "jobs/job/upgrade, job/stop, 409",
-    "jobs, other/cancel, 200",
-    "jobs/job/upgrade, job/cancel?request_id=new, 409",
-    "jobs/job/upgrade, job/cancel?request_id=accepted, 200",
-    "jobs/job/upgrade, job/stop?request_id=accepted, 200",
-    "jobs?request_id=accepted, job/cancel, 200"
+    "jobs?, cancel, 1",
+    "jobs?, stop, 1",
+    "jobs/job/upgrade?, stop, 1",
+    "jobs/job/upgrade?generation=7&, cancel, 7"
   })
-  void withdrawsQueuedSubmission(String path, String laterPath, int expectedStatus)
-      throws Exception {
+  void keepsGenerationAtArrivalOfQueuedSubmission(
+      String pathPrefix, String operation, long expectedGeneration) throws Exception {
+    String laterPath = "/api/v1/jobs/job/" + operation;
     fillOperationBudget();
-    CompletableFuture<HttpResponse<String>> queued = sendLargeBody(path, SUBMISSION);
+    responses.add(sendRequest("POST", laterPath, BodyPublishers.noBody()));
+    responses.getLast().get();
+    responses.add(sendLargeBody(pathPrefix + "request_id=queued", SUBMISSION));
     while (countThreadsIn("reserveBytes") == 0) Thread.sleep(10);
 
-    assertThat(
-            sendRequest("POST", "/api/v1/jobs/" + laterPath, BodyPublishers.noBody())
-                .get()
-                .statusCode())
-        .isEqualTo(200);
+    responses.add(sendRequest("POST", laterPath, BodyPublishers.noBody()));
+    responses.getLast().get();
     completeRequests();
 
-    assertThat(queued.get().statusCode()).isEqualTo(expectedStatus);
+    assertThat(leader.getTag("queued").expectedGeneration()).isEqualTo(expectedGeneration);
   }
 
   @ParameterizedTest
-  @CsvSource({"cancel", "stop"})
-  void passesQueuedRequestIdsToTheLeader(String operation) throws Exception {
-    fillOperationBudget();
-    while (countThreadsIn("startWithJson") > 0) Thread.sleep(10);
-    List<CompletableFuture<HttpResponse<String>>> queued = new ArrayList<>();
-    for (String path :
-        List.of(
-            "jobs?request_id=submit",
-            "jobs/job/upgrade?request_id=upgrade",
-            "jobs/other/upgrade?request_id=other",
-            "jobs?request_id=in:valid")) queued.add(sendLargeBody(path, SUBMISSION));
-    while (countThreadsIn("startWithJson") < queued.size()) Thread.sleep(10);
-
-    sendRequest("POST", "/api/v1/jobs/job/" + operation, BodyPublishers.noBody()).get();
-
-    assertThat(leader.getWithdrawnRequestIds())
-        .asInstanceOf(LIST)
-        .contains("submit", "upgrade")
-        .doesNotContain("other", "in:valid");
-    completeRequests();
-    for (CompletableFuture<HttpResponse<String>> response : queued)
-      assertThat(response.get().statusCode()).isIn(400, 409);
+  @CsvSource({"request_id=in:valid", "generation=-1", "generation=9999999999999999999"})
+  void rejectsInvalidQueryParameter(String query) throws Exception {
+    assertThat(
+            sendRequest("POST", "/api/v1/jobs/job/stop?" + query, BodyPublishers.noBody())
+                .get()
+                .statusCode())
+        .isEqualTo(400);
   }
 
   @Test

@@ -188,6 +188,9 @@ final class LostReplyTest {
             announcements.get(losesReply.get() ? 0 : 1)
                 ? Map.of("leader", true, "term", 1, "leader_url", "", "deduplicates_requests", true)
                 : Map.of("leader", true, "term", 1, "leader_url", ""));
+      } else if (exchange.getRequestURI().getPath().endsWith("/generation")) {
+        // As a leader of an earlier revision does.
+        sendReply(exchange, 404, Map.of("error", "Not found"));
       } else if (losesReply.getAndSet(losesAllReplies)) {
         if (isAccepted) acceptedQuery = query;
         if (gatewayStatus != 0) sendReply(exchange, gatewayStatus, gatewayBody);

@@ -9,6 +9,7 @@ import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.control.RequestTag;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.security.ClusterCredentials;
 import dev.weir.state.storage.ObjectStore;
@@ -34,7 +35,7 @@ final class RequestIdRoutesTest {
 
   @TempDir private Path directory;
 
-  private final List<@Nullable Object> requestIds = new CopyOnWriteArrayList<>();
+  private final List<RequestTag> tags = new CopyOnWriteArrayList<>();
 
   /** If set, another request has created this job, and the leader refuses the repetition. */
   private volatile @Nullable JobSubmission otherJob;
@@ -50,9 +51,12 @@ final class RequestIdRoutesTest {
           sendRequest(client, operation);
         });
 
-    assertThat(requestIds).hasSize(4).doesNotContainNull();
-    assertThat(requestIds.get(1)).isEqualTo(requestIds.get(0));
-    assertThat(requestIds.get(3)).isEqualTo(requestIds.get(2)).isNotEqualTo(requestIds.get(0));
+    assertThat(tags).extracting(RequestTag::id).hasSize(4).doesNotContainNull();
+    assertThat(tags.get(1)).isEqualTo(tags.get(0));
+    assertThat(tags.get(3)).isEqualTo(tags.get(2));
+    assertThat(tags.get(3).id()).isNotEqualTo(tags.get(0).id());
+    assertThat(tags.get(3).expectedGeneration())
+        .isEqualTo(List.of("submit", "fork", "upgrade").contains(operation) ? 2L : null);
   }
 
   @ParameterizedTest
@@ -82,7 +86,7 @@ final class RequestIdRoutesTest {
 
     runClient(
         client -> assertThatThrownBy(() -> sendRequest(client, operation)).hasMessage("Refused"));
-    assertThat(requestIds).hasSize(2);
+    assertThat(tags).hasSize(2);
   }
 
   @ParameterizedTest
@@ -94,7 +98,7 @@ final class RequestIdRoutesTest {
 
     runClient(
         client -> assertThatThrownBy(() -> sendRequest(client, operation)).hasMessage("Refused"));
-    assertThat(requestIds).hasSize(1);
+    assertThat(tags).hasSize(1);
   }
 
   private static void sendRequest(ApiClient client, String operation) {
@@ -121,8 +125,10 @@ final class RequestIdRoutesTest {
   private CompletableFuture<?> handleCall(String methodName, Object[] arguments) {
     if (methodName.equals("getStatus")) return CompletableFuture.completedFuture(STATUS);
     if (methodName.equals("getSubmission")) return CompletableFuture.completedFuture(otherJob);
-    requestIds.add(arguments[arguments.length - 1] instanceof String id ? id : null);
-    if (failsFirstAttempt && requestIds.size() % 2 == 1)
+    if (methodName.equals("getGenerations"))
+      return CompletableFuture.completedFuture(Map.of("job", (long) tags.size()));
+    tags.add((RequestTag) arguments[arguments.length - 1]);
+    if (failsFirstAttempt && tags.size() % 2 == 1)
       return CompletableFuture.failedFuture(
           new RequestException(RequestException.Reason.NOT_LEADER, "The term has ended"));
     return otherJob == null

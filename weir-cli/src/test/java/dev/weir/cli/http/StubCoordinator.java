@@ -2,6 +2,7 @@ package dev.weir.cli.http;
 
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.RequestTag;
 import dev.weir.runtime.security.ClusterCredentials;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
@@ -10,12 +11,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** The real HTTP server and routes, in front of a coordinator whose answers a test sets. */
 final class StubCoordinator implements AutoCloseable {
   private final ApiServer server;
-  private volatile Object withdrawnRequestIds = List.of();
+  private final Map<String, Long> generations = new ConcurrentHashMap<>();
+  private final Map<String, RequestTag> tagsById = new ConcurrentHashMap<>();
   private volatile ClusterStatus status = createStatus(false, false, 0);
   private volatile Supplier<CompletableFuture<?>> submitHandler =
       () -> CompletableFuture.completedFuture(status);
@@ -34,13 +37,16 @@ final class StubCoordinator implements AutoCloseable {
                 new Class<?>[] {ClusterControl.class},
                 (_, method, arguments) ->
                     switch (method.getName()) {
-                      case "submitJob" -> submitHandler.get();
-                      case "stopJob", "cancelJob" -> {
-                        withdrawnRequestIds = arguments[1];
-                        yield CompletableFuture.completedFuture(1L);
+                      case "submitJob", "upgradeJob" -> {
+                        if (arguments[1] instanceof RequestTag tag && tag.id() != null)
+                          tagsById.put(tag.id(), tag);
+                        yield submitHandler.get();
                       }
-                      case "hasAcceptedRequest" ->
-                          CompletableFuture.completedFuture("accepted".equals(arguments[1]));
+                      case "stopJob", "cancelJob" ->
+                          CompletableFuture.completedFuture(
+                              generations.merge((String) arguments[0], 1L, Long::sum));
+                      case "getGenerations" ->
+                          CompletableFuture.completedFuture(Map.copyOf(generations));
                       default -> CompletableFuture.completedFuture(status);
                     }));
     server =
@@ -62,9 +68,9 @@ final class StubCoordinator implements AutoCloseable {
     status = createStatus(false, false, term);
   }
 
-  /** Returns the {@code queuedRequestIds} of the latest stop or cancel. */
-  Object getWithdrawnRequestIds() {
-    return withdrawnRequestIds;
+  /** Returns the tag with which the submission or upgrade {@code requestId} has arrived. */
+  RequestTag getTag(String requestId) {
+    return tagsById.get(requestId);
   }
 
   String getUrl() {

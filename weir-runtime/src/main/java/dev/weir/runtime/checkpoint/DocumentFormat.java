@@ -1,5 +1,6 @@
 package dev.weir.runtime.checkpoint;
 
+import dev.weir.runtime.migration.Migration;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.table.Checksums;
@@ -18,12 +19,17 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /**
- * A stored JSON document. Its first line is {@code weir-KIND VERSION CRC32C}. A new version only
- * adds components; in older documents they are 0 or null.
+ * A stored JSON document. Its first line is {@code weir-KIND VERSION CRC32C}.
  *
  * @param maxPlainBytes the size above which the JSON is stored in the gzip format
+ * @param migration converts a document of an earlier version before it is decoded
  */
-public record DocumentFormat<T>(String kind, int version, Class<T> type, int maxPlainBytes) {
+public record DocumentFormat<T>(
+    String kind, int version, Class<T> type, int maxPlainBytes, Migration migration) {
+  public DocumentFormat(String kind, int version, Class<T> type, int maxPlainBytes) {
+    this(kind, version, type, maxPlainBytes, Migration.NONE);
+  }
+
   /** Creates a format that is never compressed. */
   public DocumentFormat(String kind, int version, Class<T> type) {
     this(kind, version, type, Integer.MAX_VALUE);
@@ -56,7 +62,13 @@ public record DocumentFormat<T>(String kind, int version, Class<T> type, int max
       boolean isPlain = jsonOffset == bytes.length || bytes[jsonOffset] == '{';
       byte[] plainBytes =
           isPlain ? bytes : RecordJson.prependHeader(header, decompressJson(bytes, jsonOffset));
-      return RecordJson.decodeRecord(plainBytes, header, type);
+      return storedVersion.orElseThrow() == version
+          ? RecordJson.decodeRecord(plainBytes, header, type)
+          : RecordJson.decodeRecord(
+              plainBytes,
+              header,
+              type,
+              json -> migration.migrateDocument(json, storedVersion.orElseThrow()));
     } catch (IOException exception) {
       throw new CorruptObjectException(name, exception.toString());
     }

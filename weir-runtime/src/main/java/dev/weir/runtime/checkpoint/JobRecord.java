@@ -4,6 +4,8 @@ import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.migration.JobRecordMigration;
 import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
@@ -11,7 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +23,10 @@ import org.jspecify.annotations.Nullable;
  * @param term the leader term that last claimed the record
  * @param workerCount the most workers of an attempt since the latest saved checkpoint; a new leader
  *     waits briefly for as many
+ * @param spec the latest command. The other components are what has taken effect.
  * @param configuration null until the first submission is accepted
- * @param shares absent in records of version 1
- * @param origin null unless the job has started from a savepoint; absent before version 3
- * @param requestIds the ids of the latest accepted requests, and with the prefix {@code withdrawn:}
- *     or {@code refused:} of withdrawn or refused requests, oldest first; a stop is {@code
- *     stop:ID:SAVEPOINT}; absent before version 3
- * @param submissionNumber orders the heap reservations of the cluster's jobs; absent before version
- *     3
+ * @param origin null unless the job has started from a savepoint
+ * @param submissionNumber orders the heap reservations of the cluster's jobs
  */
 public record JobRecord(
     String name,
@@ -36,15 +34,23 @@ public record JobRecord(
     long term,
     long epoch,
     int workerCount,
+    JobSpec spec,
     @Nullable Configuration configuration,
     Goal goal,
     CheckpointLog checkpoints,
     List<Share> shares,
     @Nullable Origin origin,
-    List<String> requestIds,
+    RequestLog requests,
     long submissionNumber) {
+  /** A record with a pending spec has two configurations, which may fit only when compressed. */
   public static final DocumentFormat<JobRecord> FORMAT =
-      new DocumentFormat<>("job", 4, JobRecord.class);
+      new DocumentFormat<>(
+          "job",
+          4,
+          JobRecord.class,
+          MetadataStore.MAX_VALUE_BYTES / 10 * 9,
+          new JobRecordMigration());
+
   public static final DocumentFormat<JobDefinition> DEFINITION_FORMAT =
       new DocumentFormat<>("definition", 1, JobDefinition.class);
   public static final String PARENT_KEY = "jobs";
@@ -54,13 +60,6 @@ public record JobRecord(
 
   /** The prefix of a job's definitions, below the job's own. */
   public static final String DEFINITION_PREFIX = "definitions/";
-
-  private static final int MAX_REQUEST_ID_COUNT = 64;
-
-  /** A request id has no colon, so this prefix is unambiguous. */
-  private static final String WITHDRAWN_ID_PREFIX = "withdrawn:";
-
-  private static final String REFUSED_ID_PREFIX = "refused:";
 
   /**
    * What the job runs. {@code definitionObject} names a {@link JobDefinition} below the job's
@@ -76,6 +75,10 @@ public record JobRecord(
    */
   public record Goal(JobState state, String message, boolean publishesFirst) {
     public static final Goal RUN = new Goal(JobState.RUNNING, "", true);
+
+    public static Goal createStopped(long savepoint) {
+      return new Goal(JobState.STOPPED, "Stopped with savepoint %d.".formatted(savepoint), true);
+    }
   }
 
   /**
@@ -86,11 +89,6 @@ public record JobRecord(
   /** The checkpoint of another job from which this one has started. */
   public record Origin(String jobId, long checkpoint, boolean isInputReplaced) {}
 
-  public JobRecord {
-    shares = Objects.requireNonNullElse(shares, List.of());
-    requestIds = Objects.requireNonNullElse(requestIds, List.of());
-  }
-
   public static JobRecord createEmpty(String name, String id, long term) {
     return new JobRecord(
         name,
@@ -98,12 +96,13 @@ public record JobRecord(
         term,
         0,
         0,
+        JobSpec.INITIAL,
         null,
         new Goal(JobState.CANCELLED, "No submission was accepted.", false),
         CheckpointLog.EMPTY,
         List.of(),
         null,
-        List.of(),
+        RequestLog.EMPTY,
         0);
   }
 
@@ -162,242 +161,123 @@ public record JobRecord(
     return withShares(shares.stream().filter(share -> !share.jobName().equals(jobName)).toList());
   }
 
-  private JobRecord withShares(List<Share> newShares) {
-    return new JobRecord(
-        name,
-        id,
-        term,
-        epoch,
-        workerCount,
-        configuration,
-        goal,
-        checkpoints,
-        newShares,
-        origin,
-        requestIds,
-        submissionNumber);
+  /** Begins the next generation, which is pending. A spec that is still pending is refused. */
+  public JobRecord withSpec(
+      JobSpec.Action action, JobSpec.@Nullable Target target, @Nullable String requestId) {
+    JobSpec next =
+        new JobSpec(spec.generation() + 1, action, List.of(), target, null)
+            .withRequestId(requestId);
+    return withOutcome(JobSpec.Outcome.createFailure(RequestException.Reason.REFUSED, ""))
+        .copyRecord(copy -> copy.spec = next);
   }
 
-  public JobRecord withOrigin(@Nullable Origin newOrigin) {
-    return new JobRecord(
-        name,
-        id,
-        term,
-        epoch,
-        workerCount,
-        configuration,
-        goal,
-        checkpoints,
-        shares,
-        newOrigin,
-        requestIds,
-        submissionNumber);
+  /** Lets a request share the outcome of the pending spec. */
+  public JobRecord withJoinedRequest(@Nullable String requestId) {
+    return copyRecord(copy -> copy.spec = spec.withRequestId(requestId));
   }
 
-  /** Returns whether the request has taken effect. One without an id is always new. */
-  public boolean hasRequestId(@Nullable String requestId) {
-    return requestId != null && requestIds.contains(requestId);
-  }
-
-  public boolean hasWithdrawnRequestId(@Nullable String requestId) {
-    return requestId != null && hasRequestId(WITHDRAWN_ID_PREFIX + requestId);
-  }
-
-  public boolean hasRefusedRequestId(@Nullable String requestId) {
-    return requestId != null && hasRequestId(REFUSED_ID_PREFIX + requestId);
-  }
-
-  public JobRecord withRefusedRequestId(String requestId) {
-    return withRequestId(REFUSED_ID_PREFIX + requestId);
-  }
-
-  public JobRecord withWithdrawnRequestIds(List<String> withdrawnIds) {
-    JobRecord result = this;
-    for (String requestId : withdrawnIds)
-      result = result.withRequestId(WITHDRAWN_ID_PREFIX + requestId);
+  /** Ends the pending spec, if there is one. */
+  public JobRecord withOutcome(JobSpec.Outcome outcome) {
+    if (!spec.isPending()) return this;
+    JobRecord result = copyRecord(copy -> copy.spec = spec.withOutcome(outcome));
+    for (String requestId : spec.requestIds()) result = result.withRequest(requestId, outcome);
     return result;
   }
 
-  /** Adds the id of a stop, if any, with the savepoint that is its result. */
-  public JobRecord withStopRequestId(@Nullable String requestId, long savepoint) {
-    return requestId == null ? this : withRequestId(formatStopPrefix(requestId) + savepoint);
+  /** Logs the outcome of a request, if it has an id. */
+  public JobRecord withRequest(@Nullable String requestId, JobSpec.Outcome outcome) {
+    return requestId == null
+        ? this
+        : copyRecord(copy -> copy.requests = requests.withOutcome(requestId, outcome));
   }
 
-  /** Returns the savepoint of the stop {@code requestId}, once that savepoint is published. */
-  public Optional<Long> findPublishedStop(@Nullable String requestId) {
-    if (requestId == null) return Optional.empty();
-    String prefix = formatStopPrefix(requestId);
-    return requestIds.reversed().stream()
-        .filter(entry -> entry.startsWith(prefix))
-        .findFirst()
-        .map(entry -> Long.parseLong(entry.substring(prefix.length())))
-        .filter(
-            savepoint ->
-                checkpoints.unpublished().stream().allMatch(ref -> ref.checkpoint() > savepoint));
-  }
-
-  private static String formatStopPrefix(String requestId) {
-    return "stop:" + requestId + ":";
-  }
-
-  /**
-   * Adds {@code requestId}, if any, and evicts the oldest id above the limit. Refused ids are
-   * counted separately, so they evict no id of a request that took effect.
-   */
-  public JobRecord withRequestId(@Nullable String requestId) {
-    if (requestId == null || hasRequestId(requestId)) return this;
-    boolean isRefused = requestId.startsWith(REFUSED_ID_PREFIX);
-    List<String> countedIds =
-        requestIds.stream()
-            .filter(entry -> entry.startsWith(REFUSED_ID_PREFIX) == isRefused)
-            .toList();
-    List<String> evictedIds =
-        countedIds.subList(0, Math.max(0, countedIds.size() + 1 - MAX_REQUEST_ID_COUNT));
-    List<String> newIds =
-        Stream.concat(requestIds.stream(), Stream.of(requestId))
-            .filter(entry -> !evictedIds.contains(entry))
-            .toList();
-    return new JobRecord(
-        name,
-        id,
-        term,
-        epoch,
-        workerCount,
-        configuration,
-        goal,
-        checkpoints,
-        shares,
-        origin,
-        newIds,
-        submissionNumber);
-  }
-
-  public JobRecord withTerm(long newTerm) {
-    return new JobRecord(
-        name,
-        id,
-        newTerm,
-        epoch,
-        workerCount,
-        configuration,
-        goal,
-        checkpoints,
-        shares,
-        origin,
-        requestIds,
-        submissionNumber);
+  /** The publication of the savepoint with which the job ends completes a pending stop. */
+  public JobRecord withPublished(CheckpointRef checkpoint) {
+    JobRecord published = withCheckpoints(checkpoints.withPublished(checkpoint));
+    return spec.isPending(JobSpec.Action.STOP)
+            && !published.needsAttempt()
+            && checkpoints.findSavepoint(checkpoint.checkpoint()).isPresent()
+        ? published.withOutcome(JobSpec.Outcome.createApplied(checkpoint.checkpoint()))
+        : published;
   }
 
   /** Starts a new attempt, which shares no checkpoint number with an earlier one. */
-  public JobRecord withNextEpoch(int newWorkerCount) {
-    return new JobRecord(
-        name,
-        id,
-        term,
-        epoch + 1,
-        Math.max(workerCount, newWorkerCount),
-        configuration,
-        goal,
-        epoch == 0 ? checkpoints : checkpoints.withUsedNumbersSkipped(),
-        shares,
-        origin,
-        requestIds,
-        submissionNumber);
+  public JobRecord withNextEpoch(int epochStep, int newWorkerCount) {
+    return copyRecord(
+        copy -> {
+          copy.epoch += epochStep;
+          copy.workerCount = Math.max(workerCount, newWorkerCount);
+          if (epoch > 0) copy.checkpoints = checkpoints.withUsedNumbersSkipped();
+        });
   }
 
-  public JobRecord withEpochsSkipped(int count) {
-    return new JobRecord(
-        name,
-        id,
-        term,
-        epoch + count,
-        workerCount,
-        configuration,
-        goal,
-        checkpoints,
-        shares,
-        origin,
-        requestIds,
-        submissionNumber);
+  private JobRecord withShares(List<Share> newShares) {
+    return copyRecord(copy -> copy.shares = newShares);
+  }
+
+  public JobRecord withOrigin(Origin newOrigin) {
+    return copyRecord(copy -> copy.origin = newOrigin);
+  }
+
+  public JobRecord withTerm(long newTerm) {
+    return copyRecord(copy -> copy.term = newTerm);
   }
 
   public JobRecord withWorkerCount(int newWorkerCount) {
-    return new JobRecord(
-        name,
-        id,
-        term,
-        epoch,
-        newWorkerCount,
-        configuration,
-        goal,
-        checkpoints,
-        shares,
-        origin,
-        requestIds,
-        submissionNumber);
+    return copyRecord(copy -> copy.workerCount = newWorkerCount);
   }
 
   public JobRecord withConfiguration(Configuration newConfiguration) {
-    return new JobRecord(
-        name,
-        id,
-        term,
-        epoch,
-        workerCount,
-        newConfiguration,
-        goal,
-        checkpoints,
-        shares,
-        origin,
-        requestIds,
-        submissionNumber);
+    return copyRecord(copy -> copy.configuration = newConfiguration);
   }
 
   public JobRecord withSubmissionNumber(long newSubmissionNumber) {
-    return new JobRecord(
-        name,
-        id,
-        term,
-        epoch,
-        workerCount,
-        configuration,
-        goal,
-        checkpoints,
-        shares,
-        origin,
-        requestIds,
-        newSubmissionNumber);
+    return copyRecord(copy -> copy.submissionNumber = newSubmissionNumber);
   }
 
   public JobRecord withGoal(Goal newGoal) {
-    return new JobRecord(
-        name,
-        id,
-        term,
-        epoch,
-        workerCount,
-        configuration,
-        newGoal,
-        checkpoints,
-        shares,
-        origin,
-        requestIds,
-        submissionNumber);
+    return copyRecord(copy -> copy.goal = newGoal);
   }
 
   public JobRecord withCheckpoints(CheckpointLog newCheckpoints) {
-    return new JobRecord(
-        name,
-        id,
-        term,
-        epoch,
-        workerCount,
-        configuration,
-        goal,
-        newCheckpoints,
-        shares,
-        origin,
-        requestIds,
-        submissionNumber);
+    return copyRecord(copy -> copy.checkpoints = newCheckpoints);
+  }
+
+  private JobRecord copyRecord(Consumer<Copy> editor) {
+    Copy copy = new Copy();
+    editor.accept(copy);
+    return copy.buildRecord();
+  }
+
+  /** The components that change. */
+  private final class Copy {
+    long term = term();
+    long epoch = epoch();
+    int workerCount = workerCount();
+    JobSpec spec = spec();
+    @Nullable Configuration configuration = configuration();
+    Goal goal = goal();
+    CheckpointLog checkpoints = checkpoints();
+    List<Share> shares = shares();
+    @Nullable Origin origin = origin();
+    RequestLog requests = requests();
+    long submissionNumber = submissionNumber();
+
+    JobRecord buildRecord() {
+      return new JobRecord(
+          name,
+          id,
+          term,
+          epoch,
+          workerCount,
+          spec,
+          configuration,
+          goal,
+          checkpoints,
+          shares,
+          origin,
+          requests,
+          submissionNumber);
+    }
   }
 }

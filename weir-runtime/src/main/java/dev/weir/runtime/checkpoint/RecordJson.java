@@ -6,10 +6,12 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
 
 /** Converts between Java records and JSON objects that have exactly their components. */
 public final class RecordJson {
@@ -60,5 +62,15 @@ public final class RecordJson {
   /** Decodes what follows {@code header} and its line feed. */
   public static <T> T decodeRecord(byte[] bytes, String header, Class<T> type) throws IOException {
     return MAPPER.readValue(bytes, header.length() + 1, bytes.length - header.length() - 1, type);
+  }
+
+  /**
+   * Like {@link #decodeRecord(byte[], String, Class)}, after {@code editor} has changed the JSON.
+   */
+  static <T> T decodeRecord(byte[] bytes, String header, Class<T> type, Consumer<ObjectNode> editor)
+      throws IOException {
+    ObjectNode json = decodeRecord(bytes, header, ObjectNode.class);
+    editor.accept(json);
+    return MAPPER.treeToValue(json, type);
   }
 }

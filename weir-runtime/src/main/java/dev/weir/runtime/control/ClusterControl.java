@@ -1,16 +1,14 @@
 package dev.weir.runtime.control;
 
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The operations of a coordinator. Thread-safe. A future fails with {@link RequestException}.
  *
- * <p>A request whose {@code requestId} the job has already accepted succeeds, and changes nothing.
- * A stop or cancel durably records the ids of the submissions and upgrades that it withdraws, and
- * their repetitions are refused. Its {@code queuedRequestIds} are those of the earlier requests
- * that the caller has received, but not passed on yet.
+ * <p>A submission, upgrade, rescale, stop or cancel is a <em>command</em>: it replaces the job's
+ * spec, and raises its generation. A repetition with the same {@link RequestTag#id} has the outcome
+ * of the first attempt, and a command with an outdated generation is refused.
  */
 public interface ClusterControl {
   /** Returns the cluster's status on the leader; on a standby, only the coordinators. */
@@ -20,27 +18,24 @@ public interface ClusterControl {
    * Completes when a worker has checked the job against its state, input and output, and the job is
    * durably recorded. A refusal changes nothing.
    */
-  CompletableFuture<Void> submitJob(JobSubmission submission, @Nullable String requestId);
+  CompletableFuture<Void> submitJob(JobSubmission submission, RequestTag tag);
 
   default CompletableFuture<Void> submitJob(JobSubmission submission) {
-    return submitJob(submission, null);
+    return submitJob(submission, RequestTag.NONE);
   }
 
   /**
    * Continues a running job from a new savepoint with another definition or other settings, after
    * the checks of a resume. After a refusal, the job continues unchanged.
    */
-  CompletableFuture<Void> upgradeJob(JobSubmission submission, @Nullable String requestId);
+  CompletableFuture<Void> upgradeJob(JobSubmission submission, RequestTag tag);
 
   default CompletableFuture<Void> upgradeJob(JobSubmission submission) {
-    return upgradeJob(submission, null);
+    return upgradeJob(submission, RequestTag.NONE);
   }
 
-  /**
-   * Returns whether the job exists and has accepted {@code requestId}; for a stop, whether its
-   * savepoint is published.
-   */
-  CompletableFuture<Boolean> hasAcceptedRequest(String jobName, @Nullable String requestId);
+  /** Returns the generation of each job's spec by name. That of any other name is 0. */
+  CompletableFuture<Map<String, Long>> getGenerations();
 
   /** Returns the job's current definition and settings, from which a resume request is made. */
   CompletableFuture<JobSubmission> getSubmission(String jobName);
@@ -51,26 +46,24 @@ public interface ClusterControl {
   CompletableFuture<Void> deleteSavepoint(String jobName, long checkpoint);
 
   /** Takes a savepoint, publishes it, stops the job and returns the savepoint's number. */
-  CompletableFuture<Long> stopJob(
-      String jobName, List<String> queuedRequestIds, @Nullable String requestId);
+  CompletableFuture<Long> stopJob(String jobName, RequestTag tag);
 
   default CompletableFuture<Long> stopJob(String jobName) {
-    return stopJob(jobName, List.of(), null);
+    return stopJob(jobName, RequestTag.NONE);
   }
 
   /** Stops the job at once. It can be resumed from its latest saved checkpoint. */
-  CompletableFuture<Void> cancelJob(
-      String jobName, List<String> queuedRequestIds, @Nullable String requestId);
+  CompletableFuture<Void> cancelJob(String jobName, RequestTag tag);
 
   default CompletableFuture<Void> cancelJob(String jobName) {
-    return cancelJob(jobName, List.of(), null);
+    return cancelJob(jobName, RequestTag.NONE);
   }
 
   /** Takes a checkpoint and restarts from it with another parallelism. */
-  CompletableFuture<Void> rescaleJob(String jobName, int parallelism, @Nullable String requestId);
+  CompletableFuture<Void> rescaleJob(String jobName, int parallelism, RequestTag tag);
 
   default CompletableFuture<Void> rescaleJob(String jobName, int parallelism) {
-    return rescaleJob(jobName, parallelism, null);
+    return rescaleJob(jobName, parallelism, RequestTag.NONE);
   }
 
   /** Moves all tasks off a worker at the next checkpoint, and completes when it has none. */

@@ -1,5 +1,7 @@
 package dev.weir.runtime.control;
 
+import org.jspecify.annotations.Nullable;
+
 /** A request that the coordinator refuses. The message is one line for the user. */
 public final class RequestException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -26,9 +28,17 @@ public final class RequestException extends RuntimeException {
     this.reason = reason;
   }
 
+  public static RequestException createRefusal(String message) {
+    return new RequestException(Reason.REFUSED, message);
+  }
+
   /** Creates the failure of a request that was refused, unless {@code isOutage}. */
   public static RequestException createFailure(boolean isOutage, String message) {
     return new RequestException(isOutage ? Reason.OUTAGE : Reason.REFUSED, message);
+  }
+
+  public static boolean isRefusal(@Nullable Throwable failure) {
+    return failure instanceof RequestException exception && exception.reason == Reason.REFUSED;
   }
 
   /** Returns whether the leader has ruled out that an earlier attempt was accepted. */

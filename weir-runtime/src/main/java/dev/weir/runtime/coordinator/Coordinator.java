@@ -8,7 +8,10 @@ import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.control.RequestTag;
 import dev.weir.runtime.coordinator.election.LeaderElection;
+import dev.weir.runtime.coordinator.job.JobCommands;
+import dev.weir.runtime.coordinator.job.JobSavepoints;
 import dev.weir.runtime.platform.Connection;
 import dev.weir.runtime.platform.ConnectionListener;
 import dev.weir.runtime.platform.Platform;
@@ -23,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -214,7 +218,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   }
 
   private ClusterStatus buildStatus() {
-    if (leader != null && leader.awaitJobsLoaded().isDone() && !leader.mayBeReplaced())
+    if (leader != null && leader.getJobs().awaitJobsLoaded().isDone() && !leader.mayBeReplaced())
       return leader.buildStatus(describeSelf(true), election.findOutage());
     List<ClusterStatus.CoordinatorStatus> coordinators =
         new ArrayList<>(List.of(describeSelf(false)));
@@ -240,63 +244,76 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> submitJob(JobSubmission submission, @Nullable String requestId) {
-    return runOnLeader(current -> current.submitJob(submission, requestId));
+  public CompletableFuture<Map<String, Long>> getGenerations() {
+    return runOnLeader(
+        current -> CompletableFuture.completedFuture(current.getCommands().getGenerations()));
   }
 
   @Override
-  public CompletableFuture<Boolean> hasAcceptedRequest(String jobName, @Nullable String requestId) {
-    return runOnLeader(current -> current.awaitAcceptance(jobName, requestId));
+  public CompletableFuture<Void> submitJob(JobSubmission submission, RequestTag tag) {
+    return runCommand(commands -> commands.submitJob(submission, tag));
   }
 
   @Override
-  public CompletableFuture<Void> upgradeJob(JobSubmission submission, @Nullable String requestId) {
-    return runOnLeader(current -> current.upgradeJob(submission, requestId));
+  public CompletableFuture<Void> upgradeJob(JobSubmission submission, RequestTag tag) {
+    return runCommand(commands -> commands.upgradeJob(submission, tag));
+  }
+
+  @Override
+  public CompletableFuture<Void> rescaleJob(String jobName, int parallelism, RequestTag tag) {
+    return runCommand(
+        commands -> commands.runCommand(jobName, tag, job -> job.rescaleJob(parallelism)));
+  }
+
+  @Override
+  public CompletableFuture<Long> stopJob(String jobName, RequestTag tag) {
+    return runOnLeader(
+        current -> current.getCommands().runCommand(jobName, tag, JobCommands::stopJob));
+  }
+
+  @Override
+  public CompletableFuture<Void> cancelJob(String jobName, RequestTag tag) {
+    return runCommand(commands -> commands.cancelJob(jobName, tag));
   }
 
   @Override
   public CompletableFuture<JobSubmission> getSubmission(String jobName) {
-    return runOnLeader(current -> current.findJob(jobName).getSubmission());
+    return runOnLeader(
+        current -> JobCommands.readSubmission(current.getJobs().getJob(jobName).getContext()));
   }
 
   @Override
   public CompletableFuture<Long> createSavepoint(String jobName) {
-    return runOnLeader(current -> current.findJob(jobName).createSavepoint());
+    return runOnLeader(
+        current -> new JobSavepoints(current.getJobs().getJob(jobName)).createSavepoint());
   }
 
   @Override
   public CompletableFuture<Void> deleteSavepoint(String jobName, long checkpoint) {
-    return runOnLeader(current -> current.deleteSavepoint(jobName, checkpoint));
-  }
-
-  @Override
-  public CompletableFuture<Long> stopJob(
-      String jobName, List<String> queuedRequestIds, @Nullable String requestId) {
-    return runOnLeader(current -> current.stopJob(jobName, queuedRequestIds, requestId));
-  }
-
-  @Override
-  public CompletableFuture<Void> cancelJob(
-      String jobName, List<String> queuedRequestIds, @Nullable String requestId) {
-    return runOnLeader(current -> current.cancelJob(jobName, queuedRequestIds, requestId));
-  }
-
-  @Override
-  public CompletableFuture<Void> rescaleJob(
-      String jobName, int parallelism, @Nullable String requestId) {
-    return runOnLeader(current -> current.rescaleJob(jobName, parallelism, requestId));
+    return runCommand(commands -> commands.deleteSavepoint(jobName, checkpoint));
   }
 
   @Override
   public CompletableFuture<Void> drainWorker(String workerName) {
-    return runOnLeader(current -> current.drainWorker(workerName));
+    return runOnLeader(current -> current.getDrainer().drainWorker(workerName));
   }
 
   @Override
   public CompletableFuture<CheckpointLocation> locateLatestCheckpoint(String jobName) {
     return runOnLeader(
         current ->
-            CompletableFuture.completedFuture(current.findJob(jobName).locateLatestCheckpoint()));
+            CompletableFuture.completedFuture(
+                current
+                    .getJobs()
+                    .getJob(jobName)
+                    .getContext()
+                    .getRecord()
+                    .locateLatestCheckpoint()));
+  }
+
+  private CompletableFuture<Void> runCommand(
+      Function<CommandRouter, CompletableFuture<?>> command) {
+    return runOnLeader(current -> command.apply(current.getCommands()).thenAccept(_ -> {}));
   }
 
   @SuppressWarnings("UndefinedEquals")
@@ -312,28 +329,24 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
           pendingRequests.add(result);
           var _ =
               current
+                  .getJobs()
                   .awaitJobsLoaded()
                   .thenCompose(_ -> runConfirmed(current, operation))
                   .whenComplete(
                       (value, failure) -> {
                         pendingRequests.remove(result);
-                        if (failure == null) {
-                          result.complete(value);
-                        } else {
-                          Throwable cause =
-                              failure instanceof CompletionException
-                                  ? Objects.requireNonNull(failure.getCause())
-                                  : failure;
-                          result.completeExceptionally(
-                              cause instanceof ConfigurationException
-                                  ? new RequestException(
-                                      RequestException.Reason.REFUSED,
-                                      String.valueOf(cause.getMessage()))
-                                  : cause);
-                        }
+                        if (failure == null) result.complete(value);
+                        else result.completeExceptionally(convertFailure(failure));
                       });
         });
     return result;
+  }
+
+  private static Throwable convertFailure(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof ConfigurationException
+        ? RequestException.createRefusal(String.valueOf(cause.getMessage()))
+        : Objects.requireNonNull(cause);
   }
 
   /**

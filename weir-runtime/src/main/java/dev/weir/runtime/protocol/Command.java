@@ -5,12 +5,12 @@ import dev.weir.api.sink.Shard;
 import dev.weir.api.source.RereadHistory;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
-import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.runtime.checkpoint.StartPoint;
 import dev.weir.runtime.control.ClusterStatus;
 import java.util.List;
 import java.util.Map;
@@ -47,29 +47,9 @@ public sealed interface Command {
       JobRecord.Configuration configuration,
       boolean isSubmission,
       boolean allowsNewParameters,
-      @Nullable Origin origin,
+      @Nullable StartPoint origin,
       @Nullable CheckpointManifest trialManifest)
       implements Command {}
-
-  /**
-   * A resolved {@link dev.weir.runtime.control.SavepointOrigin}.
-   *
-   * @param manifests the savepoint; or, for a job id, all stored manifests of the checkpoint's
-   *     number, in the order of their names
-   * @param continuesOutput whether the other job's output must end exactly at the checkpoint
-   * @param isShared whether the other job keeps the savepoint for the new one, which therefore
-   *     needs no copy
-   */
-  record Origin(
-      String jobId,
-      List<CheckpointRef> manifests,
-      boolean isInputReplaced,
-      boolean continuesOutput,
-      boolean isShared) {
-    public long getCheckpoint() {
-      return manifests.getFirst().checkpoint();
-    }
-  }
 
   /**
    * Restores the worker's tasks. {@code sources} and {@code operators} hold only what those tasks

@@ -18,6 +18,7 @@ import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.checkpoint.StartPoint;
 import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
@@ -91,7 +92,7 @@ final class JobPreparer {
     this.catalog = catalog;
     this.command = command;
     objects = platform.objects().withPrefix(JobRecord.getPrefix(command.job().id()));
-    Command.Origin origin = command.origin();
+    StartPoint origin = command.origin();
     savedObjects =
         origin == null
             ? objects
@@ -176,7 +177,7 @@ final class JobPreparer {
 
   private CheckpointRef createRestorePoint() throws IOException {
     CheckpointLog log = command.job().checkpoints();
-    Command.Origin origin = command.origin();
+    StartPoint origin = command.origin();
     if (restorePoint != null) checkDefinition(restorePoint.shape());
     Map<String, JobShape.OperatorShape> savedShapes = readSavedShapes();
     SortedMap<String, StateDeclarations> functions = new TreeMap<>();
@@ -536,7 +537,7 @@ final class JobPreparer {
    */
   private void checkNewRejections(List<SourceSnapshot> sources, SavedClocks clocks) {
     JobRecord.Configuration previous = command.job().configuration();
-    Command.Origin origin = command.origin();
+    StartPoint origin = command.origin();
     Map<String, Boolean> earlier;
     if (origin != null && !origin.isInputReplaced()) {
       earlier =
@@ -594,7 +595,7 @@ final class JobPreparer {
   }
 
   /** Copies a savepoint's roots, and also its tables unless their job keeps them for this one. */
-  private List<OperatorSnapshot> copyState(List<OperatorSnapshot> operators, Command.Origin origin)
+  private List<OperatorSnapshot> copyState(List<OperatorSnapshot> operators, StartPoint origin)
       throws IOException {
     SnapshotCopier copier =
         new SnapshotCopier(

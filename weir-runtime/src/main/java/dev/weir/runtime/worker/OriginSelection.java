@@ -4,7 +4,7 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
-import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.checkpoint.StartPoint;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ final class OriginSelection {
 
   /** Returns one checkpoint's manifest, followed by those of its restore points. Blocks. */
   static List<CheckpointRef> selectManifests(
-      JobCatalog catalog, ObjectStore oldObjects, Command.Origin origin) throws IOException {
+      JobCatalog catalog, ObjectStore oldObjects, StartPoint origin) throws IOException {
     Map<String, List<CheckpointRef>> refsById = new LinkedHashMap<>();
     for (CheckpointRef ref : origin.manifests())
       refsById.computeIfAbsent(String.valueOf(ref.checkpointId()), _ -> new ArrayList<>()).add(ref);

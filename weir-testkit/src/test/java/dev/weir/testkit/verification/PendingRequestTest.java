@@ -141,11 +141,11 @@ final class PendingRequestTest {
             run.sendRequest(control -> control.stopJob(JOB_NAME));
             request = leader.submitJob(change);
           } else {
-            // The write of the rescale is pending when the upgrade's own write is complete.
+            // The write of the rescale is pending when the upgrade arrives.
             run.cluster.getService("metadata").freezeServer(OUTAGE.toNanos());
-            request = leader.upgradeJob(change);
-            run.sleepFor(Duration.ofSeconds(5));
             var _ = leader.rescaleJob(JOB_NAME, 3);
+            run.sleepFor(Duration.ofSeconds(5));
+            request = leader.upgradeJob(change);
           }
           run.sleepFor(OUTAGE.multipliedBy(2));
 

@@ -6,6 +6,7 @@ import dev.weir.api.sink.CommitRecord;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.protocol.AttemptId;
@@ -27,6 +28,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
@@ -132,6 +134,7 @@ final class ProtocolChecker {
         "Fencing: %s replaced %s",
         next,
         previous);
+    checkSpec(previous, next);
     CheckpointRef before = previous.checkpoints().saved();
     CheckpointRef after = next.checkpoints().saved();
     if (before == null && after != null) originCheckpoint = after.checkpoint();
@@ -150,6 +153,32 @@ final class ProtocolChecker {
         "P2: %s is recorded as published, but the sink has checkpoint %d",
         next.checkpoints().published(),
         publishedCheckpoint);
+  }
+
+  /** Checks that only a command that is applied in this write changes or restarts the job. */
+  private static void checkSpec(JobRecord previous, JobRecord next) {
+    JobSpec before = previous.spec();
+    JobSpec after = next.spec();
+    boolean isReplaced = after.generation() == before.generation() + 1;
+    boolean isEnd =
+        after.action() == JobSpec.Action.STOP || after.action() == JobSpec.Action.CANCEL;
+    checkThat(
+        isReplaced
+            ? isEnd || !before.isPending()
+            : after.generation() == before.generation()
+                && (before.isPending() || after.equals(before)),
+        "Commands: %s replaced %s",
+        after,
+        before);
+    boolean isApplied =
+        (isReplaced || before.isPending()) && JobSpec.Outcome.APPLIED.equals(after.outcome());
+    boolean isStarted = next.goal().state().isActive() && !previous.goal().state().isActive();
+    checkThat(
+        (isApplied && !isEnd)
+            || (!isStarted && Objects.equals(previous.configuration(), next.configuration())),
+        "Commands: %s replaced %s without a command",
+        next,
+        previous);
   }
 
   private void checkSave(long epoch, CheckpointManifest manifest) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.RequestTag;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.testkit.simulation.SimulatedSink;
 import dev.weir.testkit.simulation.SimulatedSource;
@@ -103,19 +104,19 @@ final class RepeatedSubmissionTest {
         () -> {
           JobSubmission upgrade = CopyingCluster.createSubmission(3, Map.of());
           run.addNumbers(10, Duration.ofMillis(1));
-          run.sendRequest(control -> control.submitJob(SUBMISSION, "submit"));
+          run.sendRequest(control -> control.submitJob(SUBMISSION, new RequestTag("submit")));
           run.waitForRows(10);
-          run.sendRequest(control -> control.submitJob(SUBMISSION, "unchanged"));
-          run.sendRequest(control -> control.upgradeJob(upgrade, "upgrade"));
-          run.sendRequest(control -> control.rescaleJob(JOB_NAME, 4, "rescale"));
+          run.sendRequest(control -> control.submitJob(SUBMISSION, new RequestTag("unchanged")));
+          run.sendRequest(control -> control.upgradeJob(upgrade, new RequestTag("upgrade")));
+          run.sendRequest(control -> control.rescaleJob(JOB_NAME, 4, new RequestTag("rescale")));
           run.sendRequest(control -> control.rescaleJob(JOB_NAME, 1));
 
           for (JobState state : new JobState[] {JobState.RUNNING, JobState.STOPPED}) {
             if (state == JobState.STOPPED) run.sendRequest(control -> control.stopJob(JOB_NAME));
-            run.sendRequest(control -> control.upgradeJob(upgrade, "upgrade"));
-            run.sendRequest(control -> control.rescaleJob(JOB_NAME, 4, "rescale"));
-            run.sendRequest(control -> control.submitJob(SUBMISSION, "submit"));
-            run.sendRequest(control -> control.submitJob(SUBMISSION, "unchanged"));
+            run.sendRequest(control -> control.upgradeJob(upgrade, new RequestTag("upgrade")));
+            run.sendRequest(control -> control.rescaleJob(JOB_NAME, 4, new RequestTag("rescale")));
+            run.sendRequest(control -> control.submitJob(SUBMISSION, new RequestTag("submit")));
+            run.sendRequest(control -> control.submitJob(SUBMISSION, new RequestTag("unchanged")));
             run.sleepFor(OUTAGE);
             assertThat(run.getStatus().state()).isEqualTo(state);
             assertThat(run.getStatus().settings().parallelism()).isEqualTo(1);
@@ -128,11 +129,13 @@ final class RepeatedSubmissionTest {
     run.runScript(
         () -> {
           JobSubmission fork = createFork(FORK_NAME, startParent());
-          run.sendRequest(control -> control.submitJob(fork, "fork"));
+          run.sendRequest(control -> control.submitJob(fork, new RequestTag("fork")));
           run.sendRequest(control -> control.cancelJob(FORK_NAME));
 
-          run.sendRequest(control -> control.submitJob(fork, "fork"));
-          assertThatThrownBy(() -> run.sendRequest(control -> control.submitJob(fork, "other")))
+          run.sendRequest(control -> control.submitJob(fork, new RequestTag("fork")));
+          assertThatThrownBy(
+                  () ->
+                      run.sendRequest(control -> control.submitJob(fork, new RequestTag("other"))))
               .hasMessageContaining("has its own state");
         });
   }

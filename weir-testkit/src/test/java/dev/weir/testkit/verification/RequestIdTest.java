@@ -3,10 +3,12 @@ package dev.weir.testkit.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.RequestTag;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.testkit.simulation.SimulatedSink;
 import java.time.Duration;
@@ -35,15 +37,15 @@ final class RequestIdTest {
         () -> {
           JobSubmission upgrade = CopyingCluster.createSubmission(3, Map.of());
           startJob();
-          run.sendRequest(control -> control.upgradeJob(upgrade, "upgrade"));
-          run.sendRequest(control -> control.rescaleJob(JOB_NAME, 4, "rescale"));
+          run.sendRequest(control -> control.upgradeJob(upgrade, new RequestTag("upgrade")));
+          run.sendRequest(control -> control.rescaleJob(JOB_NAME, 4, new RequestTag("rescale")));
           run.sendRequest(control -> control.rescaleJob(JOB_NAME, 1));
           replaceLeader();
 
-          run.sendRequest(control -> control.upgradeJob(upgrade, "upgrade"));
-          run.sendRequest(control -> control.rescaleJob(JOB_NAME, 4, "rescale"));
+          run.sendRequest(control -> control.upgradeJob(upgrade, new RequestTag("upgrade")));
+          run.sendRequest(control -> control.rescaleJob(JOB_NAME, 4, new RequestTag("rescale")));
           run.sendRequest(control -> control.stopJob(JOB_NAME));
-          run.sendRequest(control -> control.submitJob(SUBMISSION, "submit"));
+          run.sendRequest(control -> control.submitJob(SUBMISSION, new RequestTag("submit")));
           run.sleepFor(DELAY);
 
           assertThat(run.getStatus().state()).isEqualTo(JobState.STOPPED);
@@ -58,16 +60,17 @@ final class RequestIdTest {
         () -> {
           run.addNumbers(10, Duration.ofMillis(1));
           run.cluster.restartNode("worker0", Duration.ofSeconds(4));
-          CompletableFuture<Void> firstAttempt = run.getLeader().submitJob(SUBMISSION, "submit");
+          CompletableFuture<Void> firstAttempt =
+              run.getLeader().submitJob(SUBMISSION, new RequestTag("submit"));
           run.sleepFor(Duration.ofSeconds(2));
           run.sendRequest(control -> control.cancelJob(JOB_NAME));
           run.sleepFor(DELAY);
           assertThat(firstAttempt).isCompletedExceptionally();
           if (hasFailover) replaceLeader();
 
-          assertWithdrawn(SUBMISSION, "submit");
+          assertWithdrawn(SUBMISSION, new RequestTag("submit"));
           assertThat(run.client.findJobStatus(JOB_NAME)).isEmpty();
-          run.sendRequest(control -> control.submitJob(SUBMISSION, "other"));
+          run.sendRequest(control -> control.submitJob(SUBMISSION, new RequestTag("other")));
           run.waitForRows(10);
         });
   }
@@ -85,7 +88,7 @@ final class RequestIdTest {
           JobSubmission resume =
               new JobSubmission(JOB_NAME, unstored, SUBMISSION.settings(), false, null);
           run.cluster.getService("objects").startWriteOutage(leaderName);
-          CompletableFuture<Void> firstAttempt = leader.submitJob(resume, "resume");
+          CompletableFuture<Void> firstAttempt = leader.submitJob(resume, new RequestTag("resume"));
           run.sleepFor(Duration.ofSeconds(1));
           run.cluster.getService("objects").endOutage(leaderName);
           var _ = isCancel ? leader.cancelJob(JOB_NAME) : leader.stopJob(JOB_NAME);
@@ -93,7 +96,7 @@ final class RequestIdTest {
           assertThat(firstAttempt).isCompletedExceptionally();
           replaceLeader();
 
-          assertWithdrawn(resume, "resume");
+          assertWithdrawn(resume, new RequestTag("resume"));
           assertThat(run.getStatus().state()).isEqualTo(JobState.STOPPED);
         });
   }
@@ -105,31 +108,43 @@ final class RequestIdTest {
         () -> {
           startJob();
           run.sendRequest(control -> control.stopJob(JOB_NAME));
-          List<String> queuedIds = List.of("submit", "resume");
-          if (isCancel) run.sendRequest(control -> control.cancelJob(JOB_NAME, queuedIds, "end"));
-          else run.sendRequest(control -> control.stopJob(JOB_NAME, queuedIds, "end"));
+          RequestTag queued = createTagWithGeneration("resume");
+          endJob(isCancel, "end");
           if (hasFailover) replaceLeader();
 
-          assertWithdrawn(SUBMISSION, "resume");
-          run.sendRequest(control -> control.submitJob(SUBMISSION, "submit"));
+          assertWithdrawn(SUBMISSION, queued);
+          run.sendRequest(control -> control.submitJob(SUBMISSION, new RequestTag("submit")));
           assertThat(run.getStatus().state()).isEqualTo(JobState.STOPPED);
         });
   }
 
   @Test
-  void refusesRepetitionOfQueuedFirstSubmission() {
+  void refusesFirstSubmissionCancelledBeforeItsSpecIsWritten() {
     run.runScript(
         () -> {
-          assertThatThrownBy(
-                  () ->
-                      run.sendRequest(
-                          control -> control.cancelJob(JOB_NAME, List.of("queued"), "end")))
-              .hasMessageContaining("There is no job");
+          run.sleepFor(DELAY);
+          RequestTag tag = createTagWithGeneration("queued");
+          run.cluster.getService("objects").freezeServer(Duration.ofSeconds(5).toNanos());
+          CompletableFuture<Void> firstAttempt = run.getLeader().submitJob(SUBMISSION, tag);
+          endJob(true, "end");
+          assertThat(firstAttempt).isNotDone();
           replaceLeader();
 
-          assertWithdrawn(SUBMISSION, "queued");
+          assertWithdrawn(SUBMISSION, tag);
           assertThat(run.client.findJobStatus(JOB_NAME)).isEmpty();
           startJob();
+        });
+  }
+
+  @Test
+  void createsNoRecordForCancelOfUnknownJob() {
+    run.runScript(
+        () -> {
+          run.sleepFor(DELAY);
+          assertThatThrownBy(() -> endJob(true, "end")).hasMessageContaining("There is no job");
+
+          assertThat(run.cluster.getMetadata().createBackup())
+              .doesNotContainKey(JobRecord.getKey(JOB_NAME));
         });
   }
 
@@ -146,7 +161,8 @@ final class RequestIdTest {
           if (operation.equals("earlier stop")) {
             var _ = leader.stopJob(JOB_NAME);
           }
-          CompletableFuture<Void> firstAttempt = leader.upgradeJob(upgrade, "upgrade");
+          CompletableFuture<Void> firstAttempt =
+              leader.upgradeJob(upgrade, new RequestTag("upgrade"));
           run.sleepFor(Duration.ofSeconds(2));
           if (!operation.equals("earlier stop")) {
             var _ =
@@ -155,13 +171,15 @@ final class RequestIdTest {
           run.sleepFor(DELAY.multipliedBy(2));
           assertThat(firstAttempt).isCompletedExceptionally();
           replaceLeader();
-          run.sendRequest(control -> control.submitJob(SUBMISSION, "resume"));
+          run.sendRequest(control -> control.submitJob(SUBMISSION, new RequestTag("resume")));
 
           assertThatThrownBy(
-                  () -> run.sendRequest(control -> control.upgradeJob(upgrade, "upgrade")))
+                  () ->
+                      run.sendRequest(
+                          control -> control.upgradeJob(upgrade, new RequestTag("upgrade"))))
               .hasMessageContaining("withdrawn");
           assertThat(run.getStatus().settings().parallelism()).isEqualTo(2);
-          run.sendRequest(control -> control.upgradeJob(upgrade, "other"));
+          run.sendRequest(control -> control.upgradeJob(upgrade, new RequestTag("other")));
           assertThat(run.getStatus().settings().parallelism()).isEqualTo(3);
         });
   }
@@ -175,7 +193,7 @@ final class RequestIdTest {
           if (isStoppedFirst) run.sendRequest(control -> control.stopJob(JOB_NAME));
           long firstResult = endJob(isCancel, "end");
           replaceLeader();
-          run.sendRequest(control -> control.submitJob(SUBMISSION, "resume"));
+          run.sendRequest(control -> control.submitJob(SUBMISSION, new RequestTag("resume")));
           run.sleepFor(DELAY);
 
           assertThat(endJob(isCancel, "end")).isEqualTo(firstResult);
@@ -194,16 +212,17 @@ final class RequestIdTest {
         () -> {
           startJob();
           run.output.getService().freezeServer(DELAY.multipliedBy(2).toNanos());
-          var _ = run.getLeader().stopJob(JOB_NAME, List.of(), "end");
+          var _ = run.getLeader().stopJob(JOB_NAME, new RequestTag("end"));
           run.sleepFor(Duration.ofSeconds(2));
           long savepoint = run.getStatus().savepoints().getFirst();
           replaceLeader();
           if (isResumed) {
             run.sleepFor(DELAY.multipliedBy(3));
-            run.sendRequest(control -> control.submitJob(SUBMISSION, "resume"));
+            run.sendRequest(control -> control.submitJob(SUBMISSION, new RequestTag("resume")));
           }
 
-          CompletableFuture<Long> repetition = run.getLeader().stopJob(JOB_NAME, List.of(), "end");
+          CompletableFuture<Long> repetition =
+              run.getLeader().stopJob(JOB_NAME, new RequestTag("end"));
           run.sleepFor(Duration.ofSeconds(2));
           assertThat(repetition.isDone()).isEqualTo(isResumed);
           run.sleepFor(DELAY.multipliedBy(3));
@@ -219,8 +238,8 @@ final class RequestIdTest {
         .sendRequest(
             control ->
                 isCancel
-                    ? control.cancelJob(JOB_NAME, List.of(), requestId).thenApply(_ -> 0L)
-                    : control.stopJob(JOB_NAME, List.of(), requestId),
+                    ? control.cancelJob(JOB_NAME, new RequestTag(requestId)).thenApply(_ -> 0L)
+                    : control.stopJob(JOB_NAME, new RequestTag(requestId)),
             DELAY)
         .orElseThrow();
   }
@@ -233,13 +252,16 @@ final class RequestIdTest {
           long epoch = run.getStatus().epoch();
           ClusterControl leader = run.getLeader();
           run.output.getService().freezeServer(Duration.ofSeconds(3).toNanos());
-          CompletableFuture<Void> firstAttempt = leader.rescaleJob(JOB_NAME, 4, "rescale");
+          CompletableFuture<Void> firstAttempt =
+              leader.rescaleJob(JOB_NAME, 4, new RequestTag("rescale"));
           CompletableFuture<Boolean> repetition =
-              leader.rescaleJob(JOB_NAME, 4, "rescale").thenApply(_ -> firstAttempt.isDone());
+              leader
+                  .rescaleJob(JOB_NAME, 4, new RequestTag("rescale"))
+                  .thenApply(_ -> firstAttempt.isDone());
           run.sleepFor(DELAY);
           assertThat(repetition).isCompletedWithValue(true);
 
-          run.sendRequest(control -> control.rescaleJob(JOB_NAME, 4, "rescale"));
+          run.sendRequest(control -> control.rescaleJob(JOB_NAME, 4, new RequestTag("rescale")));
           run.sleepFor(DELAY);
           assertThat(run.getStatus().epoch()).isEqualTo(epoch + 1);
         });
@@ -277,7 +299,10 @@ final class RequestIdTest {
               isFork
                   ? createSubmission("fork", 2, createOrigin(JOB_NAME, 0, false))
                   : createSubmission("fork", 3, null);
-          assertThatThrownBy(() -> run.sendRequest(control -> control.submitJob(request, "second")))
+          assertThatThrownBy(
+                  () ->
+                      run.sendRequest(
+                          control -> control.submitJob(request, new RequestTag("second"))))
               .hasMessageContaining(isFork ? "has its own state" : "is already running");
         });
   }
@@ -295,14 +320,19 @@ final class RequestIdTest {
           run.sleepFor(DELAY);
           long epoch = run.client.findJobStatus("fork").orElseThrow().epoch();
 
-          run.sendRequest(control -> control.submitJob(fork, "second"));
+          run.sendRequest(control -> control.submitJob(fork, new RequestTag("second")));
           run.sleepFor(DELAY);
           assertThat(run.client.findJobStatus("fork").orElseThrow().epoch()).isEqualTo(epoch);
           JobSubmission changed = createSubmission("fork", 3, origin);
-          assertThatThrownBy(() -> run.sendRequest(control -> control.submitJob(changed, "third")))
+          assertThatThrownBy(
+                  () ->
+                      run.sendRequest(
+                          control -> control.submitJob(changed, new RequestTag("third"))))
               .hasMessageContaining("is already running");
           run.sendRequest(control -> control.stopJob("fork"));
-          assertThatThrownBy(() -> run.sendRequest(control -> control.submitJob(fork, "fourth")))
+          assertThatThrownBy(
+                  () ->
+                      run.sendRequest(control -> control.submitJob(fork, new RequestTag("fourth"))))
               .hasMessageContaining("has its own state");
         });
   }
@@ -315,10 +345,10 @@ final class RequestIdTest {
           startJob();
           long savepoint = endJob(false, "first");
           ClusterControl leader = run.getLeader();
-          CompletableFuture<Void> cancel = leader.cancelJob(JOB_NAME, List.of(), "cancel");
+          CompletableFuture<Void> cancel = leader.cancelJob(JOB_NAME, new RequestTag("cancel"));
           CompletableFuture<Long> result =
               isStop
-                  ? leader.stopJob(JOB_NAME, List.of(), "stop")
+                  ? leader.stopJob(JOB_NAME, new RequestTag("stop"))
                   : leader.createSavepoint(JOB_NAME);
           run.sleepFor(DELAY);
 
@@ -335,9 +365,7 @@ final class RequestIdTest {
           long savepoint = endJob(false, "stop");
           String jobId = run.getStatus().id();
           assertThatThrownBy(
-                  () ->
-                      run.sendRequest(
-                          control -> control.cancelJob(jobId, List.of("queued"), "end")))
+                  () -> run.sendRequest(control -> control.cancelJob(jobId, new RequestTag("end"))))
               .hasMessageContaining("There is no job");
 
           JobSubmission fork =
@@ -358,13 +386,13 @@ final class RequestIdTest {
           run.cluster.restartNode("worker0", DELAY);
           run.sleepFor(Duration.ofSeconds(10));
           CompletableFuture<Long> firstAttempt =
-              run.getLeader().stopJob(JOB_NAME, List.of(), "stop");
+              run.getLeader().stopJob(JOB_NAME, new RequestTag("stop"));
           run.sleepFor(Duration.ofSeconds(1));
           endJob(true, "cancel");
           run.sleepFor(DELAY);
           assertThat(firstAttempt).isCompletedExceptionally();
           if (hasFailover) replaceLeader();
-          run.sendRequest(control -> control.submitJob(SUBMISSION, "resume"));
+          run.sendRequest(control -> control.submitJob(SUBMISSION, new RequestTag("resume")));
           run.sleepFor(DELAY);
 
           assertThatThrownBy(() -> endJob(false, "stop")).hasMessageContaining("withdrawn");
@@ -379,13 +407,14 @@ final class RequestIdTest {
         () -> {
           startJob();
           run.output.getService().freezeServer(DELAY.multipliedBy(2).toNanos());
-          var _ = run.getLeader().stopJob(JOB_NAME, List.of("queued"), "stop");
+          RequestTag queued = createTagWithGeneration("queued");
+          var _ = run.getLeader().stopJob(JOB_NAME, new RequestTag("stop"));
           run.sleepFor(Duration.ofSeconds(2));
           replaceLeader();
           run.waitForStatus(status -> status.state() == JobState.STOPPED);
           endJob(false, "stop");
 
-          assertWithdrawn(SUBMISSION, "queued");
+          assertWithdrawn(SUBMISSION, queued);
         });
   }
 
@@ -396,11 +425,11 @@ final class RequestIdTest {
           startJob();
           run.sleepFor(DELAY);
           ClusterControl leader = run.getLeader();
-          CompletableFuture<Void> cancel = leader.cancelJob(JOB_NAME, List.of(), "cancel");
-          CompletableFuture<Long> firstAttempt = leader.stopJob(JOB_NAME, List.of(), "stop");
+          CompletableFuture<Void> cancel = leader.cancelJob(JOB_NAME, new RequestTag("cancel"));
+          CompletableFuture<Long> firstAttempt = leader.stopJob(JOB_NAME, new RequestTag("stop"));
           run.sleepFor(DELAY);
           assertThat(cancel).isCompleted();
-          run.sendRequest(control -> control.submitJob(SUBMISSION, "resume"));
+          run.sendRequest(control -> control.submitJob(SUBMISSION, new RequestTag("resume")));
           run.sleepFor(DELAY);
 
           long savepoint = endJob(false, "stop");
@@ -419,10 +448,10 @@ final class RequestIdTest {
           run.sleepFor(DELAY);
           run.cluster.getService("objects").freezeServer(Duration.ofSeconds(4).toNanos());
           CompletableFuture<Long> firstAttempt =
-              run.getLeader().stopJob(JOB_NAME, List.of(), requestId);
+              run.getLeader().stopJob(JOB_NAME, new RequestTag(requestId));
           run.sleepFor(Duration.ofSeconds(2));
-          endJob(true, "cancel");
           assertThat(firstAttempt).isNotDone();
+          endJob(true, "cancel");
           run.sleepFor(DELAY);
 
           assertThat(run.getStatus().state()).isEqualTo(JobState.CANCELLED);
@@ -439,10 +468,11 @@ final class RequestIdTest {
     Function<ClusterControl, CompletableFuture<?>> request =
         control ->
             switch (operation) {
-              case "stop" -> control.stopJob(JOB_NAME, List.of(), "refused");
-              case "rescale" -> control.rescaleJob(JOB_NAME, 3, "refused");
+              case "stop" -> control.stopJob(JOB_NAME, new RequestTag("refused"));
+              case "rescale" -> control.rescaleJob(JOB_NAME, 3, new RequestTag("refused"));
               default ->
-                  control.upgradeJob(CopyingCluster.createSubmission(3, Map.of()), "refused");
+                  control.upgradeJob(
+                      CopyingCluster.createSubmission(3, Map.of()), new RequestTag("refused"));
             };
     run.runScript(
         () -> {
@@ -450,14 +480,14 @@ final class RequestIdTest {
           run.output.getService().freezeServer(DELAY.toNanos());
           run.sleepFor(Duration.ofSeconds(3));
           ClusterControl leader = run.getLeader();
-          CompletableFuture<Void> cancel = leader.cancelJob(JOB_NAME, List.of(), "cancel");
+          CompletableFuture<Void> cancel = leader.cancelJob(JOB_NAME, new RequestTag("cancel"));
           if (hasFailover) run.sleepFor(Duration.ofSeconds(1));
           CompletableFuture<?> firstAttempt = request.apply(leader);
           run.sleepFor(DELAY);
           assertThat(cancel).isCompleted();
           assertThat(firstAttempt).isCompletedExceptionally();
           if (hasFailover) replaceLeader();
-          run.sendRequest(control -> control.submitJob(SUBMISSION, "resume"));
+          run.sendRequest(control -> control.submitJob(SUBMISSION, new RequestTag("resume")));
           run.sleepFor(DELAY);
 
           assertThatThrownBy(() -> run.sendRequest(request)).hasMessageContaining("was refused");
@@ -476,15 +506,17 @@ final class RequestIdTest {
           for (int index = 0; index < 70; index++) {
             String requestId = "refused-" + index;
             assertThatThrownBy(
-                    () -> run.sendRequest(control -> control.submitJob(changed, requestId)))
+                    () ->
+                        run.sendRequest(
+                            control -> control.submitJob(changed, new RequestTag(requestId))))
                 .hasMessageContaining("is already running");
           }
           endJob(false, "stop");
 
-          assertWithdrawn(changed, "refused-6");
-          run.sendRequest(control -> control.submitJob(SUBMISSION, "submit"));
+          assertWithdrawn(changed, new RequestTag("refused-6"));
+          run.sendRequest(control -> control.submitJob(SUBMISSION, new RequestTag("submit")));
           assertThat(run.getStatus().state()).isEqualTo(JobState.STOPPED);
-          run.sendRequest(control -> control.submitJob(changed, "refused-5"));
+          run.sendRequest(control -> control.submitJob(changed, new RequestTag("refused-5")));
         });
   }
 
@@ -499,24 +531,24 @@ final class RequestIdTest {
           run.sleepFor(DELAY);
           ClusterControl leader = run.getLeader();
           String leaderName = run.getLeaderName();
-          CompletableFuture<Void> firstAttempt = leader.submitJob(SUBMISSION, "submit");
+          CompletableFuture<Void> firstAttempt =
+              leader.submitJob(SUBMISSION, new RequestTag("submit"));
           run.sleepFor(Duration.ofSeconds(2));
           run.cluster.getService("objects").startWriteOutage(leaderName);
-          CompletableFuture<Void> repetition = leader.submitJob(SUBMISSION, "submit");
-          CompletableFuture<Boolean> isAccepted = leader.hasAcceptedRequest(JOB_NAME, "submit");
+          CompletableFuture<Void> repetition =
+              leader.submitJob(SUBMISSION, new RequestTag("submit"));
           run.sleepFor(Duration.ofMinutes(5));
           run.cluster.getService("objects").endOutage(leaderName);
           run.sleepFor(Duration.ofMinutes(2));
 
           assertThat(firstAttempt).isCompleted();
           assertThat(repetition).isCompleted();
-          assertThat(isAccepted).isCompletedWithValue(true);
         });
   }
 
   private void submitWithNewOutput(JobSubmission submission) {
     run.sink = run.cluster.addSink(new SimulatedSink.Settings(1, false, 1));
-    run.sendRequest(control -> control.submitJob(submission, "first"));
+    run.sendRequest(control -> control.submitJob(submission, new RequestTag("first")));
   }
 
   private SavepointOrigin createOrigin(String jobName, int index, boolean isInputReplaced) {
@@ -530,14 +562,21 @@ final class RequestIdTest {
     return new JobSubmission(name, base.definition(), base.settings(), false, origin);
   }
 
-  private void assertWithdrawn(JobSubmission submission, String requestId) {
-    assertThatThrownBy(() -> run.sendRequest(control -> control.submitJob(submission, requestId)))
+  /** Reads the generation before the first attempt, as the command line does. */
+  private RequestTag createTagWithGeneration(String requestId) {
+    Map<String, Long> generations =
+        run.client.sendRequest(ClusterControl::getGenerations, DELAY).orElseThrow();
+    return new RequestTag(requestId, generations.getOrDefault(JOB_NAME, 0L));
+  }
+
+  private void assertWithdrawn(JobSubmission submission, RequestTag tag) {
+    assertThatThrownBy(() -> run.sendRequest(control -> control.submitJob(submission, tag)))
         .hasMessageContaining("withdrawn");
   }
 
   private void startJob() {
     run.addNumbers(10, Duration.ofMillis(1));
-    run.sendRequest(control -> control.submitJob(SUBMISSION, "submit"));
+    run.sendRequest(control -> control.submitJob(SUBMISSION, new RequestTag("submit")));
     run.waitForRows(10);
   }
 

@@ -251,7 +251,7 @@ final class SavedStateTest {
           run.sleepFor(Duration.ofMinutes(2));
 
           assertThat(run.readRecord().goal().state().isActive()).isTrue();
-          assertThatThrownBy(() -> stop.getNow(0L)).hasMessageContaining("was resumed while");
+          assertThatThrownBy(() -> stop.getNow(0L)).hasMessageContaining("withdrawn");
         });
   }
 

@@ -245,7 +245,7 @@ final class PublicationController {
     trace.recordPublication(published.checkpoint());
     job.store()
         .updateRecord(
-            record -> record.withCheckpoints(record.checkpoints().withPublished(published)),
+            record -> record.withPublished(published),
             () -> {
               phase = Phase.IDLE;
               listener.handlePublished(published.checkpoint());

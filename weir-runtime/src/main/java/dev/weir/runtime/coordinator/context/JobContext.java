@@ -2,9 +2,15 @@ package dev.weir.runtime.coordinator.context;
 
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.collection.ObjectTracker;
+import dev.weir.runtime.concurrent.OutageException;
+import dev.weir.runtime.concurrent.RetryingObjectStore;
+import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.protocol.Command;
+import dev.weir.state.storage.ObjectStore;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 
 /** What the parts that run one job share during one term. */
@@ -28,6 +34,28 @@ public record JobContext(
         .forEach(
             command ->
                 leader.workers().listResponsive().forEach(worker -> worker.sendCommand(command)));
+  }
+
+  public ObjectStore createRetryingObjects() {
+    return new RetryingObjectStore(objects, leader.platform().scheduler());
+  }
+
+  /** Runs the blocking {@code action} for a request. It fails with a {@link RequestException}. */
+  public <T> CompletableFuture<T> callSnapshotStore(Callable<T> action) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    leader
+        .loop()
+        .runBlocking(
+            action,
+            result::complete,
+            failure -> result.completeExceptionally(createStoreRefusal(failure)));
+    return result;
+  }
+
+  public static RequestException createStoreRefusal(Throwable failure) {
+    return RequestException.createFailure(
+        OutageException.isOutage(failure),
+        "Cannot use the snapshot store: " + failure.getMessage());
   }
 
   public JobRecord.Configuration getConfiguration() {

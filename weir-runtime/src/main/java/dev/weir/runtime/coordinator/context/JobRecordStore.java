@@ -1,7 +1,9 @@
 package dev.weir.runtime.coordinator.context;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.runtime.protocol.StaleWriteCounter;
 import java.io.IOException;
@@ -9,6 +11,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -28,6 +32,7 @@ public final class JobRecordStore {
   private final Retrier retrier;
   private final Queue<Change> changes = new ArrayDeque<>();
   private Versioned current;
+  private Consumer<JobRecord> changeListener = _ -> {};
 
   private JobRecordStore(LeaderContext context, Retrier retrier, Versioned claimed) {
     this.context = context;
@@ -62,6 +67,11 @@ public final class JobRecordStore {
     return current.record();
   }
 
+  /** {@code listener} gets the previous record after each write, before the write's own handler. */
+  public void setChangeListener(Consumer<JobRecord> listener) {
+    changeListener = listener;
+  }
+
   public boolean hasPendingChanges() {
     return !changes.isEmpty();
   }
@@ -73,6 +83,27 @@ public final class JobRecordStore {
   public void updateRecord(UnaryOperator<JobRecord> transition, Runnable completionHandler) {
     changes.add(new Change(transition, completionHandler));
     if (changes.size() == 1) writeNextChange();
+  }
+
+  /**
+   * If {@code transition} throws a refusal, the record is written unchanged, and the future fails.
+   */
+  public CompletableFuture<Void> updateRecord(UnaryOperator<JobRecord> transition) {
+    CompletableFuture<Void> decision = new CompletableFuture<>();
+    CompletableFuture<Void> write = new CompletableFuture<>();
+    updateRecord(
+        record -> {
+          try {
+            JobRecord next = transition.apply(record);
+            decision.complete(null);
+            return next;
+          } catch (RequestException | ConfigurationException refusal) {
+            decision.completeExceptionally(refusal);
+            return record;
+          }
+        },
+        () -> write.complete(null));
+    return write.thenCompose(_ -> decision);
   }
 
   private void writeNextChange() {
@@ -94,6 +125,7 @@ public final class JobRecordStore {
               current = next;
               Change change = changes.remove();
               if (!changes.isEmpty()) writeNextChange();
+              changeListener.accept(previous.record());
               change.completionHandler().run();
             },
             failure -> {

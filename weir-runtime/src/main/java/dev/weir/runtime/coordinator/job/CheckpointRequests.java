@@ -98,13 +98,6 @@ final class CheckpointRequests {
     return kinds;
   }
 
-  /** Assigns the savepoint with which the job has stopped to the stops that arrived after it. */
-  void assignStops(long savepoint) {
-    for (Request request : requests) {
-      if (request.kind == Kind.STOP) request.checkpoint = savepoint;
-    }
-  }
-
   /**
    * Completes the requests of {@code kind} that were served by {@code checkpoint} or earlier, and
    * returns the reason of the first.
@@ -128,8 +121,6 @@ final class CheckpointRequests {
         requests.stream().filter(request -> kinds.contains(request.kind)).toList();
     requests.removeAll(failed);
     failed.forEach(
-        request ->
-            request.result.completeExceptionally(
-                new RequestException(RequestException.Reason.REFUSED, message)));
+        request -> request.result.completeExceptionally(RequestException.createRefusal(message)));
   }
 }

@@ -3,7 +3,9 @@ package dev.weir.runtime.coordinator.job;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.collection.ObjectAudit;
+import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectInfo;
@@ -14,10 +16,11 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * name, and a leader deletes no copy of a later term. So no deletion, however late, affects a later
  * submission.
  */
-final class DefinitionCollector {
+public final class DefinitionCollector {
   private static final Logger LOG = LoggerFactory.getLogger(DefinitionCollector.class);
   private static final Duration RETRY_DELAY = Duration.ofMinutes(1);
   private static final Pattern COPY_PATTERN =
@@ -72,19 +75,47 @@ final class DefinitionCollector {
   }
 
   /**
-   * Returns the start of a new copy's identifier: the term, and the first unpublished checkpoint.
+   * Stores {@code definition}, and passes its logical name to {@code command}. No deletion starts
+   * until the command's future is complete.
    */
-  String createCopyLabel() {
+  <T> CompletableFuture<T> storeDefinition(
+      JobDefinition definition, Function<String, CompletableFuture<T>> command) {
+    byte[] content = JobRecord.DEFINITION_FORMAT.encodeDocument(definition);
+    String name = selectName(content);
+    boolean isCurrent = isCurrent(name);
     long firstCheckpoint = job.getRecord().checkpoints().getPublishedNumber() + 1;
-    return "term-" + job.leader().term() + "-from-" + firstCheckpoint + "-";
+    String label = "term-" + job.leader().term() + "-from-" + firstCheckpoint + "-";
+    submissionCount++;
+    return job.callSnapshotStore(
+            () -> {
+              ContentObjects.storeContent(
+                  job.createRetryingObjects(),
+                  name,
+                  content,
+                  () -> label + job.leader().platform().scheduler().createUniqueId(),
+                  _ -> isCurrent);
+              return name;
+            })
+        .thenCompose(command)
+        .whenComplete(
+            (_, _) -> {
+              submissionCount--;
+              needsListing = true;
+            });
   }
 
-  /** Returns the logical name for {@code definition}. Concurrent submissions get the same name. */
-  String selectName(byte[] definition) {
+  /** Equal definitions get the same name, so an equal request is recognized. */
+  private String selectName(byte[] definition) {
     String contentName = JobRecord.DEFINITION_PREFIX + ContentObjects.computeDigest(definition);
-    JobRecord.Configuration current = job.getRecord().configuration();
-    if (current != null && getContentName(current.definitionObject()).equals(contentName))
-      return current.definitionObject();
+    JobRecord record = job.getRecord();
+    Optional<String> recordedName =
+        Stream.concat(
+                Stream.ofNullable(record.configuration()),
+                Stream.ofNullable(record.spec().target()).map(JobSpec.Target::configuration))
+            .map(JobRecord.Configuration::definitionObject)
+            .filter(name -> getContentName(name).equals(contentName))
+            .findFirst();
+    if (recordedName.isPresent()) return recordedName.get();
     if (generationId == null) generationId = job.leader().platform().scheduler().createUniqueId();
     return contentName + GENERATION_SEPARATOR + generationId;
   }
@@ -94,22 +125,9 @@ final class DefinitionCollector {
     return name.replaceFirst(GENERATION_SEPARATOR + ".*", "");
   }
 
-  boolean isCurrent(String definitionName) {
+  private boolean isCurrent(String definitionName) {
     JobRecord.Configuration configuration = job.getRecord().configuration();
     return configuration != null && configuration.definitionObject().equals(definitionName);
-  }
-
-  /** Starts no deletion until {@code submission} is accepted or refused. */
-  CompletableFuture<Void> runSubmission(Supplier<CompletableFuture<Void>> submission) {
-    CompletableFuture<Void> result = submission.get();
-    submissionCount++;
-    var _ =
-        result.whenComplete(
-            (_, _) -> {
-              submissionCount--;
-              needsListing = true;
-            });
-    return result;
   }
 
   /** Records that the configuration of {@code record} is about to be replaced. */
@@ -132,7 +150,7 @@ final class DefinitionCollector {
   }
 
   /** Runs the steps that are due without waiting for ticks, until none is left or one fails. */
-  CompletableFuture<Void> finishCollection() {
+  public CompletableFuture<Void> finishCollection() {
     collectIfDue();
     CompletableFuture<Void> completed = CompletableFuture.completedFuture(null);
     return isRunning
@@ -167,7 +185,9 @@ final class DefinitionCollector {
   }
 
   private List<String> findGarbage() {
-    if (submissionCount > 0 || job.store().hasPendingChanges()) return List.of();
+    if (submissionCount > 0
+        || job.store().hasPendingChanges()
+        || job.getRecord().spec().target() != null) return List.of();
     // A needed copy may be damaged, so all copies of its definition stay.
     List<String> neededDefinitions =
         copyNames.stream().filter(this::isNeeded).map(DefinitionCollector::getContentName).toList();

@@ -1,6 +1,9 @@
 package dev.weir.runtime.coordinator.job;
 
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.membership.WorkerRegistry;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import java.util.Collection;
@@ -20,13 +23,15 @@ import java.util.function.Predicate;
  */
 public final class HeapReservations {
   /** {@code number} is the position in the order of all reservations. */
-  record Reservation(long number, long byteCount) {}
+  private record Reservation(long number, long byteCount) {}
+
+  /** A reservation that counts until its write has replaced {@code previousSpec}. */
+  private record PendingReservation(Reservation reservation, JobSpec previousSpec) {}
 
   private final WorkerRegistry workers;
   private final Collection<JobController> jobs;
 
-  /** The accepted reservations whose job records are being written. */
-  private final Map<JobController, Reservation> pendingByJob = new HashMap<>();
+  private final Map<JobController, PendingReservation> pendingByJob = new HashMap<>();
 
   /** {@code jobs} is a view of all jobs. */
   public HeapReservations(WorkerRegistry workers, Collection<JobController> jobs) {
@@ -71,15 +76,17 @@ public final class HeapReservations {
                     : "Lower --job-memory"));
   }
 
-  /** Counts the reservation until {@link #completeReservation}, when the job's record has it. */
-  Reservation reserveHeap(JobController job, JobSettings settings) {
-    Reservation reservation = planReservation(job, settings);
-    pendingByJob.put(job, reservation);
-    return reservation;
+  void checkHeap(JobController job, JobSettings settings) {
+    Optional<String> refusal = findRefusal(job, settings);
+    if (refusal.isPresent()) throw RequestException.createRefusal(refusal.get());
   }
 
-  void completeReservation(JobController job, Reservation reservation) {
-    pendingByJob.remove(job, reservation);
+  /** Adds the reservation to {@code next}, which must be the job's next record and end its spec. */
+  JobRecord reserveHeap(JobController job, JobRecord next, JobSettings settings) {
+    checkHeap(job, settings);
+    Reservation reservation = planReservation(job, settings);
+    pendingByJob.put(job, new PendingReservation(reservation, job.getContext().getRecord().spec()));
+    return next.withSubmissionNumber(reservation.number());
   }
 
   private Reservation planReservation(JobController job, JobSettings settings) {
@@ -111,8 +118,10 @@ public final class HeapReservations {
   }
 
   private Optional<Reservation> findReservation(JobController job) {
-    Reservation pending = pendingByJob.get(job);
-    if (pending != null || !job.isActive()) return Optional.ofNullable(pending);
+    PendingReservation pending = pendingByJob.get(job);
+    if (pending != null && pending.previousSpec().equals(job.getContext().getRecord().spec()))
+      return Optional.of(pending.reservation());
+    if (!job.isActive()) return Optional.empty();
     return Optional.of(
         new Reservation(
             job.getContext().getRecord().submissionNumber(),

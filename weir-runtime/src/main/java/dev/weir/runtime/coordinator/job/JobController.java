@@ -1,12 +1,12 @@
 package dev.weir.runtime.coordinator.job;
 
-import dev.weir.api.Durations;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobRecord.Goal;
+import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.collection.ObjectTracker;
 import dev.weir.runtime.collection.SavedChanges;
-import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.RequestException;
@@ -30,16 +30,15 @@ import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,8 +55,6 @@ import org.slf4j.LoggerFactory;
  * BackingOff         -> Waiting      the delay has passed
  * any but Preparing  -> Preparing    a submission, an upgrade or a new partition
  * Preparing          -> Waiting      a worker has answered, or the job was cancelled
- * Preparing          -> Suspended    the same, if it came from there
- * Suspended          -> Waiting      an accepted submission is durable
  * </pre>
  *
  * <p>Invariant: a preparation or an attempt starts only from a record with no pending change. An
@@ -66,21 +63,9 @@ import org.slf4j.LoggerFactory;
 public final class JobController implements AttemptListener {
   private static final Logger LOG = LoggerFactory.getLogger(JobController.class);
 
-  private static final Duration RESTORE_TIMEOUT = Duration.ofMinutes(10);
   private static final int MAX_EPOCH_STEP = 1024;
 
-  private static final Duration MAX_HALT_DELAY = Duration.ofSeconds(10);
-
-  private record PendingHalt(
-      String message, JobRecord.Configuration configuration, long deadlineNanos) {}
-
-  /** How long an upgrade waits for missing workers. This covers the restart of a worker. */
-  private static final int UPGRADE_SHORTAGE_TICKS = Timeouts.countTicks(Duration.ofSeconds(30));
-
   private sealed interface Phase {}
-
-  /** The record may ask for an attempt, but only a new submission continues the job. */
-  private record Suspended() implements Phase {}
 
   /** An attempt starts as soon as the record asks for one and there are workers. */
   private record Waiting() implements Phase {}
@@ -88,7 +73,7 @@ public final class JobController implements AttemptListener {
   /** The attempt of {@code epoch} has ended, and the next must not start yet. */
   private record BackingOff(long epoch) implements Phase {}
 
-  private record Preparing(Preparation preparation, boolean wasSuspended) implements Phase {}
+  private record Preparing(Preparation preparation) implements Phase {}
 
   private record Attempting(AttemptController attempt) implements Phase {}
 
@@ -97,27 +82,22 @@ public final class JobController implements AttemptListener {
   private final PlacementPolicy placements;
   private final RestartPolicy restarts = new RestartPolicy();
   private final CheckpointRequests requests = new CheckpointRequests();
-  private final List<StopRequest> pendingStops = new ArrayList<>();
-  private long endCount;
-  private @Nullable PendingHalt pendingHalt;
+  private final SpecReconciler reconciler;
+  private final JobHalter halter;
   private final GarbageCollector collector;
   private final SavepointVerifier verifier;
   private final DefinitionCollector definitions;
   private final WorkerSupervisor supervisor;
   private final JobMonitor monitor;
-  private Phase phase;
-  private @Nullable Upgrade latestUpgrade;
+  private Phase phase = new Waiting();
+
+  /** Whether only a new submission continues the job, even if its record asks for an attempt. */
+  private boolean isSuspended;
 
   /** Whether this term has compared the record with the output. One comparison is enough. */
   private boolean isOutputChecked;
 
-  /** Whether the record is being written for a preparation that a worker has accepted. */
-  private boolean isAcceptancePending;
-
-  private int pendingRescaleCount;
-  private int pendingCancelCount;
   private boolean isSubmissionUnsaved;
-  private Duration restoreTimeout = RESTORE_TIMEOUT;
 
   /** The increase of the epoch at a restart. It exceeds 1 only while the output refuses epochs. */
   private int epochStep = 1;
@@ -145,7 +125,34 @@ public final class JobController implements AttemptListener {
     definitions = new DefinitionCollector(job);
     monitor = new JobMonitor(job);
     supervisor = new WorkerSupervisor(job, monitor, placements);
-    phase = leader.settings().resumesJobs() ? new Waiting() : new Suspended();
+    reconciler = new SpecReconciler(this);
+    halter = new JobHalter(this);
+    isSuspended = !leader.settings().resumesJobs();
+  }
+
+  public void start() {
+    job.store().setChangeListener(this::handleRecordChange);
+    if (isSuspended) {
+      var _ =
+          reconciler.recordFailure(
+              job.getRecord().spec(),
+              RequestException.createRefusal("The command's process has ended."));
+    }
+    reconciler.reconcileSpec();
+    reconcileJob();
+  }
+
+  private void handleRecordChange(JobRecord previous) {
+    Goal goal = job.getRecord().goal();
+    if (goal.state() == JobState.CANCELLED && !goal.equals(previous.goal())) {
+      abortWork(goal);
+      finishJob();
+    }
+    reconciler.reconcileSpec();
+  }
+
+  SpecReconciler getReconciler() {
+    return reconciler;
   }
 
   public GarbageCollector getCollector() {
@@ -160,7 +167,7 @@ public final class JobController implements AttemptListener {
     return job;
   }
 
-  DefinitionCollector getDefinitions() {
+  public DefinitionCollector getDefinitions() {
     return definitions;
   }
 
@@ -168,20 +175,10 @@ public final class JobController implements AttemptListener {
     return phase instanceof Attempting(var attempt) ? Optional.of(attempt) : Optional.empty();
   }
 
-  public Optional<Preparation> getPreparation() {
+  private Optional<Preparation> getPreparation() {
     return phase instanceof Preparing preparing
         ? Optional.of(preparing.preparation())
         : Optional.empty();
-  }
-
-  /** Returns whether a preparation has begun, and is neither refused nor durable. */
-  boolean isStarting() {
-    return phase instanceof Preparing || isAcceptancePending;
-  }
-
-  /** Returns whether the configuration of a rescale is being written. */
-  boolean hasPendingRescale() {
-    return pendingRescaleCount > 0;
   }
 
   HeapReservations getReservations() {
@@ -191,31 +188,6 @@ public final class JobController implements AttemptListener {
   /** Returns whether the job could run if only {@code candidates} had tasks. */
   public boolean canRunOn(List<WorkerSession> candidates) {
     return placements.canRunOn(candidates);
-  }
-
-  /** Counts a rescale as pending until {@code write} is complete. */
-  CompletableFuture<Void> trackRescale(CompletableFuture<Void> write) {
-    pendingRescaleCount++;
-    return write.thenRun(() -> pendingRescaleCount--);
-  }
-
-  /** Returns whether the goal of a cancel is being written. */
-  boolean hasPendingCancel() {
-    return pendingCancelCount > 0;
-  }
-
-  /** Counts a cancel as pending until {@code write} is complete. */
-  CompletableFuture<Void> trackCancel(CompletableFuture<Void> write) {
-    pendingCancelCount++;
-    return write.thenRun(() -> pendingCancelCount--);
-  }
-
-  Optional<Upgrade> getUpgrade() {
-    return Optional.ofNullable(latestUpgrade).filter(upgrade -> !upgrade.getResult().isDone());
-  }
-
-  boolean wasInLastAttempt(WorkerSession worker) {
-    return placements.wasUsed(worker);
   }
 
   PlacementPolicy getPlacements() {
@@ -232,12 +204,12 @@ public final class JobController implements AttemptListener {
   }
 
   public boolean isActive() {
-    return !isSuspended() && job.getRecord().needsAttempt();
+    return !isSuspended && job.getRecord().needsAttempt();
   }
 
-  private boolean isSuspended() {
-    return phase instanceof Suspended
-        || (phase instanceof Preparing preparing && preparing.wasSuspended());
+  /** Returns whether workers run the job, or may be asked to check it. */
+  public boolean needsCode() {
+    return isActive() || job.getRecord().spec().target() != null;
   }
 
   /** Starts whatever the job's record and the cluster allow. It may be called at any time. */
@@ -246,12 +218,12 @@ public final class JobController implements AttemptListener {
     switch (phase) {
       case Attempting(var attempt) -> attempt.advanceProtocol();
       case Preparing preparing -> {
-        if (!job.store().hasPendingChanges()) preparing.preparation().ensureSent(this, null);
+        if (!job.store().hasPendingChanges()) preparing.preparation().ensureSent(null);
       }
       case Waiting _ -> {
         if (canStartAttempt()) raiseEpoch();
       }
-      case BackingOff _, Suspended _ -> {}
+      case BackingOff _ -> {}
     }
   }
 
@@ -261,8 +233,7 @@ public final class JobController implements AttemptListener {
         && isActive()
         && placements.findShortage().isEmpty()
         // Workers that fail together then cost one restore.
-        && !job.leader().workers().expectsLoss()
-        && RecordLimit.findAttemptExcess(job.getRecord()).isEmpty();
+        && !job.leader().workers().expectsLoss();
   }
 
   private Command.LoadJob createLoad(JobRecord.Configuration configuration) {
@@ -271,6 +242,7 @@ public final class JobController implements AttemptListener {
 
   public void handleTick() {
     restarts.handleTick();
+    halter.handleTick();
     if (isActive()) placements.recordFailedLoads();
     reconcileJob();
     collector.collectIfDue();
@@ -279,13 +251,15 @@ public final class JobController implements AttemptListener {
     getPreparation()
         .map(Preparation::getConfiguration)
         .map(this::createLoad)
-        .or(() -> getUpgrade().flatMap(Upgrade::findLoad))
+        .or(() -> reconciler.getUpgrade().flatMap(Upgrade::findLoad))
         .or(() -> isActive() ? Optional.of(createLoad(job.getConfiguration())) : Optional.empty())
         .ifPresent(job.leader().workers()::preloadJob);
-    getUpgrade().ifPresent(this::checkUpgradeShortage);
+    reconciler.getUpgrade().ifPresent(Upgrade::checkShortage);
     if (!(phase instanceof Attempting(var attempt))) {
       // The next attempt has the current settings and workers, so it needs no restart.
       requests.failRequests(EnumSet.of(Kind.RESTART), "The job has no attempt to restart");
+      if (reconciler.getUpgrade().isEmpty())
+        requests.failRequests(EnumSet.of(Kind.UPGRADE), "The upgrade has ended");
       return;
     }
     if (attempt.isRunning() && !requests.hasRequest(Kind.RESTART)) {
@@ -296,9 +270,8 @@ public final class JobController implements AttemptListener {
                 var _ = requestCheckpoint(Kind.RESTART, reason);
               });
     }
-    getUpgrade().ifPresent(upgrade -> upgrade.advanceStep(attempt));
+    reconciler.getUpgrade().ifPresent(upgrade -> upgrade.advanceStep(attempt));
     attempt.handleTick(supervisor.areServersReachable());
-    getAttempt().ifPresent(this::checkRestoreProgress);
     getAttempt()
         .flatMap(supervisor::findCutLink)
         .ifPresent(
@@ -309,39 +282,6 @@ public final class JobController implements AttemptListener {
         .ifPresent(cause -> restartJob(cause, false, Duration.ZERO));
   }
 
-  /** An upgrade needs an attempt of the previous configuration for its savepoint. */
-  private void checkUpgradeShortage(Upgrade upgrade) {
-    Optional<String> shortage = needsWorkers() ? placements.findShortage() : Optional.empty();
-    if (upgrade.countShortageTick(shortage.isPresent()) < UPGRADE_SHORTAGE_TICKS) return;
-    String message =
-        shortage.orElseThrow()
-            + " An upgrade needs a running job. Add workers and repeat it"
-            + (job.getConfiguration().settings().minWorkerCount() > 1
-                ? ", or run weir cancel and then weir resume with a lower --min-workers."
-                : ".");
-    upgrade.refuseRequest(message);
-    requests.failRequests(EnumSet.of(Kind.UPGRADE), message);
-    // The last step needs only one worker, and its configuration is not durable while Preparing.
-    if (phase instanceof Preparing(var preparation, _)
-        && preparation.getKind() == Preparation.Kind.UPGRADE
-        && job.leader().workers().listResponsive().isEmpty())
-      failPreparation(new RequestException(RequestException.Reason.REFUSED, message));
-  }
-
-  /** The timeout doubles, since a worker reports no progress while it reads its local copies. */
-  private void checkRestoreProgress(AttemptController attempt) {
-    if (attempt.isRunning()) restoreTimeout = RESTORE_TIMEOUT;
-    List<WorkerSession> stalled = attempt.listStalledRestores(restoreTimeout);
-    if (stalled.isEmpty()) return;
-    String cause =
-        "The restore on worker %s has made no progress for %s"
-            .formatted(stalled.getFirst().getName(), Durations.formatDuration(restoreTimeout));
-    restoreTimeout = restoreTimeout.multipliedBy(2);
-    if (stalled.size() < job.leader().workers().listResponsive().size())
-      stalled.forEach(worker -> RestartPolicy.quarantineWorker(worker, "its restore has stalled"));
-    restartJob(cause, false, Duration.ZERO);
-  }
-
   /** Handles a report of the current attempt. */
   public void handleReport(WorkerSession worker, Report.AttemptReport report) {
     supervisor.recordReport(worker, report);
@@ -349,11 +289,9 @@ public final class JobController implements AttemptListener {
   }
 
   private void raiseEpoch() {
-    int workerCount = placements.countWorkers();
-    int skippedEpochCount = epochStep - 1;
     job.store()
         .updateRecord(
-            record -> record.withNextEpoch(workerCount).withEpochsSkipped(skippedEpochCount),
+            record -> record.withNextEpoch(epochStep, placements.countWorkers()),
             () -> {
               job.leader().observeStep(ProtocolStep.EPOCH_RAISED);
               if (canStartAttempt()) startAttempt();
@@ -378,18 +316,36 @@ public final class JobController implements AttemptListener {
     restartJob(message, false, Duration.ZERO);
   }
 
-  /** Stops the attempt, if any, and has a worker check {@code next}. */
-  CompletableFuture<Void> startPreparation(Preparation next) {
+  /**
+   * Stops the attempt, if any. Once a worker has accepted {@code next}, writes {@code acceptance}.
+   */
+  CompletableFuture<Void> runPreparation(
+      Preparation next, BiFunction<JobRecord, CheckpointRef, JobRecord> acceptance) {
     endAttempt(false);
-    phase = new Preparing(next, isSuspended());
+    Phase preparing = new Preparing(next);
+    phase = preparing;
     reconcileJob();
-    return next.getResult();
+    return next.getResult()
+        .whenComplete(
+            (_, _) -> {
+              if (phase.equals(preparing)) phase = new Waiting();
+            })
+        .thenCompose(
+            restorePoint ->
+                job.store().updateRecord(record -> acceptance.apply(record, restorePoint)))
+        .thenRun(
+            () -> {
+              isOutputChecked = true;
+              restarts.recordProgress();
+              reconcileJob();
+            });
   }
 
-  CompletableFuture<Void> startUpgrade(
-      JobRecord.Configuration configuration, @Nullable String requestId) {
-    latestUpgrade = new Upgrade(this, configuration, requestId);
-    return latestUpgrade.getResult();
+  /** Precedes the write that accepts a submission, during which no attempt starts. */
+  void recordSubmission(Optional<String> originJobId) {
+    placements.recordSubmission(originJobId);
+    isSubmissionUnsaved = true;
+    isSuspended = false;
   }
 
   /** Publishes a new checkpoint, so that the next leader has little to replay. */
@@ -399,69 +355,11 @@ public final class JobController implements AttemptListener {
         : CompletableFuture.completedFuture(null);
   }
 
-  public void handlePrepared(Report.Prepared report) {
-    getUpgrade().ifPresent(upgrade -> upgrade.handlePrepared(report));
-    Preparation accepted = getPreparation().orElse(null);
-    if (accepted == null || !accepted.hasRequestId(report.requestId())) return;
-    // The preparation for a new partition keeps the settings that the job has by now.
-    boolean isSubmission = accepted.getKind() != Preparation.Kind.NEW_PARTITION;
-    JobSettings settings = accepted.getConfiguration().settings();
-    Optional<String> refusal =
-        isSubmission ? reservations.findRefusal(this, settings) : Optional.empty();
-    if (refusal.isPresent()) {
-      failPreparation(new RequestException(RequestException.Reason.REFUSED, refusal.get()));
-      return;
-    }
-    HeapReservations.Reservation reservation =
-        isSubmission ? reservations.reserveHeap(this, settings) : null;
-    endPreparation();
-    isAcceptancePending = true;
-    job.store()
-        .updateRecord(
-            record -> {
-              definitions.recordReplacement(record);
-              // A new job's lag counts from this time, so it must be from the leader's clock.
-              return accepted.applyTo(
-                  reservation == null ? record : record.withSubmissionNumber(reservation.number()),
-                  record.checkpoints().saved() == null
-                      ? report
-                          .restorePoint()
-                          .withTriggerTime(job.leader().platform().scheduler().getEpochMillis())
-                      : report.restorePoint());
-            },
-            () -> {
-              isAcceptancePending = false;
-              if (reservation != null) reservations.completeReservation(this, reservation);
-              if (phase instanceof Suspended) phase = new Waiting();
-              if (accepted.getKind() == Preparation.Kind.SUBMISSION) {
-                placements.recordSubmission(accepted.findOriginJobId());
-                isSubmissionUnsaved = true;
-              }
-              isOutputChecked = true;
-              restarts.recordProgress();
-              accepted.getResult().complete(null);
-              reconcileJob();
-            });
-  }
-
-  public void handlePrepareFailed(Report.PrepareFailed report) {
-    getUpgrade().ifPresent(upgrade -> upgrade.handlePrepareFailed(report));
-    Preparation refused = getPreparation().orElse(null);
-    if (refused == null || !refused.recordFailure(this, report)) return;
-    failPreparation(RequestException.createFailure(report.isOutage(), report.failure().message()));
-    // After a refused upgrade, the previous configuration continues.
-    if (isActive() && refused.getKind() != Preparation.Kind.UPGRADE)
-      handleFailure(report.failure());
-  }
-
-  private void failPreparation(RequestException failure) {
-    if (!(phase instanceof Preparing(var preparation, _))) return;
-    endPreparation();
-    preparation.getResult().completeExceptionally(failure);
-  }
-
-  private void endPreparation() {
-    phase = isSuspended() ? new Suspended() : new Waiting();
+  /** Returns the preparations that may await a worker's answer. */
+  public List<Preparation> listPreparations() {
+    return Stream.concat(
+            getPreparation().stream(), reconciler.getUpgrade().map(Upgrade::getTrial).stream())
+        .toList();
   }
 
   /**
@@ -479,36 +377,20 @@ public final class JobController implements AttemptListener {
     return result;
   }
 
-  /** Stops an active job. The ids of {@code stop} are written together with the goal. */
-  CompletableFuture<Long> requestStop(StopRequest stop) {
-    pendingStops.add(stop);
-    return requestCheckpoint(Kind.STOP, "").whenComplete((_, _) -> pendingStops.remove(stop));
-  }
-
-  /** Ends the job at once. Saved checkpoints that are not published yet wait for a resume. */
-  void endJob(
-      JobState state,
-      String message,
-      UnaryOperator<JobRecord> transition,
-      Runnable completionHandler) {
-    pendingHalt = null;
-    endAttempt(state == JobState.CANCELLED);
-    getUpgrade().ifPresent(upgrade -> upgrade.refuseRequest(message));
-    failPreparation(new RequestException(RequestException.Reason.REFUSED, message));
-    job.store()
-        .updateRecord(
-            record -> transition.apply(record.withGoal(new Goal(state, message, false))),
-            () -> {
-              finishJob();
-              completionHandler.run();
-            });
+  /** Ends all that is in progress, because the job is cancelled or halts. */
+  void abortWork(Goal goal) {
+    halter.discardPendingHalt();
+    endAttempt(goal.state() == JobState.CANCELLED);
+    RequestException refusal = RequestException.createRefusal(goal.message());
+    reconciler.abortRun(refusal);
+    getPreparation()
+        .ifPresent(preparation -> preparation.getResult().completeExceptionally(refusal));
   }
 
   public void handleWorkerLoss(WorkerSession worker, String cause) {
     restarts.forgetWorker(worker);
     placements.recordWorkerLoss();
-    getPreparation().ifPresent(preparation -> preparation.handleWorkerLoss(worker));
-    getUpgrade().ifPresent(upgrade -> upgrade.handleWorkerLoss(worker));
+    listPreparations().forEach(preparation -> preparation.handleWorkerLoss(worker));
     if (phase instanceof Attempting(var attempt) && attempt.getWorkers().contains(worker)) {
       // A loss during a restore is likely to be one of several.
       restartJob(cause, false, attempt.isRunning() ? Duration.ZERO : Timeouts.TICK);
@@ -549,51 +431,13 @@ public final class JobController implements AttemptListener {
         .recordFailure(
             failure, getAttempt().map(AttemptController::listSavedSources).orElse(List.of()))
         .ifPresentOrElse(
-            message -> haltJob(message, mayConcernOutput),
+            message -> halter.haltJob(message, mayConcernOutput),
             () -> restartJob(failure.message(), false, restarts.countRestart()));
-  }
-
-  /**
-   * A job with unpublished output cannot be stopped, so its parameters could not be corrected. A
-   * last attempt publishes that output, unless the failure is a fatal one that may concern it.
-   */
-  private void haltJob(String message, boolean mayConcernOutput) {
-    if (isHaltPending()
-        || mayConcernOutput
-        || getAttempt().isEmpty()
-        || !mayHaveUnpublishedOutput()) {
-      endJob(JobState.HALTED, message, UnaryOperator.identity(), () -> {});
-      return;
-    }
-    pendingHalt =
-        new PendingHalt(
-            message, job.getConfiguration(), job.leader().getNanos() + MAX_HALT_DELAY.toNanos());
-    endAttempt(false);
-    completeHaltIfDue();
-  }
-
-  private boolean mayHaveUnpublishedOutput() {
-    return job.store().hasPendingChanges()
-        || !job.getRecord().checkpoints().unpublished().isEmpty();
-  }
-
-  private void completeHaltIfDue() {
-    PendingHalt halt = pendingHalt;
-    if (halt == null) return;
-    if (!halt.configuration().equals(job.getConfiguration())) {
-      pendingHalt = null;
-      if (getAttempt().isPresent()) restartJob(halt.message(), false, Duration.ZERO);
-    } else if (job.store().hasPendingChanges()
-        || (mayHaveUnpublishedOutput() && job.leader().getNanos() - halt.deadlineNanos() < 0)) {
-      job.leader().loop().scheduleEvent(Timeouts.TICK, this::completeHaltIfDue);
-    } else {
-      endJob(JobState.HALTED, halt.message(), UnaryOperator.identity(), () -> {});
-    }
   }
 
   @Override
   public boolean isHaltPending() {
-    return pendingHalt != null;
+    return halter.isHaltPending();
   }
 
   @Override
@@ -607,10 +451,22 @@ public final class JobController implements AttemptListener {
     // An attempt may find the partition during its restore; that recovery keeps its cause.
     if (job.history().findOpenRecovery().isEmpty())
       job.history().recordRestart("The input has a new partition", true);
-    var _ = startPreparation(Preparation.createForNewPartition(job.getConfiguration()));
+    Preparation preparation =
+        new Preparation(this, new JobSpec.Target(job.getConfiguration(), false, null), false);
+    var _ =
+        runPreparation(
+                preparation,
+                (record, saved) ->
+                    record.withCheckpoints(record.checkpoints().withRestorePoint(saved)))
+            .whenComplete(
+                (_, _) ->
+                    preparation
+                        .findFailure()
+                        .filter(_ -> isActive())
+                        .ifPresent(this::handleFailure));
   }
 
-  private void restartJob(String cause, boolean isPlanned, Duration delay) {
+  void restartJob(String cause, boolean isPlanned, Duration delay) {
     endAttempt(false);
     job.history().recordRestart(cause, isPlanned);
     Phase backingOff = new BackingOff(job.getRecord().epoch());
@@ -625,7 +481,7 @@ public final class JobController implements AttemptListener {
             });
   }
 
-  private void endAttempt(boolean deletesLocalFiles) {
+  void endAttempt(boolean deletesLocalFiles) {
     if (!(phase instanceof Attempting(var attempt))) return;
     attempt.broadcastCommand(new Command.Cancel(attempt.getId(), deletesLocalFiles));
     attempt.close();
@@ -637,15 +493,14 @@ public final class JobController implements AttemptListener {
       JobRecord saved, CheckpointManifest manifest, Optional<String> haltMessage) {
     Set<Kind> kinds = requests.assignCheckpoint(manifest.checkpoint());
     JobRecord record = saved.withWorkerCount(placements.getLastWorkerCount());
+    // A cancel or a halt may have overtaken the save.
+    if (!record.goal().state().isActive()) return record;
     if (kinds.stream().anyMatch(Kind::takesSavepoint))
       record = record.withCheckpoints(record.checkpoints().withSavepoint());
     if (manifest.isInputFinished())
       return record.withGoal(new Goal(JobState.FINISHED, "All input is published.", true));
-    if (kinds.contains(Kind.STOP)) {
-      for (StopRequest stop : pendingStops)
-        record = stop.addRequestIds(record, manifest.checkpoint());
-      return record.withGoal(createStoppedGoal(manifest.checkpoint()));
-    }
+    if (kinds.contains(Kind.STOP))
+      return record.withGoal(Goal.createStopped(manifest.checkpoint()));
     return haltMessage.isPresent()
         ? record.withGoal(
             new Goal(JobState.HALTED, RecordLimit.abbreviateMessage(haltMessage.get()), true))
@@ -677,10 +532,6 @@ public final class JobController implements AttemptListener {
     return requests.hasLastCheckpoint();
   }
 
-  static Goal createStoppedGoal(long checkpoint) {
-    return new Goal(JobState.STOPPED, "Stopped with savepoint %d.".formatted(checkpoint), true);
-  }
-
   @Override
   public void handleSaved(SavedChanges saved, CheckpointManifest manifest) {
     collector.recordSave(saved);
@@ -701,8 +552,6 @@ public final class JobController implements AttemptListener {
     job.manifests().evictUnneeded(job.getRecord().checkpoints());
     if (!job.getRecord().needsAttempt()) {
       endAttempt(job.getRecord().goal().state() == JobState.FINISHED);
-      if (job.getRecord().goal().state() == JobState.STOPPED) requests.assignStops(checkpoint);
-      requests.completeRequests(Kind.STOP, checkpoint);
       finishJob();
     } else {
       requests.completeRequests(Kind.HANDOVER, checkpoint);
@@ -716,28 +565,23 @@ public final class JobController implements AttemptListener {
     reconcileJob();
   }
 
-  /** Returns how often the job has ended under this leader. */
-  long getEndCount() {
-    return endCount;
-  }
-
-  private void finishJob() {
-    endCount++;
-    pendingHalt = null;
+  void finishJob() {
+    halter.discardPendingHalt();
     Goal goal = job.getRecord().goal();
     String state = goal.state().name().toLowerCase(Locale.ROOT);
     LOG.info("Job {} is {}: {}", job.getRecord().name(), state, goal.message());
     job.history().recordEnd(goal);
     String message = "The job is %s: %s".formatted(state, goal.message());
     requests.failRequests(EnumSet.allOf(Kind.class), message);
-    getUpgrade().ifPresent(upgrade -> upgrade.refuseRequest(message));
+    if (reconciler.getUpgrade().isPresent())
+      reconciler.abortRun(RequestException.createRefusal(message));
   }
 
   /** Returns the status of a job that has a configuration. */
   public JobStatus buildStatus(Optional<String> metadataOutage) {
     JobStatusBuilder builder =
         new JobStatusBuilder(job, getAttempt().orElse(null), collector, monitor);
-    if (phase instanceof Preparing(var preparation, _))
+    if (phase instanceof Preparing(var preparation))
       return builder.buildStatus(JobState.WAITING, Optional.of(preparation.describeWait()));
     if (!isActive()) {
       return job.getRecord().needsAttempt()
@@ -749,10 +593,7 @@ public final class JobController implements AttemptListener {
     if (phase instanceof Attempting(var attempt))
       return builder.buildStatus(
           attempt.isRunning() ? JobState.RUNNING : JobState.RESTORING, metadataOutage);
-    Optional<String> waitingReason =
-        metadataOutage
-            .or(placements::findShortage)
-            .or(() -> RecordLimit.findAttemptExcess(job.getRecord()));
+    Optional<String> waitingReason = metadataOutage.or(placements::findShortage);
     return builder.buildStatus(
         waitingReason.isPresent() ? JobState.WAITING : JobState.RESTORING,
         waitingReason

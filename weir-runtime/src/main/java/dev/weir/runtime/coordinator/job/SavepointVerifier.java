@@ -3,9 +3,6 @@ package dev.weir.runtime.coordinator.job;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.collection.ObjectAudit;
-import dev.weir.runtime.concurrent.OutageException;
-import dev.weir.runtime.concurrent.RetryingObjectStore;
-import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.attempt.GarbageCollector;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.platform.Scheduler;
@@ -78,32 +75,24 @@ final class SavepointVerifier {
       Set<String> verifiedTables,
       Function<SortedMap<String, IOException>, CompletableFuture<T>> lossHandler) {
     collector.retainCheckpoint(checkpoint);
-    CompletableFuture<SortedMap<String, IOException>> pass = new CompletableFuture<>();
-    var _ = latestPass.whenComplete((_, _) -> startPass(checkpoint, verifiedTables, pass));
+    CompletableFuture<SortedMap<String, IOException>> pass =
+        latestPass
+            .exceptionally(_ -> null)
+            .thenCompose(_ -> job.callSnapshotStore(() -> findLosses(checkpoint, verifiedTables)))
+            .thenApply(
+                losses -> {
+                  job.reportSuspects(losses.keySet());
+                  return losses;
+                });
     latestPass = pass;
     return pass.thenCompose(lossHandler)
         .whenComplete((_, _) -> collector.releaseCheckpoint(checkpoint));
   }
 
-  private void startPass(
-      CheckpointRef checkpoint,
-      Set<String> verifiedTables,
-      CompletableFuture<SortedMap<String, IOException>> pass) {
-    job.leader()
-        .loop()
-        .runBlocking(
-            () -> findLosses(checkpoint, verifiedTables),
-            losses -> {
-              job.reportSuspects(losses.keySet());
-              pass.complete(losses);
-            },
-            failure -> pass.completeExceptionally(createStoreRefusal(failure)));
-  }
-
   private SortedMap<String, IOException> findLosses(
       CheckpointRef checkpoint, Set<String> verifiedTables) throws IOException {
     Scheduler scheduler = job.leader().platform().scheduler();
-    ObjectStore objects = new RetryingObjectStore(job.objects(), scheduler);
+    ObjectStore objects = job.createRetryingObjects();
     CheckpointManifest manifest =
         CheckpointManifest.FORMAT.readDocument(objects, checkpoint.manifestObject());
     return new ObjectAudit(objects)
@@ -113,11 +102,5 @@ final class SavepointVerifier {
             verifiedTables,
             job.leader().readBudget().createAccount(() -> {}),
             scheduler.getReadAheadExecutor());
-  }
-
-  static RequestException createStoreRefusal(Throwable failure) {
-    return RequestException.createFailure(
-        OutageException.isOutage(failure),
-        "Cannot use the snapshot store: " + failure.getMessage());
   }
 }

@@ -3,9 +3,9 @@ package dev.weir.runtime.coordinator.job;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.StartPoint;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.SavepointOrigin;
-import dev.weir.runtime.protocol.Command;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
@@ -29,7 +29,7 @@ public final class StoredCheckpoints {
   private StoredCheckpoints() {}
 
   /** Resolves an origin whose {@code jobName} is a job id. Blocks. */
-  public static Command.Origin findOrigin(
+  public static StartPoint findOrigin(
       ObjectStore store, SavepointOrigin requested, long epochMillis) throws IOException {
     String jobId = requested.jobName();
     SortedMap<Long, List<CheckpointRef>> refs =
@@ -49,7 +49,7 @@ public final class StoredCheckpoints {
           "The snapshot store has no intact checkpoint %d of the job with id %s; it has %s"
               .formatted(requested.checkpoint(), jobId, refs.keySet()));
     }
-    return new Command.Origin(
+    return new StartPoint(
         jobId,
         manifests,
         requested.isInputReplaced(),

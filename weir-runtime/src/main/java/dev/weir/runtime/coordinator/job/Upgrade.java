@@ -1,60 +1,71 @@
 package dev.weir.runtime.coordinator.job;
 
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.job.CheckpointRequests.Kind;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.Command;
-import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.Timeouts;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the configuration of a running job, which stands still only in the last {@link Step}.
- * Runs in the leader's event loop. See journal/planned-changes.md.
+ * Brings a running job to the savepoint from which it is prepared as for a resume. It stands still
+ * only then. Runs in the leader's event loop. See journal/planned-changes.md.
  *
- * <p>Invariant: nothing but a savepoint is durable before the last step has passed. After a refusal
- * or a change of leader, the job therefore continues with its previous configuration.
+ * <p>Invariant: nothing but a savepoint takes effect before that preparation has passed. After a
+ * refusal, the job therefore continues unchanged, and a new leader begins with the first step.
  */
 final class Upgrade {
+  static final String NOT_RUNNING_MESSAGE =
+      "The job is not running; pass the changes to weir resume";
+
+  /** How long an upgrade waits for missing workers. This covers the restart of a worker. */
+  private static final int MAX_SHORTAGE_TICKS = Timeouts.countTicks(Duration.ofSeconds(30));
+
   private enum Step {
     /** A worker checks all that does not depend on the checkpoint of the switch. */
     CHECKING,
     /** The workers load the new code. One that cannot refuses the upgrade. */
     LOADING,
     /** The job takes and publishes a savepoint, and no later checkpoint. */
-    SAVING,
-    /** The job is prepared as for a resume. */
-    SWITCHING
+    SAVING
   }
 
   private final JobController controller;
   private final JobContext job;
   private final JobRecord.Configuration configuration;
-  private final @Nullable String requestId;
   private final Preparation trial;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private Step step = Step.CHECKING;
   private int shortageTickCount;
   private List<String> savedParameterNames = List.of();
 
-  Upgrade(
-      JobController controller, JobRecord.Configuration configuration, @Nullable String requestId) {
-    this.requestId = requestId;
+  Upgrade(JobController controller, JobSpec.Target target) {
     this.controller = controller;
-    this.configuration = configuration;
     job = controller.getContext();
-    trial = Preparation.createForUpgrade(configuration, null);
+    configuration = target.configuration();
+    trial = new Preparation(controller, target, true);
+    var _ =
+        trial
+            .getResult()
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure == null) step = Step.LOADING;
+                  else result.completeExceptionally(failure);
+                });
   }
 
-  JobRecord.Configuration getConfiguration() {
-    return configuration;
+  Preparation getTrial() {
+    return trial;
   }
 
+  /** Completes when the savepoint is published. */
   CompletableFuture<Void> getResult() {
     return result;
   }
@@ -68,13 +79,23 @@ final class Upgrade {
                 job.getRecord().id(), configuration.definitionObject(), savedParameterNames));
   }
 
-  /** Returns for how many consecutive ticks of this upgrade the job has lacked workers. */
-  int countShortageTick(boolean needsWorkers) {
-    shortageTickCount = needsWorkers ? shortageTickCount + 1 : 0;
-    return shortageTickCount;
+  /** An upgrade needs an attempt of the previous configuration for its savepoint. */
+  void checkShortage() {
+    shortageTickCount = controller.needsWorkers() ? shortageTickCount + 1 : 0;
+    if (shortageTickCount < MAX_SHORTAGE_TICKS) return;
+    String message =
+        controller.getPlacements().findShortage().orElseThrow()
+            + " An upgrade needs a running job. Add workers and repeat it"
+            + (job.getConfiguration().settings().minWorkerCount() > 1
+                ? ", or run weir cancel and then weir resume with a lower --min-workers."
+                : ".");
+    // The preparation after the savepoint needs only one worker.
+    if (!result.isDone() || job.leader().workers().listResponsive().isEmpty())
+      controller.getReconciler().abortRun(RequestException.createRefusal(message));
   }
 
   void advanceStep(AttemptController attempt) {
+    if (result.isDone()) return;
     if (step == Step.CHECKING) {
       job.manifests()
           .findManifest(job.getRecord().checkpoints().saved())
@@ -82,7 +103,7 @@ final class Upgrade {
               manifest -> {
                 savedParameterNames =
                     manifest.shape().parameters().keySet().stream().sorted().toList();
-                trial.ensureSent(controller, manifest);
+                trial.ensureSent(manifest);
               });
     } else if (step == Step.LOADING && checkLoads(attempt)) {
       step = Step.SAVING;
@@ -90,12 +111,10 @@ final class Upgrade {
           controller
               .getVerifier()
               .preverifyTables()
-              .thenCompose(_ -> takeSavepoint())
-              .thenCompose(_ -> switchConfiguration())
+              .thenCompose(_ -> result.isDone() ? result : takeSavepoint())
               .whenComplete(
                   (_, failure) -> {
-                    if (failure == null) result.complete(null);
-                    else result.completeExceptionally(failure);
+                    if (failure != null) result.completeExceptionally(failure);
                   });
     }
   }
@@ -113,42 +132,24 @@ final class Upgrade {
     for (WorkerSession worker : workers) {
       Optional<String> failure = worker.findLoadFailure(load);
       if (failure.isEmpty()) continue;
-      refuseRequest(
-          "Worker %s cannot load the new version: %s".formatted(worker.getName(), failure.get()));
+      result.completeExceptionally(
+          RequestException.createRefusal(
+              "Worker %s cannot load the new version: %s"
+                  .formatted(worker.getName(), failure.get())));
       return false;
     }
     return workers.stream().allMatch(worker -> job.leader().workers().isPreloaded(worker, load));
   }
 
-  private CompletableFuture<?> takeSavepoint() {
-    return result.isDone() ? result : controller.requestCheckpoint(Kind.UPGRADE, "");
-  }
-
-  private CompletableFuture<Void> switchConfiguration() {
-    if (result.isDone()) return result;
-    step = Step.SWITCHING;
-    job.history().recordRestart("The job is upgraded", true);
-    return controller.startPreparation(Preparation.createForUpgrade(configuration, requestId));
-  }
-
-  void handlePrepared(Report.Prepared report) {
-    if (step != Step.CHECKING || !trial.hasRequestId(report.requestId())) return;
-    step = Step.LOADING;
-  }
-
-  void handlePrepareFailed(Report.PrepareFailed report) {
-    if (step == Step.CHECKING && trial.recordFailure(controller, report))
-      result.completeExceptionally(
-          RequestException.createFailure(report.isOutage(), report.failure().message()));
-  }
-
-  void handleWorkerLoss(WorkerSession worker) {
-    trial.handleWorkerLoss(worker);
-  }
-
-  /** In the last step, the new configuration may be durable, so only its preparation answers. */
-  void refuseRequest(String message) {
-    if (step == Step.SWITCHING) return;
-    result.completeExceptionally(new RequestException(RequestException.Reason.REFUSED, message));
+  private CompletableFuture<Void> takeSavepoint() {
+    return controller
+        .requestCheckpoint(Kind.UPGRADE, "")
+        .thenRun(
+            () -> {
+              // Even for an upgrade that has been withdrawn, the sources have stopped at the
+              // barrier.
+              if (!result.complete(null) && controller.getAttempt().isPresent())
+                controller.restartJob("An upgrade is withdrawn", true, Duration.ZERO);
+            });
   }
 }

@@ -1,10 +1,12 @@
 package dev.weir.runtime.coordinator.job;
 
+import dev.weir.api.Durations;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.membership.LinkCheck;
 import dev.weir.runtime.coordinator.membership.PeerComparison;
+import dev.weir.runtime.coordinator.membership.RestartPolicy;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.coordinator.status.JobMonitor;
 import dev.weir.runtime.protocol.Command;
@@ -41,6 +43,8 @@ public final class WorkerSupervisor {
   /** A write that still makes progress neither fails nor reports an outage, however slow it is. */
   private static final Duration MIN_SLOW_WRITE_THRESHOLD = Duration.ofSeconds(10);
 
+  private static final Duration RESTORE_TIMEOUT = Duration.ofMinutes(10);
+
   private final JobContext job;
   private final JobMonitor monitor;
   private final PlacementPolicy placements;
@@ -57,6 +61,7 @@ public final class WorkerSupervisor {
   private Duration slowWriteThreshold = MIN_SLOW_WRITE_THRESHOLD;
 
   private @Nullable WorkerSession lastFailedWorker;
+  private Duration restoreTimeout = RESTORE_TIMEOUT;
   private int attemptTickCount;
   private int reachableTickCount;
 
@@ -112,8 +117,24 @@ public final class WorkerSupervisor {
     return linkCheck.handleTick(attempt.isRunning() ? attempt.getWorkers() : List.of());
   }
 
-  /** Returns why {@code attempt} must restart, if workers have just been excluded from it. */
+  /** The timeout doubles, since a worker reports no progress while it reads its local copies. */
+  private Optional<String> checkRestoreProgress(AttemptController attempt) {
+    if (attempt.isRunning()) restoreTimeout = RESTORE_TIMEOUT;
+    List<WorkerSession> stalled = attempt.listStalledRestores(restoreTimeout);
+    if (stalled.isEmpty()) return Optional.empty();
+    String cause =
+        "The restore on worker %s has made no progress for %s"
+            .formatted(stalled.getFirst().getName(), Durations.formatDuration(restoreTimeout));
+    restoreTimeout = restoreTimeout.multipliedBy(2);
+    if (stalled.size() < job.leader().workers().listResponsive().size())
+      stalled.forEach(worker -> RestartPolicy.quarantineWorker(worker, "its restore has stalled"));
+    return Optional.of(cause);
+  }
+
+  /** Returns why {@code attempt} must restart, if it has stalled or has just lost workers. */
   Optional<String> handleTick(AttemptController attempt) {
+    Optional<String> stall = checkRestoreProgress(attempt);
+    if (stall.isPresent()) return stall;
     attemptTickCount++;
     reachableTickCount = Math.max(0, reachableTickCount - 1);
     List<WorkerSession> cutOffSuspects = listCutOffSuspects(attempt);

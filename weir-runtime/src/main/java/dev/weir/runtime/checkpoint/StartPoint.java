@@ -1,0 +1,27 @@
+package dev.weir.runtime.checkpoint;
+
+import java.util.List;
+
+/**
+ * A resolved {@link dev.weir.runtime.control.SavepointOrigin}.
+ *
+ * @param manifests the savepoint; or, for a job id, all stored manifests of the checkpoint's
+ *     number, in the order of their names
+ * @param continuesOutput whether the other job's output must end exactly at the checkpoint
+ * @param isShared whether the other job keeps the savepoint for the new one, which therefore needs
+ *     no copy
+ */
+public record StartPoint(
+    String jobId,
+    List<CheckpointRef> manifests,
+    boolean isInputReplaced,
+    boolean continuesOutput,
+    boolean isShared) {
+  public long getCheckpoint() {
+    return manifests.getFirst().checkpoint();
+  }
+
+  public JobRecord.Origin toOrigin() {
+    return new JobRecord.Origin(jobId, getCheckpoint(), isInputReplaced);
+  }
+}

@@ -1,0 +1,177 @@
+package dev.weir.runtime.coordinator;
+
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.coordinator.attempt.AttemptController;
+import dev.weir.runtime.coordinator.context.JobRecordStore;
+import dev.weir.runtime.coordinator.context.LeaderContext;
+import dev.weir.runtime.coordinator.job.JobController;
+import dev.weir.runtime.coordinator.membership.WorkerSession;
+import dev.weir.runtime.protocol.StaleWriteCounter;
+import dev.weir.runtime.protocol.Timeouts;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The jobs whose records one term has claimed. Runs in the leader's event loop. */
+final class JobRegistry {
+  private static final Logger LOG = LoggerFactory.getLogger(JobRegistry.class);
+
+  /** An earlier leader may create a job after this one has listed them. */
+  private static final Duration LISTING_PERIOD = Duration.ofSeconds(5);
+
+  private final LeaderContext context;
+  private final Function<JobRecordStore, JobController> controllerFactory;
+  private final SortedMap<String, JobController> jobsByName = new TreeMap<>();
+  private final Map<String, Retrier> retriersByName = new HashMap<>();
+  private final Map<String, CompletableFuture<JobController>> claimsByName = new HashMap<>();
+  private final Map<String, String> claimFailuresByName = new TreeMap<>();
+  private final CompletableFuture<Void> jobsLoaded = new CompletableFuture<>();
+
+  JobRegistry(LeaderContext context, Function<JobRecordStore, JobController> controllerFactory) {
+    this.context = context;
+    this.controllerFactory = controllerFactory;
+  }
+
+  /** Completes once every job that existed at the start of the term is claimed. */
+  CompletableFuture<Void> awaitJobsLoaded() {
+    return jobsLoaded;
+  }
+
+  void loadJobs() {
+    context
+        .loop()
+        .runBlocking(
+            () -> context.platform().metadata().listChildren(JobRecord.PARENT_KEY),
+            names -> {
+              var _ =
+                  CompletableFuture.allOf(
+                          names.stream().map(this::claimJob).toArray(CompletableFuture<?>[]::new))
+                      .whenComplete((_, _) -> jobsLoaded.complete(null));
+              context.loop().scheduleEvent(LISTING_PERIOD, this::loadJobs);
+            },
+            _ -> context.loop().scheduleEvent(Timeouts.TICK, this::loadJobs));
+  }
+
+  /**
+   * Creates the record if there is none. A claim that fails is forgotten, so the next listing or
+   * submission repeats it.
+   */
+  CompletableFuture<JobController> claimJob(String name) {
+    return claimsByName.computeIfAbsent(name, this::startClaim);
+  }
+
+  private CompletableFuture<JobController> startClaim(String name) {
+    CompletableFuture<JobController> claim = new CompletableFuture<>();
+    Retrier retrier = getRetrier(name);
+    context
+        .loop()
+        .runBlocking(
+            () ->
+                retrier.callUntilSuccess(
+                    "use the metadata store",
+                    () -> JobRecordStore.claimJob(context, retrier, name)),
+            store -> {
+              if (store.isEmpty()) {
+                context.staleWrites().countRefusal(StaleWriteCounter.Boundary.METADATA);
+                context.fenceHandler().run();
+                return;
+              }
+              JobController job = controllerFactory.apply(store.get());
+              jobsByName.put(name, job);
+              claimFailuresByName.remove(name);
+              job.start();
+              claim.complete(job);
+            },
+            failure -> {
+              String message = "Cannot load the job %s: %s".formatted(name, failure.getMessage());
+              if (!message.equals(claimFailuresByName.put(name, message))) LOG.error("{}", message);
+              var _ = claimsByName.remove(name);
+              claim.completeExceptionally(
+                  new RequestException(RequestException.Reason.UNLOADED, message));
+            });
+    return claim;
+  }
+
+  private Retrier getRetrier(String name) {
+    return retriersByName.computeIfAbsent(name, _ -> new Retrier(context.platform().scheduler()));
+  }
+
+  void cancelCalls() {
+    retriersByName.values().forEach(Retrier::cancelCalls);
+  }
+
+  /** Returns a live view, which includes the records that are no jobs. */
+  Collection<JobController> listJobs() {
+    return jobsByName.values();
+  }
+
+  List<JobRecord> listRecords() {
+    return listJobs().stream().map(job -> job.getContext().getRecord()).toList();
+  }
+
+  Optional<JobController> findClaimedJob(String name) {
+    return Optional.ofNullable(jobsByName.get(name));
+  }
+
+  Optional<JobRecord> findRecord(String name) {
+    return findClaimedJob(name).map(job -> job.getContext().getRecord());
+  }
+
+  /** A record is no job until its first submission is accepted. */
+  Optional<JobController> findJob(String name) {
+    return findClaimedJob(name).filter(job -> job.getContext().getRecord().configuration() != null);
+  }
+
+  /** Like {@link #findJob}, but throws a {@link RequestException}. */
+  JobController getJob(String name) {
+    String claimFailure = claimFailuresByName.get(name);
+    if (claimFailure != null)
+      throw new RequestException(RequestException.Reason.UNLOADED, claimFailure);
+    return findJob(name)
+        .orElseThrow(
+            () ->
+                new RequestException(RequestException.Reason.NOT_FOUND, "There is no job " + name));
+  }
+
+  List<JobStatus> buildStatuses(Optional<String> electionOutage) {
+    return Stream.concat(
+            jobsByName.keySet().stream()
+                .flatMap(
+                    name ->
+                        findJob(name).stream()
+                            .map(
+                                job ->
+                                    job.buildStatus(
+                                        getRetrier(name).findOutage().or(() -> electionOutage)))),
+            claimFailuresByName.entrySet().stream()
+                .map(failure -> JobStatus.createUnloaded(failure.getKey(), failure.getValue())))
+        .toList();
+  }
+
+  int countTasks(WorkerSession worker) {
+    return streamAttempts()
+        .mapToInt(
+            attempt ->
+                Collections.frequency(
+                    attempt.getPlacement().taskOwners(), attempt.getWorkers().indexOf(worker)))
+        .sum();
+  }
+
+  Stream<AttemptController> streamAttempts() {
+    return jobsByName.values().stream().flatMap(job -> job.getAttempt().stream());
+  }
+}

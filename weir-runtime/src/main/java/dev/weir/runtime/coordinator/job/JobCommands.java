@@ -1,0 +1,294 @@
+package dev.weir.runtime.coordinator.job;
+
+import static dev.weir.runtime.control.RequestException.createRefusal;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.JobRecord.Configuration;
+import dev.weir.runtime.checkpoint.JobSpec;
+import dev.weir.runtime.checkpoint.JobSpec.Action;
+import dev.weir.runtime.checkpoint.JobSpec.Outcome;
+import dev.weir.runtime.checkpoint.JobSpec.Target;
+import dev.weir.runtime.checkpoint.StartPoint;
+import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.control.RequestTag;
+import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.state.storage.ContentObjects;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides one request on a job. Runs in the leader's event loop. Each future gives the savepoint of
+ * a stop, or 0, and a refusal is a {@link RequestException}.
+ *
+ * <p>Invariant: a command is decided against the record that its one write replaces. While a spec
+ * is pending, an equal request joins it, a stop or cancel may replace it, and others are refused.
+ */
+public final class JobCommands {
+  private static final JobRecord.Goal CANCELLED_GOAL =
+      new JobRecord.Goal(JobState.CANCELLED, "Cancelled by an operator.", false);
+
+  private final JobController controller;
+  private final JobContext job;
+  private final RequestTag tag;
+
+  public JobCommands(JobController controller, RequestTag tag) {
+    this.controller = controller;
+    this.tag = tag;
+    job = controller.getContext();
+  }
+
+  /** Returns the result of an earlier attempt of this request, if the record has one. */
+  public Optional<CompletableFuture<Long>> findEarlierResult() {
+    JobRecord record = job.getRecord();
+    JobSpec spec = record.spec();
+    boolean isLatest = spec.hasRequestId(tag.id());
+    if (isLatest && spec.isPending()) return Optional.of(controller.getReconciler().awaitOutcome());
+    if (!record.requests().isRefused(tag.id()))
+      return record
+          .requests()
+          .findAccepted(tag.id())
+          .map(request -> CompletableFuture.completedFuture(request.savepoint()));
+    String message =
+        isLatest
+            ? Objects.requireNonNull(spec.outcome()).message()
+            : "An earlier attempt of this request was refused, or a cancel or stop has withdrawn it. Run the command again, or use a new request_id.";
+    return Optional.of(CompletableFuture.failedFuture(createRefusal(message)));
+  }
+
+  /** Makes every leader refuse the repetitions of this request. */
+  public CompletableFuture<Void> recordRefusal() {
+    if (tag.id() == null || findEarlierResult().isPresent())
+      return CompletableFuture.completedFuture(null);
+    Outcome refusal = Outcome.createFailure(RequestException.Reason.REFUSED, "");
+    return job.store().updateRecord(record -> record.withRequest(tag.id(), refusal));
+  }
+
+  /** {@code startPoint} is null if the submission has no origin, or the job has started from it. */
+  public CompletableFuture<Long> submitJob(
+      JobSubmission submission, @Nullable StartPoint startPoint) {
+    return runWithConfiguration(
+        submission,
+        (record, configuration) -> decideSubmission(record, configuration, submission, startPoint));
+  }
+
+  private JobRecord decideSubmission(
+      JobRecord record,
+      Configuration configuration,
+      JobSubmission submission,
+      @Nullable StartPoint startPoint) {
+    boolean hasState = record.configuration() != null;
+    if (hasState && startPoint != null && !startPoint.toOrigin().equals(record.origin()))
+      throw createOriginRefusal(record);
+    if (isTargetPending(record, configuration, startPoint))
+      return record.withJoinedRequest(tag.id());
+    JobState state = record.goal().state();
+    if (controller.isActive()
+        && (state.isActive() || state == JobState.FINISHED)
+        && isApplied(record, configuration)) return record.withRequest(tag.id(), Outcome.APPLIED);
+    checkNotWithdrawn(record.spec());
+    if (controller.isActive() || record.spec().isPending(Action.SUBMIT)) {
+      throw createRefusal(
+          "The job %s is already running. Stop it first, or choose another --name."
+              .formatted(record.name()));
+    }
+    if (hasState && submission.origin() != null) throw createOriginRefusal(record);
+    checkNothingPending(record.spec());
+    checkBaseDigest(record, configuration, submission);
+    boolean allowsNewParameters =
+        startPoint != null
+            || (submission.isUpgrade() && state == JobState.STOPPED && !record.needsAttempt());
+    return replaceSpec(
+        record, Action.SUBMIT, new Target(configuration, allowsNewParameters, startPoint));
+  }
+
+  public CompletableFuture<Long> upgradeJob(JobSubmission submission) {
+    return runWithConfiguration(
+        submission,
+        (record, configuration) -> {
+          if (isTargetPending(record, configuration, null))
+            return record.withJoinedRequest(tag.id());
+          checkNotWithdrawn(record.spec());
+          if (!controller.isActive() || !record.goal().state().isActive())
+            throw createRefusal(Upgrade.NOT_RUNNING_MESSAGE);
+          checkNothingPending(record.spec());
+          checkBaseDigest(record, configuration, submission);
+          return isApplied(record, configuration)
+              ? record.withRequest(tag.id(), Outcome.APPLIED)
+              : replaceSpec(record, Action.UPGRADE, new Target(configuration, true, null));
+        });
+  }
+
+  /** The write applies the parallelism, so the job keeps it even if it ends before the restart. */
+  public CompletableFuture<Long> rescaleJob(int parallelism) {
+    return runCommand(
+            record -> {
+              if (!controller.isActive())
+                throw createRefusal(
+                    "The job is not running; pass --parallelism when you resume it");
+              checkNothingPending(record.spec());
+              Configuration current = job.getConfiguration();
+              JobSettings settings = current.settings().withParallelism(parallelism);
+              JobRecord next =
+                  replaceSpec(record, Action.RESCALE, null)
+                      .withConfiguration(new Configuration(current.definitionObject(), settings))
+                      .withOutcome(Outcome.APPLIED);
+              return controller.getReservations().reserveHeap(controller, next, settings);
+            })
+        .thenCompose(_ -> restartJob("The parallelism changes to " + parallelism));
+  }
+
+  private CompletableFuture<Long> restartJob(String reason) {
+    return controller.isActive()
+        ? controller.requestCheckpoint(CheckpointRequests.Kind.RESTART, reason).handle((_, _) -> 0L)
+        : CompletableFuture.completedFuture(0L);
+  }
+
+  public CompletableFuture<Long> stopJob() {
+    return runCommand(
+        record -> {
+          if (record.spec().isPending(Action.STOP)) return record.withJoinedRequest(tag.id());
+          if (!controller.isActive()) JobSavepoints.checkEndedJob(record);
+          RecordLimit.checkRequest(record);
+          return replaceSpec(record, Action.STOP, null);
+        });
+  }
+
+  /** A job that has ended stays as it is, but its new generation invalidates earlier requests. */
+  public CompletableFuture<Long> cancelJob() {
+    return runCommand(
+        record -> {
+          boolean endsJob = controller.isActive() || record.spec().isPending(Action.SUBMIT);
+          return replaceSpec(record, Action.CANCEL, null)
+              .withGoal(endsJob ? CANCELLED_GOAL : record.goal())
+              .withOutcome(Outcome.APPLIED);
+        });
+  }
+
+  private CompletableFuture<Long> runWithConfiguration(
+      JobSubmission submission, BiFunction<JobRecord, Configuration, JobRecord> decision) {
+    return controller
+        .getDefinitions()
+        .storeDefinition(
+            submission.definition(),
+            name ->
+                runCommand(
+                    record ->
+                        decision.apply(record, new Configuration(name, submission.settings()))));
+  }
+
+  /** {@code decision} leaves the spec pending only if the request shares its outcome. */
+  private CompletableFuture<Long> runCommand(UnaryOperator<JobRecord> decision) {
+    return job.store()
+        .updateRecord(decision)
+        .thenCompose(
+            _ ->
+                job.getRecord().spec().isPending()
+                    ? controller.getReconciler().awaitOutcome()
+                    : CompletableFuture.completedFuture(0L));
+  }
+
+  private JobRecord replaceSpec(JobRecord record, Action action, @Nullable Target target) {
+    if (!isGenerationCurrent(record.spec())) throw createRefusal(JobSubmission.CONFLICT_MESSAGE);
+    JobRecord next = record.withSpec(action, target, tag.id());
+    if (target != null) {
+      RecordLimit.checkRequest(next);
+      // A preparation creates topics and tables, so the check precedes it too.
+      controller.getReservations().checkHeap(controller, target.configuration().settings());
+    }
+    return next;
+  }
+
+  /** An attempt that ended in an outage has raised the generation itself. */
+  private boolean isGenerationCurrent(JobSpec spec) {
+    Long expected = tag.expectedGeneration();
+    return expected == null || expected == spec.generation() || spec.hasRequestId(tag.id());
+  }
+
+  /**
+   * A client may apply its change again after a conflict, but not if a stop or cancel may have come
+   * between.
+   */
+  private void checkNotWithdrawn(JobSpec spec) {
+    Long expected = tag.expectedGeneration();
+    if (expected != null
+        && !isGenerationCurrent(spec)
+        && (spec.action() == Action.STOP
+            || spec.action() == Action.CANCEL
+            || spec.generation() != expected + 1)) throw SpecReconciler.createWithdrawal(spec);
+  }
+
+  private static void checkNothingPending(JobSpec spec) {
+    if (spec.isPending())
+      throw createRefusal(
+          "The job is being %s; repeat the request when that has ended"
+              .formatted(spec.action() == Action.STOP ? "stopped" : "upgraded"));
+  }
+
+  private static boolean isApplied(JobRecord record, Configuration configuration) {
+    return !record.spec().isPending() && configuration.equals(record.configuration());
+  }
+
+  private static boolean isTargetPending(
+      JobRecord record, Configuration configuration, @Nullable StartPoint startPoint) {
+    Target target = record.spec().target();
+    return target != null
+        && target.configuration().equals(configuration)
+        && Optional.ofNullable(target.startPoint())
+            .map(StartPoint::toOrigin)
+            .equals(Optional.ofNullable(startPoint).map(StartPoint::toOrigin));
+  }
+
+  /** The unchanged parts of a submission must not revert a change that its client has not read. */
+  private static void checkBaseDigest(
+      JobRecord record, Configuration configuration, JobSubmission submission) {
+    Configuration current = record.configuration();
+    String baseDigest = submission.baseDigest();
+    if (baseDigest == null || current == null || current.equals(configuration)) return;
+    if (!baseDigest.equals(computeDigest(current)))
+      throw createRefusal(JobSubmission.CONFLICT_MESSAGE);
+  }
+
+  private static String computeDigest(Configuration configuration) {
+    return ContentObjects.computeDigest(configuration.toString().getBytes(UTF_8));
+  }
+
+  private static RequestException createOriginRefusal(JobRecord record) {
+    return createRefusal(
+        "The job %s has its own state, so it cannot start from another job's savepoint. Choose another --name."
+            .formatted(record.name()));
+  }
+
+  /** Returns the submission from which a resume or an upgrade of {@code job} is derived. */
+  public static CompletableFuture<JobSubmission> readSubmission(JobContext job) {
+    Configuration configuration = job.getConfiguration();
+    String name = job.getRecord().name();
+    JobRecord.Origin origin = job.getRecord().origin();
+    JobSubmission.Stored stored =
+        new JobSubmission.Stored(
+            computeDigest(configuration),
+            origin == null
+                ? null
+                : new SavepointOrigin(
+                    origin.jobId(), origin.checkpoint(), origin.isInputReplaced(), false));
+    return job.callSnapshotStore(
+        () ->
+            new JobSubmission(
+                name,
+                JobRecord.readDefinition(
+                    job.createRetryingObjects(), configuration.definitionObject()),
+                configuration.settings(),
+                false,
+                null,
+                null,
+                stored));
+  }
+}

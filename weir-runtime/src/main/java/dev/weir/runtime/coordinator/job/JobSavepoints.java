@@ -1,0 +1,140 @@
+package dev.weir.runtime.coordinator.job;
+
+import static dev.weir.runtime.control.RequestException.createRefusal;
+
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.JobSpec;
+import dev.weir.runtime.collection.ShareMarkers;
+import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.coordinator.context.JobContext;
+import java.io.IOException;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+
+/**
+ * Creates and deletes a job's savepoints. They leave the spec as it is, so they need no generation.
+ * Runs in the leader's event loop. A refusal is a {@link RequestException}.
+ */
+public final class JobSavepoints {
+  private static final int MAX_SAVEPOINT_COUNT = 100;
+
+  /** Allows one checkpoint to store lost roots again, one to store tables, and false reports. */
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  private final JobController controller;
+  private final JobContext job;
+
+  public JobSavepoints(JobController controller) {
+    this.controller = controller;
+    job = controller.getContext();
+  }
+
+  /** A job that is not running keeps its latest saved checkpoint. */
+  public CompletableFuture<Long> createSavepoint() {
+    checkLimits(job.getRecord());
+    return controller.isActive()
+        ? takeSavepoint(ConcurrentHashMap.newKeySet(), 1)
+        : keepLatestCheckpoint((record, _) -> checkLimits(record));
+  }
+
+  /** Keeps a new checkpoint once it is verified. After a loss, the next one has the repairs. */
+  private CompletableFuture<Long> takeSavepoint(Set<String> verifiedTables, int attemptCount) {
+    return controller
+        .requestCheckpoint(CheckpointRequests.Kind.SAVEPOINT, "")
+        .thenCompose(
+            _ -> {
+              CheckpointRef savepoint = job.getRecord().checkpoints().getSavepointCandidate();
+              return controller
+                  .getVerifier()
+                  .verifyCheckpoint(
+                      savepoint,
+                      verifiedTables,
+                      losses ->
+                          !losses.isEmpty()
+                                  && controller.isActive()
+                                  && attemptCount < MAX_ATTEMPT_COUNT
+                              ? takeSavepoint(verifiedTables, attemptCount + 1)
+                              : addSavepoint(
+                                  savepoint, losses, (record, _) -> checkLimits(record)));
+            });
+  }
+
+  /**
+   * Verifies and keeps the checkpoint of a job that is not running. {@code transition} gets the
+   * record and the savepoint's number, and is applied in the same write.
+   */
+  CompletableFuture<Long> keepLatestCheckpoint(BiFunction<JobRecord, Long, JobRecord> transition) {
+    checkEndedJob(job.getRecord());
+    CheckpointRef savepoint = job.getRecord().checkpoints().getSavepointCandidate();
+    return controller
+        .getVerifier()
+        .verifyCheckpoint(
+            savepoint,
+            ConcurrentHashMap.newKeySet(),
+            losses -> addSavepoint(savepoint, losses, transition));
+  }
+
+  static void checkEndedJob(JobRecord record) {
+    if (record.spec().isPending(JobSpec.Action.SUBMIT)
+        || !record.checkpoints().unpublished().isEmpty())
+      throw createRefusal(
+          "The job has unpublished output or is starting; let it run before taking a savepoint");
+  }
+
+  private CompletableFuture<Long> addSavepoint(
+      CheckpointRef savepoint,
+      SortedMap<String, IOException> losses,
+      BiFunction<JobRecord, Long, JobRecord> transition) {
+    if (!losses.isEmpty()) throw JobContext.createStoreRefusal(losses.firstEntry().getValue());
+    return job.store()
+        .updateRecord(
+            record ->
+                transition
+                    .apply(record, savepoint.checkpoint())
+                    .withCheckpoints(record.checkpoints().withSavepoint(savepoint)))
+        .thenApply(_ -> savepoint.checkpoint());
+  }
+
+  private static JobRecord checkLimits(JobRecord record) {
+    if (record.checkpoints().savepoints().size() >= MAX_SAVEPOINT_COUNT) {
+      throw createRefusal(
+          "The job has %d savepoints, which is the limit; delete one first"
+              .formatted(MAX_SAVEPOINT_COUNT));
+    }
+    RecordLimit.checkRequest(record);
+    return record;
+  }
+
+  public CompletableFuture<Void> deleteSavepoint(long checkpoint) {
+    CheckpointRef savepoint = findSavepoint(checkpoint);
+    ShareMarkers markers = new ShareMarkers(job.leader().platform(), job.getRecord().id());
+    return job.callSnapshotStore(
+            () -> {
+              markers.markUnknownForks(savepoint);
+              return true;
+            })
+        .thenCompose(
+            _ ->
+                job.store()
+                    .updateRecord(
+                        record ->
+                            record.withCheckpoints(
+                                record.checkpoints().withoutSavepoint(checkpoint))));
+  }
+
+  public CheckpointRef findSavepoint(long checkpoint) {
+    JobRecord record = job.getRecord();
+    return record
+        .checkpoints()
+        .findSavepoint(checkpoint)
+        .orElseThrow(
+            () ->
+                new RequestException(
+                    RequestException.Reason.NOT_FOUND,
+                    "The job %s has no savepoint %d".formatted(record.name(), checkpoint)));
+  }
+}
